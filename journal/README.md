@@ -175,7 +175,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mark-with-one-newer-voter-is-ignored](bugs/mark-with-one-newer-voter-is-ignored.md) | An empty disk ignored a mark that named one newer voter | fixed |
 | [rollback-misses-commit-after-schema-change](bugs/rollback-misses-commit-after-schema-change.md) | After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit | fixed |
 | [replay-follows-later-lock-holder](bugs/replay-follows-later-lock-holder.md) | In a failover, a waiter can get a lock before its holder's replay | open |
-| [select-list-lock-timeout-ignored](bugs/select-list-lock-timeout-ignored.md) | A row lock ignores a `lock_timeout` that its query's select list sets | open |
+| [select-list-lock-timeout-ignored](bugs/select-list-lock-timeout-ignored.md) | A row lock ignores a `lock_timeout` that its query's select list sets | fixed |
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |

@@ -2,7 +2,6 @@ package dev.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -41,23 +40,6 @@ class KnownDifferencesTest extends DatabaseTest {
     session.execute("CREATE TEMP TABLE scratch (id bigint DEFAULT nextval('counter'))");
 
     assertThat(other.getSqlState("ALTER SEQUENCE counter RENAME TO renamed")).isEqualTo("00000");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The select list is evaluated after the row lock is taken",
-      withExceptions = AssertionError.class)
-  void rowLockObeysTheTimeoutOfItsSelectList() {
-    session.execute("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)");
-    session.execute("BEGIN; TABLE item FOR UPDATE");
-    String query = "SELECT set_config('lock_timeout', '1', true) FROM item FOR UPDATE";
-    CompletableFuture<String> sqlState = runInBackground(() -> other.getSqlState(query));
-    try {
-      assertThat(sqlState).succeedsWithin(Duration.ofSeconds(2)).isEqualTo("55P03");
-    } finally {
-      session.execute("ROLLBACK");
-      sqlState.join();
-    }
   }
 
   @Test

@@ -7,9 +7,11 @@ import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
@@ -421,6 +423,10 @@ final class SelectBinder {
 
   private BoundQuery finishQuery(Lockable lockable) {
     if (!query.locking().isEmpty()) {
+      if (outputs.stream()
+          .anyMatch(output -> Scalars.anyMatch(output.value(), SelectBinder::maySetLockTimeout))) {
+        evaluateMutableOutputs();
+      }
       plan.addLocks(LockingBinder.bindLocks(query.locking(), lockable, scope));
     }
     if (query.withTies() && order.isEmpty()) {
@@ -434,6 +440,27 @@ final class SelectBinder {
     plan.addLimit(
         limit, bindRowCount(query.offset(), Clause.OFFSET), query.withTies() ? order : List.of());
     return new BoundQuery(scope.level.addRunCounter(plan.getNode()), outputs, lockable);
+  }
+
+  private static boolean maySetLockTimeout(Scalar value) {
+    return value instanceof Call call
+        && call.getRoutine().name().equals("set_config")
+        && (!(call.getChildren().getFirst() instanceof Constant(_, String name))
+            || name.equalsIgnoreCase("lock_timeout"));
+  }
+
+  /** Evaluates the outputs that can read or change a setting, each once and in their order. */
+  private void evaluateMutableOutputs() {
+    List<Scalar> values = new ArrayList<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      Scalar value = outputs.get(index).value();
+      if (!Scalars.isImmutable(value) && !(value instanceof Parameter)) {
+        values.add(Constructs.wrapOccurrence(value, index));
+        setOutput(index, values.getLast());
+      }
+    }
+    Map<Scalar, Slot> slots = plan.addProject(values);
+    mapExpressions(value -> slots.containsKey(value) ? slots.get(value) : value);
   }
 
   private boolean keepsFirstRow() {

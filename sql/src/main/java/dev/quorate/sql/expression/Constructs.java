@@ -177,10 +177,13 @@ public final class Constructs {
    * the same {@code number}. So it shares no evaluation with other occurrences.
    */
   public static Scalar createOccurrence(Scalar value, int number) {
-    return Scalars.isVolatile(value)
-        ? createCall(
-            OCCURRENCE_NAME + number, value.type(), List.of(value), (_, values) -> values[0])
-        : value;
+    return Scalars.isVolatile(value) ? wrapOccurrence(value, number) : value;
+  }
+
+  /** Is {@link #createOccurrence} for a value of any volatility. */
+  public static Scalar wrapOccurrence(Scalar value, int number) {
+    return createCall(
+        OCCURRENCE_NAME + number, value.type(), List.of(value), (_, values) -> values[0]);
   }
 
   /** Is the inverse of {@link #createOccurrence}. */

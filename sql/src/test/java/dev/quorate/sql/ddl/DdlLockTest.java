@@ -162,7 +162,9 @@ class DdlLockTest extends DatabaseTest {
         "SELECT set_config('lock_timeout', '1', true), nextval('counter')",
         "SELECT set_config('lock_timeout', '1', true), pg_advisory_xact_lock(1)",
         "SELECT set_config('lock_timeout', '1', true), pg_advisory_lock(1)",
-        "SELECT FROM shipment WHERE set_config('lock_timeout', '1', true) <> '' FOR UPDATE"
+        "SELECT FROM shipment WHERE set_config('lock_timeout', '1', true) <> '' FOR UPDATE",
+        "SELECT set_config('lock_timeout', '1', true) FROM shipment FOR UPDATE",
+        "SELECT set_config(lower('LOCK_TIMEOUT'), '1', true), * FROM shipment WHERE id = 1 FOR SHARE"
       })
   void queryObeysItsOwnLockTimeout(String query) {
     other.execute("SET lock_timeout = 0");
@@ -176,6 +178,19 @@ class DdlLockTest extends DatabaseTest {
       session.execute("ROLLBACK");
       sqlState.join();
     }
+  }
+
+  @Test
+  void lockingReadThatSetsItsTimeoutEvaluatesItsOutputsInOrder() {
+    session.execute("INSERT INTO shipment VALUES (1)");
+
+    assertThat(
+            session.query(
+                """
+                SELECT current_setting('lock_timeout'), set_config('lock_timeout', '5s', true),
+                  current_setting('lock_timeout'), 'text', id FROM shipment FOR UPDATE
+                """))
+        .containsExactly("0|5s|5s|text|1");
   }
 
   private void lockDuringRename() {

@@ -11,6 +11,7 @@ first lock and differ on the second: four modes, both isolation levels, with and
 **Cause.** The schema change makes the statement run again, and a rerun keeps the table locks of the earlier attempt.
 
 **Fix.** Not attempted. It must release only the mode that the attempt added, and a lock that is released wrongly is worse than a surplus one.
+`HeldLocks.endStatement` already does that for row locks. For tables it would have to spare intent locks, which a rerun does not request again.
 
 **Test.** `DdlLockTest.lockThatWaitedForARenameReleasesTheRenamedTable` is expected to fail.
 `lockThatWaitedForARenameCoversTheReplacementTable` passes.

@@ -82,8 +82,21 @@ final class BufferDrainer implements AutoCloseable {
       if (changes.pages.isDeletion(address)) {
         writeBatch.delete(key);
       } else {
-        writeBatch.put(key, changes.pages.getValue(address));
+        byte[] value = changes.pages.getValue(address);
+        if (BlockSeparators.isWide(value)) {
+          writeSeparatorAbove(Keys.encodeTablePrefix(Keys.getTablePrefix(key)));
+          writeSeparatorAbove(key);
+        }
+        writeBatch.put(key, value);
       }
+    }
+  }
+
+  /** Writes ahead of {@link #writeBatch}, which may put the separator's key. */
+  private void writeSeparatorAbove(byte[] key) throws RocksDBException {
+    byte[] separator = BlockSeparators.findKeyAbove(rocksDb, key);
+    if (separator != null) {
+      rocksDb.delete(writeOptions, separator);
     }
   }
 

@@ -32,6 +32,9 @@ final class FileIngester {
   private final Options fileOptions;
   private final Path directory;
 
+  /** The highest key in the files of the current batch. */
+  private byte[] lastKey = {};
+
   /** {@code directory} is on the store's file system. What a crash left there is deleted later. */
   FileIngester(RocksDB rocksDb, Options fileOptions, Path directory) {
     this.rocksDb = rocksDb;
@@ -48,6 +51,7 @@ final class FileIngester {
     DurableFiles.deleteRecursively(directory);
     Files.createDirectory(directory);
     List<String> files = new ArrayList<>();
+    lastKey = new byte[0];
     RunCursor cursor = new RunCursor(runs, new byte[0], findEndKey(runs), false);
     while (skipDeletedKeys(runs, cursor, deletedRanges)) {
       writeFile(files, writer -> copyEntries(writer, runs, cursor, deletedRanges));
@@ -77,7 +81,7 @@ final class FileIngester {
     }
   }
 
-  private static void copyEntries(
+  private void copyEntries(
       SstFileWriter writer,
       SortedRun[] runs,
       RunCursor cursor,
@@ -87,13 +91,33 @@ final class FileIngester {
         sizeBytes < MAX_FILE_BYTES && skipDeletedKeys(runs, cursor, deletedRanges); ) {
       byte[] key = cursor.getKey(runs);
       byte[] value = cursor.getValue(runs);
+      if (BlockSeparators.isWide(value)) {
+        byte[] tableStart = Keys.encodeTablePrefix(Keys.getTablePrefix(key));
+        writeSeparator(
+            writer, Arrays.compareUnsigned(lastKey, tableStart) < 0 ? tableStart : lastKey, key);
+      }
       if (value == null) {
         writer.delete(key);
       } else {
         writer.put(key, value);
       }
       sizeBytes += key.length + (value == null ? 0 : value.length);
+      lastKey = key;
       cursor.advance(runs);
+      if (BlockSeparators.isWide(value)) {
+        writeSeparator(
+            writer, key, cursor.hasEntry() ? cursor.getKey(runs) : RowSnapshot.KEY_LIMIT);
+      }
+    }
+  }
+
+  /** The batch must have no key between {@code lowerKey} and {@code upperKey}. */
+  private void writeSeparator(SstFileWriter writer, byte[] lowerKey, byte[] upperKey)
+      throws RocksDBException {
+    byte[] separator = BlockSeparators.findKeyAbove(rocksDb, lowerKey);
+    if (separator != null && Arrays.compareUnsigned(separator, upperKey) < 0) {
+      writer.delete(separator);
+      lastKey = separator;
     }
   }
 

@@ -12,6 +12,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /**
@@ -48,6 +49,13 @@ final class RowStoreOptions implements AutoCloseable {
   private final TablePropertiesCollectorFactory deletionCollector =
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(524_288, 500_000, 0);
 
+  /**
+   * Ends a compaction's file after the last table. The index key of its last block, which may hold
+   * a wide row, would otherwise cover every later table ID.
+   */
+  private final SstPartitionerFixedPrefixFactory partitioner =
+      new SstPartitionerFixedPrefixFactory(1);
+
   private final Options options;
   private final Options fileOptions;
 
@@ -67,6 +75,7 @@ final class RowStoreOptions implements AutoCloseable {
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
             .setBlockSize(BLOCK_BYTES)
+            .setBlockSizeDeviation(BlockSeparators.BLOCK_SIZE_DEVIATION_PERCENT)
             .setFilterPolicy(bloomFilter)
             // Indexes and filters count against the budget, and are loaded in small partitions.
             .setCacheIndexAndFilterBlocks(true)
@@ -78,6 +87,7 @@ final class RowStoreOptions implements AutoCloseable {
         new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(tableConfig)
+            .setSstPartitionerFactory(partitioner)
             .setWriteBufferSize(memtableBytes)
             // Only an allocation of several MiB gets huge pages, which a skip list's misses need.
             .setArenaBlockSize(Math.clamp(memtableBytes / 16 / MIB, 1, 8) * MIB)
@@ -131,6 +141,7 @@ final class RowStoreOptions implements AutoCloseable {
     fileOptions.close();
     options.close();
     deletionCollector.close();
+    partitioner.close();
     bloomFilter.close();
     blockCache.close();
   }

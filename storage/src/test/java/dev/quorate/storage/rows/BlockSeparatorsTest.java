@@ -1,0 +1,176 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.rocksdb.PerfLevel;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+class BlockSeparatorsTest {
+  /** A staged batch with such a row is ingested by a store with {@link #MEMORY_BYTES}. */
+  private static final int ROW_BYTES = 5 << 20;
+
+  private static final int MEMORY_BYTES = 16 << 20;
+  private static final int WIDE_TABLE_ID = 30;
+
+  @TempDir Path directory;
+
+  /** 14 rows take two ingested files. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 14"})
+  void scansOfOtherTablesReadNoNewWideRow(boolean isStaged, int rowCount) throws RocksDBException {
+    writeBatch(createWideBatch(rowCount, 10, 50), isStaged);
+
+    for (int tableId : List.of(10, 20, 29, 31, 40, 50)) {
+      assertScanReadsNoWideRow(tableId, false);
+      assertScanReadsNoWideRow(tableId, true);
+    }
+  }
+
+  @Test
+  void forwardScansOfAdjacentTablesReadNoCompactedWideRow() throws RocksDBException {
+    writeCompactedRows();
+
+    assertScanReadsNoWideRow(10, false);
+    assertScanReadsNoWideRow(WIDE_TABLE_ID + 1, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A compaction into the last level drops the separators",
+      withExceptions = AssertionError.class)
+  void scanOfAnEmptyPrecedingTableReadsNoCompactedWideRow() throws RocksDBException {
+    writeCompactedRows();
+
+    assertScanReadsNoWideRow(WIDE_TABLE_ID - 1, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void rowsWithTheKeysOfSeparatorsAreKept(boolean isStaged, boolean isSameBatch) {
+    byte[] wideKey = encodeKey(WIDE_TABLE_ID, 1);
+    byte[] lowerKey = BlockSeparators.padKey(encodePrefix(WIDE_TABLE_ID));
+    byte[] upperKey = BlockSeparators.padKey(wideKey);
+    RowBatch wideBatch = createWideBatch(1);
+    RowBatch narrowBatch = isSameBatch ? wideBatch : new RowBatch();
+    narrowBatch.put(lowerKey, new byte[1]);
+    narrowBatch.put(upperKey, new byte[0]);
+    if (!isSameBatch) {
+      writeBatch(narrowBatch, false);
+    }
+    writeBatch(wideBatch, isStaged);
+
+    assertThat(readWideTableKeys()).containsExactly(lowerKey, wideKey, upperKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void wideRowsWithConsecutiveKeysAreStored(boolean isStaged) {
+    byte[] firstKey = encodePrefix(WIDE_TABLE_ID);
+    byte[] secondKey = Keys.getSuccessor(firstKey);
+    RowBatch batch = new RowBatch();
+    batch.put(firstKey, new byte[ROW_BYTES]);
+    batch.put(secondKey, new byte[ROW_BYTES]);
+    writeBatch(batch, isStaged);
+
+    assertThat(readWideTableKeys()).containsExactly(firstKey, secondKey);
+  }
+
+  private List<byte[]> readWideTableKeys() {
+    List<byte[]> keys = new ArrayList<>();
+    try (RowStore store = RowStore.open(directory, MEMORY_BYTES);
+        RowSnapshot snapshot = store.createSnapshot();
+        RowIterator rows =
+            snapshot.iterate(encodePrefix(WIDE_TABLE_ID), encodePrefix(WIDE_TABLE_ID + 1), false)) {
+      while (rows.next()) {
+        keys.add(rows.getKey());
+      }
+    }
+    return keys;
+  }
+
+  private void assertScanReadsNoWideRow(int tableId, boolean reverse) throws RocksDBException {
+    try (RowStoreOptions options = new RowStoreOptions(MEMORY_BYTES, 0);
+        RocksDB rocksDb = RocksDB.openReadOnly(options.get(), directory.toString());
+        Slice lowerBound = new Slice(encodePrefix(tableId));
+        Slice upperBound = new Slice(encodePrefix(tableId + 1));
+        ReadOptions bounds =
+            new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+        RocksIterator iterator = rocksDb.newIterator(bounds)) {
+      rocksDb.setPerfLevel(PerfLevel.ENABLE_COUNT);
+      rocksDb.getPerfContext().reset();
+      Runnable seek = reverse ? iterator::seekToLast : iterator::seekToFirst;
+      Runnable step = reverse ? iterator::prev : iterator::next;
+      seek.run();
+      while (iterator.isValid()) {
+        step.run();
+      }
+      iterator.status();
+
+      assertThat(rocksDb.getPerfContext().getBlockReadByte())
+          .as("bytes read for tableId %d, reverse %b", tableId, reverse)
+          .isLessThan(WideRows.MIN_WIDE_BYTES);
+    }
+  }
+
+  /** Writes two files, since a compaction would only move a single one. */
+  private void writeCompactedRows() throws RocksDBException {
+    writeBatch(createWideBatch(1, 10), false);
+    RowBatch narrowBatch = new RowBatch();
+    narrowBatch.put(encodeKey(10, 2), new byte[200]);
+    writeBatch(narrowBatch, false);
+    try (RowStoreOptions options = new RowStoreOptions(MEMORY_BYTES, 0);
+        RocksDB rocksDb = RocksDB.open(options.get(), directory.toString())) {
+      rocksDb.compactRange();
+    }
+  }
+
+  private void writeBatch(RowBatch batch, boolean isStaged) {
+    try (RowStore store = RowStore.open(directory, MEMORY_BYTES)) {
+      if (isStaged) {
+        StagedWrites staged = new StagedWrites();
+        staged.add(batch);
+        store.write(new RowBatch(staged, false));
+      } else {
+        store.write(batch);
+      }
+      store.flush();
+    }
+  }
+
+  /** The wide rows are incompressible, so the size of a read shows whether it included one. */
+  private static RowBatch createWideBatch(int rowCount, int... narrowTableIds) {
+    byte[] value = new byte[ROW_BYTES];
+    new SplittableRandom(1).nextBytes(value);
+    RowBatch batch = new RowBatch();
+    for (int id = 1; id <= rowCount; id++) {
+      batch.put(encodeKey(WIDE_TABLE_ID, id), value);
+    }
+    for (int tableId : narrowTableIds) {
+      batch.put(encodeKey(tableId, 1), new byte[1]);
+    }
+    return batch;
+  }
+
+  private static byte[] encodePrefix(int tableId) {
+    return Arrays.copyOf(encodeKey(tableId, 0), Keys.TABLE_PREFIX_BYTES);
+  }
+
+  private static byte[] encodeKey(int tableId, int id) {
+    return ByteBuffer.allocate(9).put((byte) 1).putInt(tableId).putInt(id).array();
+  }
+}

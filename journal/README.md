@@ -141,7 +141,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [automatic-savepoint-meets-failover](bugs/automatic-savepoint-meets-failover.md) | An automatic SAVEPOINT that is the first to meet a failover fails | open |
 | [canceled-rollback-fails-next-statement](bugs/canceled-rollback-fails-next-statement.md) | The 57014 of a ROLLBACK TO reaches the next statement | open |
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
-| [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | A node's resident size can pass `--memory` in the resource mix | open |
+| [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | Scans next to a wide table can take a node past `--memory` | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
 | [deferred-foreign-key-locks-early](bugs/deferred-foreign-key-locks-early.md) | A deferred foreign key locks its parent row at the statement | open |
 | [deferred-lock-failure-loses-savepoint](bugs/deferred-lock-failure-loses-savepoint.md) | A failed wait for a deferred lock aborts the whole transaction, despite a savepoint | open |
@@ -473,6 +473,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [row-limit-ignored-through-view](bugs/row-limit-ignored-through-view.md) | A portal ran past its row limit if a view had the side effects | fixed |
 | [row-null-test-evaluates-all-fields](bugs/row-null-test-evaluates-all-fields.md) | `ROW(...) IS NULL` ran the volatile calls of every field | fixed |
 | [row-subquery-runs-per-column](bugs/row-subquery-runs-per-column.md) | A volatile row subquery ran once for each column | fixed |
+| [scans-load-wide-rows-of-other-tables](bugs/scans-load-wide-rows-of-other-tables.md) | Scans of narrow tables loaded the wide rows of others, past `--memory` | fixed |
 | [schema-create-privilege-not-checked](bugs/schema-create-privilege-not-checked.md) | New indexes and sequences of a table did not need CREATE on its schema | fixed |
 | [schema-lock-holder-queues](bugs/schema-lock-holder-queues.md) | The holder of the schema lock queued behind other long statements | fixed |
 | [sequence-drawn-before-row-lock](bugs/sequence-drawn-before-row-lock.md) | Sequence values ignored the order of a row lock if the row's bytes were unchanged | fixed |

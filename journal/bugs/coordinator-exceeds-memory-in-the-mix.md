@@ -1,28 +1,21 @@
-# A node's resident size can pass `--memory` in the resource mix
+# Scans next to a wide table can take a node past `--memory`
 
 Status: open
 
 **Found by** the developers (models), with `scripts/resource-test --seed 1` at 940fd8f5, on 12 cores of a busy host.
 
-**Symptom.** At `--memory 2g`, one node's peak resident size was 2,253 MiB. The others reached 1,654 to 1,814. No node exited, and no result was wrong.
+**Symptom.** At `--memory 2g`, one node's peak resident size was 2,253 MiB. No node exited, and no result was wrong. Three runs on 4 cores reached at most
+1,862. Another on 12 cores, with `-XX:ActiveProcessorCount=5`, reached 2,713.
 
-**Cause.** Not established, since that run recorded only the peak. Three more runs of seed 1 did not repeat it. They had 4 cores,
-`-XX:ActiveProcessorCount=2`, native memory tracking, and a sample of each node's resident size every 200 ms.
+**Cause.** In that run, the memory map showed about 40 allocations of 26 MiB for half a second, as `READ_SETS` followed `LARGE_PARAMETERS`.
+[Scans of a narrow table loaded a wide row](scans-load-wide-rows-of-other-tables.md). Direct buffers had been the suspect, but `LARGE_PARAMETERS` alone
+reached 1,596 MiB, and 1,992 beside six loads that fill malloc's arenas.
 
-| Nodes | Seconds | Loads | Highest peak, MiB | Highest direct memory seen, MiB |
-|---|---|---|---|---|
-| 3 | 480 | All | 1,821 | 167 |
-| 5 | 300 | The seven with large values, statements or commits | 1,798 | 249 |
-| 2 | 540 | All | 1,862 | 242 |
+**Fix.** Partial. A compaction into the last level drops the tombstones that separate a wide row from other tables. Its block is then loaded by
+scans of a preceding table that has under 1% of a block in that level or in its last block, by backward scans of the following table, and
+across a multiple of 256 in table IDs. 64 sessions that scanned an empty preceding table reached 2,333 MiB, against 1,024 if it had 100 rows.
+A lasting separator would be a row, which earlier releases would return. Files of earlier releases keep their layout until they are compacted.
 
-The suspect is `LARGE_PARAMETERS`. The first run's peak came within 5 s of its end, and the third's during it, on the other node than
-its clients'. That node was at 1,740 MiB, with 1,010 in the heap and 540 in malloc's arenas, just under the threshold of `NativeHeapTrimmer`.
-Direct buffers then rose from about 80 MiB to 242 and fell again within a second, and native allocations of 29 to 64 MiB appeared. Neither
-forwarded frames nor RocksDB's copies of wide rows are in a budget. Mapped files took at most 65 MiB in the samples, so they are an unlikely cause.
+**Cost.** That of the partial fix.
 
-**Fix.** None was tried. A lower threshold for trimming would leave more headroom, but its effect cannot be shown without a run that exceeds
-the limit. A cap on direct memory would fail allocations on the replication path.
-
-**Cost.** None.
-
-**Test.** `scripts/resource-test`. No shorter trigger is known.
+**Test.** `BlockSeparatorsTest.scanOfAnEmptyPrecedingTableReadsNoCompactedWideRow`, expected to fail.

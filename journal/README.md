@@ -180,6 +180,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
 | [streamed-reader-fails-in-failover](bugs/streamed-reader-fails-in-failover.md) | A reader that runs on the coordinator can get 40001 in a failover | open |
+| [slow-majority-never-completes-takeover](bugs/slow-majority-never-completes-takeover.md) | Where a majority was slow, one takeover after another timed out | fixed |
 | [temporary-default-uses-recreated-sequence](bugs/temporary-default-uses-recreated-sequence.md) | A temporary table's dropped default returns with a new sequence of the same name | fixed |
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | fixed |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |

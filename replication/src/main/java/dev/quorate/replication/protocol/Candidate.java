@@ -216,6 +216,7 @@ final class Candidate implements ReplicaRole {
   /** Votes for this node in a new term; the requests go out while that vote is being written. */
   void startElection() {
     node.state.advanceTerm(node.state.getTerm() + 1);
+    node.failover.onTermStarted();
     node.state.setVote(node.nodeId);
     if (node.log.getLastLsn() == 0) {
       node.state.setBootstrapVoter(true);

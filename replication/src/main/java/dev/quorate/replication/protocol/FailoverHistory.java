@@ -13,6 +13,11 @@ import java.util.Set;
  * not know of its own failure. See journal/outage-bound.md.
  */
 final class FailoverHistory {
+  /** One faulty successor explains one failed term, so the back-off begins with the third term. */
+  private static final int MIN_BACKOFF_TERM_COUNT = 3;
+
+  private static final int OUTAGE_BOUND_IN_ELECTION_TIMEOUTS = 6;
+
   private final ReplicaContext node;
   private final Map<Integer, Long> failureMillisByNode = new HashMap<>();
   private final Set<Integer> failedCoordinatorIds = new HashSet<>();
@@ -21,6 +26,11 @@ final class FailoverHistory {
   private final Map<Integer, Long> failureMillisByCoordinator = new HashMap<>();
 
   private long lastWriteMillis;
+
+  /** The terms that this node has entered since it last saw one commit an event. */
+  private int uncommittedTermCount;
+
+  private long firstUncommittedTermMillis;
 
   FailoverHistory(ReplicaContext node) {
     this.node = node;
@@ -33,6 +43,27 @@ final class FailoverHistory {
       failedCoordinatorIds.add(nodeId);
       failureMillisByCoordinator.put(nodeId, node.nowMillis);
     }
+  }
+
+  void onTermStarted() {
+    if (uncommittedTermCount++ == 0) {
+      firstUncommittedTermMillis = node.nowMillis;
+    }
+  }
+
+  /** Records the commit of any event of the current term. */
+  void onTermCommitted() {
+    uncommittedTermCount = 0;
+  }
+
+  /**
+   * Returns true if several terms have failed and the outage has passed its bound. A majority is
+   * then probably slow, and short timeouts would only end each further takeover too.
+   */
+  boolean shouldBackOff() {
+    return uncommittedTermCount >= MIN_BACKOFF_TERM_COUNT
+        && node.nowMillis - firstUncommittedTermMillis
+            >= OUTAGE_BOUND_IN_ELECTION_TIMEOUTS * node.settings.electionTimeoutMillis();
   }
 
   /** Records the commit of an event that follows the opening event of the current term. */

@@ -100,6 +100,7 @@ final class ReplicaContext {
   /** Adopts {@code term} if it is new, as a follower with no coordinator. */
   void observeTerm(long term) {
     if (state.advanceTerm(term)) {
+      failover.onTermStarted();
       transitionTo(new Follower(this));
     }
   }
@@ -209,6 +210,9 @@ final class ReplicaContext {
   void advanceCommit(long lsn) {
     if (log.advanceCommit(lsn)) {
       diskTrusted = false;
+      if (log.getTerms().getPosition(lsn).term() == state.getTerm()) {
+        failover.onTermCommitted();
+      }
       if (log.getTerms().getPosition(lsn - 1).term() == state.getTerm()) {
         failover.onWriteCommitted();
       }

@@ -25,6 +25,9 @@ final class Watchdog {
   /** Extends the takeover's timeouts if commits were slow before it, as no node would do better. */
   private final long slowDiskAllowanceMillis;
 
+  /** Whether {@link FailoverHistory#shouldBackOff} held at the start of the term. */
+  private final boolean isBackedOff;
+
   private long receivedLsn;
 
   /** The sum of the stalls in an urgent takeover, which would otherwise each get a timeout. */
@@ -47,6 +50,7 @@ final class Watchdog {
     this.openingLsn = openingLsn;
     startMillis = node.nowMillis;
     probation = new Probation(node);
+    isBackedOff = node.failover.shouldBackOff();
     // A follower may learn of a commit only from the next heartbeat.
     long latencyMillis =
         node.commitLatency.getSustainedMillis() - 2 * node.settings.getHeartbeatIntervalMillis();
@@ -143,6 +147,9 @@ final class Watchdog {
   }
 
   private long chooseTimeoutMillis(boolean isPastTakeover, long normalMillis) {
+    if (isBackedOff) {
+      return normalMillis;
+    }
     long takeoverMillis = node.settings.electionTimeoutMillis();
     return isPastTakeover
         ? probation.chooseTimeoutMillis(takeoverMillis, normalMillis)
@@ -181,8 +188,7 @@ final class Watchdog {
     long syncedLsn = followers.getMajorityValue(log.getDurableLsn(), FollowerStream::getDurableLsn);
     boolean mayHaveHealthyMajority =
         !majorityStalled
-            && !blocksEveryMajority(
-                stalledCount + followers.countVoters(FollowerStream::isDisconnected));
+            && !blocksEveryMajority(stalledCount + followers.countVoters(this::isPresumedDown));
     syncTimer.update(
         nowMillis, commitLsn < writtenLsn && mayHaveHealthyMajority, commitLsn + syncedLsn);
 
@@ -212,6 +218,14 @@ final class Watchdog {
     }
     boolean delaysWrites = commitLsn < writtenLsn || nowMillis < backlogGraceEndMillis;
     commitTimer.update(nowMillis, delaysWrites && !majorityStalled, commitLsn + syncedLsn);
+  }
+
+  /**
+   * After several failed terms, a successor is unlikely to reach a voter that this one never has.
+   */
+  private boolean isPresumedDown(FollowerStream stream) {
+    return stream.isDisconnected()
+        || (isBackedOff && !stream.wasHeardWithin(node.nowMillis - startMillis));
   }
 
   private int countStalledDisks(long nowMillis) {

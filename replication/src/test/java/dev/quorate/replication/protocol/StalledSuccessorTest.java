@@ -126,6 +126,23 @@ class StalledSuccessorTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {600, 800, 1_000})
+  void bareMajorityWithOneSlowDiskResumesWrites(int syncMillis) {
+    Workload.start(scenario.cluster, 30);
+    scenario.getNode(5).kill();
+    scenario.getNode(4).setDiskLatency(syncMillis, syncMillis);
+    scenario.getNode(1).kill();
+    scenario.runFor(8_000);
+    int electionCount = scenario.getElectionCount();
+    long commitLsn = scenario.cluster.checker.getCommitLsn();
+
+    scenario.runFor(5_000);
+
+    assertThat(scenario.cluster.checker.getCommitLsn()).isGreaterThan(commitLsn);
+    assertThat(scenario.getElectionCount()).as(scenario.cluster::describe).isEqualTo(electionCount);
+  }
+
   /** Returns the ID of the successor, {@code delayMillis} after it became ready. */
   private int replaceCoordinator(Failure failure, int delayMillis) {
     Workload.start(scenario.cluster, 3);

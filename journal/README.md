@@ -146,6 +146,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [deferred-foreign-key-locks-early](bugs/deferred-foreign-key-locks-early.md) | A deferred foreign key locks its parent row at the statement | open |
 | [deferred-lock-failure-loses-savepoint](bugs/deferred-lock-failure-loses-savepoint.md) | A failed wait for a deferred lock aborts the whole transaction, despite a savepoint | open |
 | [differences-added-to-the-manual](bugs/differences-added-to-the-manual.md) | Some differences from PostgreSQL were documented instead of removed | open |
+| [empty-archive-forgets-its-start](bugs/empty-archive-forgets-its-start.md) | An archive that was interrupted before its first event began again later | fixed |
 | [empty-disk-hides-awaited-members](bugs/empty-disk-hides-awaited-members.md) | An empty node did not name the former members that it awaited | fixed |
 | [ignored-savepoint-error-undoes-rows](bugs/ignored-savepoint-error-undoes-rows.md) | With pgjdbc's autosave, an ignored error of setSavepoint undid earlier rows | fixed |
 | [interval-default-dumped-without-fields](bugs/interval-default-dumped-without-fields.md) | A dump changed the default of an interval column with fields | fixed |

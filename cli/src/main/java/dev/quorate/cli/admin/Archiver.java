@@ -90,16 +90,23 @@ final class Archiver implements Closeable {
     return cluster.connectToHost(host, NETWORK_TIMEOUT);
   }
 
-  /** Returns a follower that has the last archived event, or else the coordinator. */
+  /**
+   * Returns a follower that has the last archived event, or else the coordinator. An empty archive
+   * prefers a node that has its reported start, but can use any.
+   */
   private String chooseHost() throws IOException, SQLException {
     String coordinatorHost = null;
+    String trimmedHost = null;
     SQLException failure = null;
     List<String> failedHosts = new ArrayList<>();
     for (String host : hosts) {
       try (AdminConnection connection = connect(host)) {
         NodeStatus status = connection.fetchStatus();
         long lastLsn = openWriter(connection, status).getManifest().lastLsn();
-        if (lastLsn == 0 || status.firstLsn() <= lastLsn) {
+        if (lastLsn == 0
+            && getReportedNextLsn(connection.fetchBackupStatus()) < status.firstLsn()) {
+          trimmedHost = host;
+        } else if (lastLsn == 0 || status.firstLsn() <= lastLsn) {
           if (!StatusClient.isCoordinator(status)) {
             return host;
           }
@@ -112,6 +119,9 @@ final class Archiver implements Closeable {
     }
     if (coordinatorHost != null) {
       return coordinatorHost;
+    }
+    if (trimmedHost != null) {
+      return trimmedHost;
     }
     // A host may stay down for good, so a majority that lacks the event ends the archive.
     if (failure != null && failedHosts.size() * 2 >= hosts.size()) {
@@ -204,6 +214,11 @@ final class Archiver implements Closeable {
     ArchiveManifest manifest = output.getManifest();
     if (manifest.lastLsn() == 0) {
       BackupStatus status = connection.fetchBackupStatus();
+      long reportedLsn = getReportedNextLsn(status);
+      if (status.archive() != null && reportedLsn >= source.firstLsn()) {
+        // The backups since that report rely on it.
+        return reportedLsn;
+      }
       BackupStatus.LastBackup backup = status.lastBackup();
       if (backup != null && backup.replayLsn() >= source.firstLsn()) {
         LOGGER.info(
@@ -231,6 +246,12 @@ final class Archiver implements Closeable {
       }
     }
     return manifest.lastLsn() + 1;
+  }
+
+  /** Returns the {@code nextLsn} of the last {@link #reportPosition}, or the maximum if none. */
+  private static long getReportedNextLsn(BackupStatus status) {
+    BackupStatus.ArchivePosition position = status.archive();
+    return position == null ? Long.MAX_VALUE : position.lastLsn() + 1;
   }
 
   /**

@@ -243,6 +243,28 @@ class PointInTimeRecoveryIT {
   }
 
   @Test
+  void archiveThatWasInterruptedBeforeItsFirstEventKeepsItsStart() throws Exception {
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      // An archiver reports its position before it reads the log.
+      try (ArchiveWriter writer =
+          ArchiveWriter.open(archive, cluster.getStatus(1).orElseThrow().clusterId())) {
+        String archiveId = writer.getManifest().archiveId();
+        runSql(cluster, 1, "SELECT quorate_record_archive('" + archiveId + "', 0, 0)");
+      }
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)");
+      runCommand(cluster, "backup", backup.toString()).assertSuccess();
+      runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+      runCommand(cluster, "backup", directory.resolve("later").toString()).assertSuccess();
+      try (BackgroundCommand archiver = startArchiver(cluster)) {
+        waitUntilArchived(cluster, archiver);
+      }
+    }
+    long lastLsn = LogArchive.open(archive, _ -> {}).getLastLsn();
+    assertThat(restoreItems("restored", "--to-lsn=" + lastLsn)).isEqualTo("1,2");
+  }
+
+  @Test
   void refusesAnotherHistoryWithTheSameClusterIdAndTerm() throws Exception {
     try (LocalCluster cluster =
         AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {

@@ -486,6 +486,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [skip-locked-keeps-lock-of-deleted-row](bugs/skip-locked-keeps-lock-of-deleted-row.md) | SKIP LOCKED and NOWAIT kept the lock of a deleted row's key | fixed |
 | [skip-locked-omits-moved-row](bugs/skip-locked-omits-moved-row.md) | SKIP LOCKED omitted a row whose key had changed | fixed |
 | [slow-takeover-holds-writes-and-logins](bugs/slow-takeover-holds-writes-and-logins.md) | Writes and logins were held while a node applied the log after a failover | fixed |
+| [small-type-resolution-differences](bugs/small-type-resolution-differences.md) | Five narrow forms gave other values than PostgreSQL | fixed |
 | [sorted-values-view-does-not-restore](bugs/sorted-values-view-does-not-restore.md) | PostgreSQL's dump of a sorted VALUES view did not restore | fixed |
 | [sorted-view-reversed](bugs/sorted-view-reversed.md) | A correlated subquery got the rows of a sorted view in reverse order | fixed |
 | [spilled-joins-raise-resident-size](bugs/spilled-joins-raise-resident-size.md) | Spilled hash joins took a node's resident size past `--memory` | fixed |

@@ -76,6 +76,20 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A view of an earlier release can group by the left column",
+      withExceptions = AssertionError.class)
+  void viewMergesToTheColumnWithoutACast() {
+    session.execute(
+        """
+        CREATE VIEW weight AS
+          SELECT kg FROM (VALUES (2)) a (kg) JOIN (VALUES (2.00)) b (kg) USING (kg)
+        """);
+
+    assertThat(session.query("TABLE weight")).containsExactly("2.00");
+  }
+
+  @Test
   @ExpectedToFail("No call follows the last row")
   void setReturningFunctionCausesAnExtraVolatileCall() {
     session.execute("CREATE SEQUENCE counter");

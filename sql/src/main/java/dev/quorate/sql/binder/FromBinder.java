@@ -26,6 +26,7 @@ import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.VirtualTable;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.SequenceState;
 import java.util.ArrayList;
@@ -352,7 +353,12 @@ final class FromBinder {
       conditions.add(operators.applyOperator("=", leftColumn.value(), rightColumn.value()));
       columns.add(
           switch (join.type()) {
-            case INNER, LEFT -> leftColumn.withValue(values.get(0));
+            case INNER ->
+                prefersRightColumn(
+                        leftColumn.value().type(), rightColumn.value().type(), values.get(0).type())
+                    ? rightColumn
+                    : leftColumn.withValue(values.get(0));
+            case LEFT -> leftColumn.withValue(values.get(0));
             case RIGHT -> rightColumn.withValue(values.get(1));
             case FULL -> BoundColumn.of(name, new Coalesce(values.get(0).type(), values));
           });
@@ -360,6 +366,18 @@ final class FromBinder {
     columns.addAll(leftColumns);
     columns.addAll(rightColumns);
     return conditions;
+  }
+
+  /**
+   * PostgreSQL's inner join merges to the side that needs no cast, which shows in the types whose
+   * equal values can differ. A stored GROUP BY or DISTINCT may be valid only with the left side.
+   */
+  private boolean prefersRightColumn(DataType left, DataType right, DataType common) {
+    return (common.is(Types.NUMERIC) || common.is(Types.BPCHAR) || common.is(Types.INTERVAL))
+        && right.is(common)
+        && right.getTypmod() < 0
+        && !(left.is(common) && left.getTypmod() < 0)
+        && !statement.literals.isInStoredText();
   }
 
   private BoundColumn removeColumn(List<BoundColumn> columns, String name, String side) {

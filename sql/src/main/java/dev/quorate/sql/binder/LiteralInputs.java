@@ -50,6 +50,10 @@ final class LiteralInputs {
     }
   }
 
+  boolean isInStoredText() {
+    return context.isForStoredExpressions();
+  }
+
   /**
    * Returns the value of {@code text}. Plans are specific to a time zone and a search path but
    * outlive a transaction, so input that reads the clock is converted by each execution.

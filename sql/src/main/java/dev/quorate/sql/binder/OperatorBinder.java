@@ -149,12 +149,14 @@ final class OperatorBinder {
       return Junction.create(expr.negated(), tests);
     }
     List<Scalar> values = expressions.bindAll(expr.values());
-    // The values that read no column form one array. The others are compared one by one.
+    // The values that read no column of this query level get a common type. Those that read no
+    // column at all form one array, and the others are compared one by one.
+    List<Scalar> commonValues = values.stream().filter(scope::readsOnlyOuterColumns).toList();
+    DataType elementType =
+        commonValues.size() > 1 ? findElementType(operand.getFirst(), commonValues) : null;
     List<Scalar> fixedValues =
         values.stream().filter(value -> Scalars.getSlots(value).isEmpty()).toList();
-    DataType elementType =
-        fixedValues.size() > 1 ? findElementType(operand.getFirst(), fixedValues) : null;
-    if (elementType != null) {
+    if (elementType != null && !fixedValues.isEmpty()) {
       if (scope.statement.implicitCasts != null) {
         scope.statement.implicitCasts.recordArrayList(expr);
       }
@@ -165,7 +167,13 @@ final class OperatorBinder {
       tests.add(compareWithArray(symbol, expr.negated(), operand.getFirst(), array));
       values.removeIf(value -> Scalars.getSlots(value).isEmpty());
     }
-    values.forEach(value -> tests.add(applyOperator(symbol, operand.getFirst(), value)));
+    for (Scalar value : values) {
+      Scalar typed =
+          elementType != null && scope.readsOnlyOuterColumns(value)
+              ? coercions.coerce(value, elementType, CastContext.IMPLICIT)
+              : value;
+      tests.add(applyOperator(symbol, operand.getFirst(), typed));
+    }
     return Junction.create(expr.negated(), tests);
   }
 

@@ -11,6 +11,7 @@ import dev.quorate.sql.expression.Case;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.type.Types;
@@ -108,6 +109,17 @@ public final class Scope {
   /** The text of a view was valid when it was created, whatever has been renamed since. */
   private boolean isInView() {
     return resolver != statement.resolver || statement.resolvedNames != null;
+  }
+
+  /** Returns whether each slot that {@code value} reads is a column of an enclosing query. */
+  boolean readsOnlyOuterColumns(Scalar value) {
+    BitSet localSlots = Scalars.getSlots(value);
+    for (Scope outer = parent; outer != null && !localSlots.isEmpty(); outer = outer.parent) {
+      for (Source source : outer.sources) {
+        localSlots.andNot(Scalars.getSlots(BoundColumn.getValues(source.columns())));
+      }
+    }
+    return localSlots.isEmpty();
   }
 
   @Nullable CteBinding findCte(String name) {

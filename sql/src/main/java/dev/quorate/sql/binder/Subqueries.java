@@ -7,7 +7,6 @@ import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.Subquery;
-import java.util.BitSet;
 import java.util.List;
 
 /** Binds the subqueries that appear in expressions. */
@@ -73,13 +72,7 @@ final class Subqueries {
         || (scope.clause != Clause.SELECT && scope.clause != Clause.WHERE)) {
       return subquery;
     }
-    BitSet localSlots = Scalars.getSlots(subquery);
-    for (Scope outer = scope.parent; outer != null; outer = outer.parent) {
-      for (Source source : outer.sources) {
-        localSlots.andNot(Scalars.getSlots(BoundColumn.getValues(source.columns())));
-      }
-    }
-    return localSlots.isEmpty()
+    return scope.readsOnlyOuterColumns(subquery)
         ? subquery.withRunCounter(scope.level.requireRunCounter(scope.statement.slots))
         : subquery;
   }

@@ -6,6 +6,7 @@ import dev.quorate.sql.function.FunctionDefinition.Kind;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.Types;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -66,8 +67,11 @@ final class GeneralAggregates {
             Kind.AGGREGATE,
             types -> {
               DataType type = ComparisonOperators.requireComparable(types.getFirst());
+              // Of equal values, PostgreSQL keeps the first bpchar, and the last of other types.
+              int minimumOrder = type.is(Types.BPCHAR) ? 0 : 1;
               BinaryOperator<Object> combiner =
-                  (left, right) -> direction * type.compare(left, right) > 0 ? left : right;
+                  (left, right) ->
+                      direction * type.compare(left, right) >= minimumOrder ? left : right;
               return (Implementation.Aggregate) _ -> new FoldingAccumulator(combiner);
             });
   }

@@ -99,8 +99,8 @@ final class DateTimeParser {
         ? ZonedTimes.fromLocalTime(localTime, context)
         : ZonedTimes.create(
             localTime,
-            TimeZones.getOffsetSeconds(
-                getTimestamp(), zone != null ? zone : context.getTimeZone()));
+            TimeZones.getLocalOffsetSeconds(
+                getLocalTimestamp(), zone != null ? zone : context.getTimeZone()));
   }
 
   long getLocalTimestamp() {

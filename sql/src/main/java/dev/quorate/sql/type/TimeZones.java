@@ -96,14 +96,19 @@ public final class TimeZones {
     if (!DateTimes.isFinite(local)) {
       return local;
     }
+    return DateTimes.addMicroseconds(
+        local, -getLocalOffsetSeconds(local, zone) * DateTimes.MICROSECONDS_PER_SECOND);
+  }
+
+  /** Returns the offset with which {@link #fromLocal} reads the finite time {@code local}. */
+  static int getLocalOffsetSeconds(long local, ZoneId zone) {
     LocalDateTime dateTime = LocalDateTime.ofInstant(DateTimes.toInstant(local), ZoneOffset.UTC);
     ZoneOffsetTransition transition = zone.getRules().getTransition(dateTime);
     ZoneOffset offset =
         transition != null && transition.isOverlap()
             ? transition.getOffsetAfter()
             : zone.getRules().getOffset(dateTime);
-    return DateTimes.addMicroseconds(
-        local, -offset.getTotalSeconds() * DateTimes.MICROSECONDS_PER_SECOND);
+    return offset.getTotalSeconds();
   }
 
   /** Appends a sign and hours, then minutes and seconds as needed or as {@code hasMinutes} asks. */

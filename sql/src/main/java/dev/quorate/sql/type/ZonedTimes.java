@@ -33,9 +33,7 @@ public final class ZonedTimes {
     ZoneId zone = context.getTimeZone();
     long today = DateTimes.getDate(TimeZones.toLocal(context.getTransactionTimestamp(), zone));
     return create(
-        time,
-        TimeZones.getOffsetSeconds(
-            TimeZones.fromLocal(DateTimes.createTimestamp(today, time), zone), zone));
+        time, TimeZones.getLocalOffsetSeconds(DateTimes.createTimestamp(today, time), zone));
   }
 
   /** Returns the microseconds since midnight UTC, which may be negative or exceed a day. */

@@ -31,3 +31,38 @@ SELECT interval '1-10-3 days'
   ERROR 22007
 SELECT interval '-1-2-3'
   ERROR 22007
+-- Which of several equal values, or of several types and offsets, is used.
+SELECT kg FROM (VALUES (2)) a (kg) JOIN (VALUES (2.00)) b (kg) USING (kg)
+  2.00
+SELECT kg FROM (VALUES (2)) a (kg) LEFT JOIN (VALUES (2.00)) b (kg) USING (kg)
+  2
+SELECT kg FROM (VALUES (2)) a (kg) JOIN (VALUES (2::numeric(5, 2))) b (kg) USING (kg)
+  2
+SELECT kg FROM (VALUES (2.0)) a (kg) JOIN (VALUES (2.00)) b (kg) USING (kg)
+  2.0
+SELECT kg, count(*) FROM (VALUES (2::numeric(5, 1))) a (kg) NATURAL JOIN (VALUES (2.00)) b (kg) GROUP BY kg
+  2.00|1
+SELECT octet_length(code) FROM (VALUES ('a'::char(3))) a (code) JOIN (VALUES ('a'::bpchar)) b (code) USING (code)
+  1
+SELECT span FROM (VALUES ('1 day'::interval(0))) a (span) JOIN (VALUES (interval '24 hours')) b (span) USING (span)
+  24:00:00
+SELECT (SELECT count(*) FROM (VALUES (0.1::real)) s (kg) WHERE kg IN (a, b)) FROM (VALUES (0.1, 0.2)) o (a, b)
+  1
+SELECT (SELECT count(*) FROM (VALUES (0.1::real)) s (kg) WHERE kg NOT IN (0.1, b)) FROM (VALUES (0.1, 0.2)) o (a, b)
+  0
+SELECT (SELECT count(*) FROM (VALUES (0.1::real, 0.2)) s (kg, b) WHERE kg IN (a, b)) FROM (VALUES (0.1)) o (a)
+  0
+SELECT (SELECT '1' IN (a, b)), (SELECT '1.5' IN (a, c)) FROM (VALUES (2, '1', 1.5)) o (a, b, c)
+  t|t
+SELECT count(*) FROM (VALUES (0.1::real)) s (kg) JOIN (VALUES (0.1, 0.2)) o (a, b) ON kg IN (a, b)
+  0
+SELECT found FROM (VALUES (0.1, 0.2)) o (a, b), LATERAL (SELECT 0.1::real IN (a, b)) s (found)
+  t
+SELECT found FROM (VALUES (0.1, 0.2)) o (a, b), unnest(ARRAY[0.1::real IN (a, b)]) found
+  f
+SELECT octet_length(max(c)), octet_length(min(c)), max(n), min(n) FROM (VALUES ('a '::bpchar, 1.0), ('a', 1.00)) v (c, n)
+  2|2|1.00|1.00
+SELECT NULL::int = ANY (ARRAY[a]), NULL::int = ALL (ARRAY['{}'::int[]]), NULL::int = ANY (ARRAY[b]) FROM (VALUES ('{}'::int[], ARRAY[1])) v (a, b)
+  f|t|NULL
+SELECT '2024-03-10 02:30 America/New_York'::timetz, '2024-11-03 01:30 America/New_York'::timetz
+  02:30:00-05|01:30:00-05

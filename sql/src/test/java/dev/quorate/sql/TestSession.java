@@ -206,6 +206,11 @@ public final class TestSession implements AutoCloseable {
     } catch (WouldBlockException wait) {
       if (wait.getReadiness() != null) {
         wait.getReadiness().exceptionally(_ -> null).join();
+        if (transaction.isReadOnly()) {
+          // A wait for the last commit to be applied must not select a custom plan.
+          state.restore(checkpoint);
+          return run(statement, parameters, copyInput);
+        }
       }
       transaction.setBlocking(true);
       return runAttempts(statement, parameters, copyInput, checkpoint);

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -642,9 +641,6 @@ class JdbcWrapperIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rollback could not undo a deferred setSchema",
-      withExceptions = SQLException.class)
   void schemaResetDuringAnOutageSucceedsAfterARolledBackSchema() throws Exception {
     try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
         Connection connection =
@@ -660,6 +656,47 @@ class JdbcWrapperIT {
       proxy.setRefusesConnections(false);
 
       assertThat(connection.getSchema()).isEqualTo("pg_catalog");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rollback, false, public",
+    "rollback, true, public",
+    "commit, false, public",
+    "commit, true, pg_catalog",
+    "setAutoCommit, false, pg_catalog",
+    "setAutoCommit, true, pg_catalog"
+  })
+  void deferredSchemaEndsWithItsTransaction(
+      String endingCall, boolean reconnectsFirst, String expectedSchema) throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection =
+            DriverManager.getConnection(
+                getUrl("127.0.0.1:" + proxy.getPort()) + "&socketTimeout=30&failoverTimeout=0")) {
+      connection.setAutoCommit(false);
+      proxy.setRefusesConnections(true);
+      breakSocket(connection);
+      connection.setSchema("pg_catalog");
+      if (reconnectsFirst) {
+        proxy.setRefusesConnections(false);
+        assertThat(connection.getSchema()).isEqualTo("pg_catalog");
+      }
+
+      if (endingCall.equals("rollback")) {
+        connection.rollback();
+      } else if (endingCall.equals("setAutoCommit")) {
+        connection.setAutoCommit(true);
+      } else if (reconnectsFirst) {
+        connection.commit();
+      } else {
+        assertSqlState("08001", connection::commit);
+      }
+      proxy.setRefusesConnections(false);
+
+      assertThat(connection.getSchema()).isEqualTo(expectedSchema);
+      breakSocket(connection);
+      assertThat(connection.getSchema()).isEqualTo(expectedSchema);
     }
   }
 

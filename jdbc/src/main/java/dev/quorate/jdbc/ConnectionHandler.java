@@ -92,6 +92,12 @@ final class ConnectionHandler implements Invocation.Handler {
   /** A reset call reached no node and was deferred. No connection has been attempted since. */
   private boolean isOutageUnreported;
 
+  /**
+   * A deferred {@code setSchema} that begins a transaction. It is null while there is a physical
+   * connection or autocommit is on, and ends with its transaction as if it had reached a node.
+   */
+  private @Nullable Invocation pendingSchemaCall;
+
   private boolean hasHoldableCursor;
 
   /** A statement with a fetch size has run since the last commit. */
@@ -155,8 +161,8 @@ final class ConnectionHandler implements Invocation.Handler {
   }
 
   /**
-   * Records {@code call} for the next physical connection. Returns false if it would be part of a
-   * transaction, or if pgjdbc would refuse its value, which would then fail every reconnection.
+   * Records {@code call} for the next physical connection. Returns false for a rollback, or if
+   * pgjdbc would refuse its value, which would then fail every reconnection.
    */
   private boolean tryDeferResetCall(Invocation call) {
     boolean isDeferrable =
@@ -164,17 +170,21 @@ final class ConnectionHandler implements Invocation.Handler {
           case "rollback" -> false;
           case "setTransactionIsolation" -> ISOLATION_LEVELS.contains(call.getFirstArgument());
           case "setNetworkTimeout" -> (int) Objects.requireNonNull(call.arguments()[1]) >= 0;
-          case "setSchema" ->
-              (autoCommit || settings.replacesCommittedSchema(call))
-                  && String.valueOf(call.getFirstArgument()).indexOf('\0') < 0;
+          case "setSchema" -> String.valueOf(call.getFirstArgument()).indexOf('\0') < 0;
           default -> true;
         };
     if (isDeferrable && call.getName().startsWith("set")) {
       switch (call.getName()) {
         case "setAutoCommit" -> autoCommit = Boolean.TRUE.equals(call.getFirstArgument());
+        case "setSchema" -> pendingSchemaCall = call;
         case "setNetworkTimeout" -> settings.record(limitNetworkTimeout(call), false);
         default -> settings.record(call, false);
       }
+    }
+    if (pendingSchemaCall != null
+        && (autoCommit || settings.replacesCommittedSchema(pendingSchemaCall))) {
+      settings.record(pendingSchemaCall, false);
+      pendingSchemaCall = null;
     }
     return isDeferrable;
   }
@@ -241,6 +251,11 @@ final class ConnectionHandler implements Invocation.Handler {
       try {
         settings.applyTo(current.connection());
         current.connection().setAutoCommit(autoCommit);
+        if (pendingSchemaCall != null) {
+          pendingSchemaCall.invokeOn(current.connection());
+          settings.record(pendingSchemaCall, true);
+          pendingSchemaCall = null;
+        }
       } catch (SQLException e) {
         current.connection().close();
         throw e;
@@ -572,7 +587,12 @@ final class ConnectionHandler implements Invocation.Handler {
       endLostTransaction();
       throw SqlErrors.createRolledBack(null);
     }
-    BaseConnection physical = getPhysical();
+    BaseConnection physical;
+    try {
+      physical = getPhysical();
+    } finally {
+      pendingSchemaCall = null;
+    }
     // COMMIT rolls back a transaction in which a statement has failed, and reports no error.
     boolean canCommit = physical.getTransactionState() == TransactionState.OPEN;
     boolean committed = false;
@@ -626,6 +646,8 @@ final class ConnectionHandler implements Invocation.Handler {
       endLostTransaction();
     } else if (node != null || closed || autoCommit) {
       rollbackPhysical(getPhysical());
+    } else {
+      pendingSchemaCall = null;
     }
   }
 

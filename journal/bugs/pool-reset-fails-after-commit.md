@@ -16,7 +16,7 @@ The next new work gets 40001 with a chained 08003, on which the pool evicts the 
 
 A connection without that state stays open. If a reset call between transactions reaches no node, it is recorded for the next physical
 connection, and so are the reset calls that follow it, without a further wait. The next `isValid` returns false, so that a pool replaces the
-connection. A value that pgjdbc refuses still gets 08001, since it would fail every reconnection, as does a `setSchema` that [would begin a transaction](pool-schema-reset-fails-after-commit.md).
+connection. A value that pgjdbc refuses still gets 08001, since it would fail every reconnection. A `setSchema` that would begin a transaction is [deferred as part of it](pool-schema-reset-fails-after-commit.md).
 Closing the connection was rejected, because one outside a pool would then not outlive an outage.
 
 **Cost.** Such a setter no longer reports the closure or the outage itself. A transaction that begins with one can wait twice

@@ -138,8 +138,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 
 | Entry | Bug | Status |
 |---|---|---|
-| [automatic-savepoint-meets-failover](bugs/automatic-savepoint-meets-failover.md) | An automatic SAVEPOINT that is the first to meet a failover fails | open |
-| [canceled-rollback-fails-next-statement](bugs/canceled-rollback-fails-next-statement.md) | The 57014 of a ROLLBACK TO reaches the next statement | open |
+| [automatic-savepoint-meets-failover](bugs/automatic-savepoint-meets-failover.md) | An automatic SAVEPOINT that is the first to meet a failover fails | fixed |
+| [canceled-rollback-fails-next-statement](bugs/canceled-rollback-fails-next-statement.md) | The 57014 of a ROLLBACK TO reaches the next statement | fixed |
 | [collection-pause-causes-election](bugs/collection-pause-causes-election.md) | A pause of G1 can cause an election in the resource mix | open |
 | [coordinator-exceeds-memory-in-the-mix](bugs/coordinator-exceeds-memory-in-the-mix.md) | Scans next to a wide table can take a node past `--memory` | open |
 | [declare-runs-side-effects](bugs/declare-runs-side-effects.md) | DECLARE ran side effects with no FETCH | open |
@@ -292,6 +292,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [getter-reports-commit-as-rolled-back](bugs/getter-reports-commit-as-rolled-back.md) | A getter threw 40001 after a resolved commit | fixed |
 | [handler-hides-refused-write](bugs/handler-hides-refused-write.md) | An exception handler hid a write that a stale snapshot refused | fixed |
 | [health-omits-awaited-former-members](bugs/health-omits-awaited-former-members.md) | A voter that could not stand did not name the nodes that it awaited | fixed |
+| [held-cursor-tag-precedes-error](bugs/held-cursor-tag-precedes-error.md) | DECLARE WITH HOLD sent its command tag before its error | fixed |
 | [held-rows-exhaust-heap](bugs/held-rows-exhaust-heap.md) | Concurrent queries that each held a wide row exhausted the heap | fixed |
 | [idle-hours-delay-key-expiry](bugs/idle-hours-delay-key-expiry.md) | Hours without a write did not count toward the expiry of idempotency keys | fixed |
 | [implicit-block-simulation-needs-quorum](bugs/implicit-block-simulation-needs-quorum.md) | A simulation demanded a commit from a cluster without a quorum | fixed |
@@ -447,6 +448,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [recover-claims-no-change](bugs/recover-claims-no-change.md) | recover said that nothing was changed after it cut a log | fixed |
 | [recursive-reference-rules](bugs/recursive-reference-rules.md) | Recursive queries did not follow PostgreSQL's rules for a self-reference | fixed |
 | [removed-member-keeps-temporary-tables](bugs/removed-member-keeps-temporary-tables.md) | A removed member's temporary tables were never freed | fixed |
+| [refused-admission-at-savepoint](bugs/refused-admission-at-savepoint.md) | A failed admission at a savepoint was thought to lose earlier statements | refuted |
+| [refused-savepoint-preparation-is-silent](bugs/refused-savepoint-preparation-is-silent.md) | A refused Parse or Bind of a savepoint command was not reported at COMMIT | fixed |
 | [rename-breaks-temporary-expressions](bugs/rename-breaks-temporary-expressions.md) | Another session's rename changed the meaning of a temporary table's expression | fixed |
 | [rename-breaks-whole-row-expression](bugs/rename-breaks-whole-row-expression.md) | A rename broke a table whose CHECK or index used its whole row | fixed |
 | [rename-takes-no-table-lock](bugs/rename-takes-no-table-lock.md) | ALTER TABLE ... RENAME TO took no table lock, so a rename-and-copy migration lost commits | fixed |

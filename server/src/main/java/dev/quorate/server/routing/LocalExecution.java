@@ -366,11 +366,12 @@ final class LocalExecution {
             || (rebuildCount > 0 && effects.readsRows() && !effects.writesRows())
             || (record.hasDeferredRowLocks()
                 && (effects.readsRows() || step.hasProvisionalValues()));
-    // An answered step's error aborts the whole transaction, but ROLLBACK TO must undo a 55P03.
+    // An answered step's error aborts the whole transaction, but ROLLBACK TO must undo a timeout.
     boolean mayTimeOutInSavepoint =
         effects.writesRows()
             && record.hasSavepoints()
-            && session.getSettings().getLockTimeoutMillis() > 0;
+            && (session.getSettings().getLockTimeoutMillis() > 0
+                || session.getSettings().getStatementTimeoutMillis() > 0);
     if (reportsLock
         || mayTimeOutInSavepoint
         || (followsRowLock && (!effects.writesRows() || reply.countRows() > 0))) {

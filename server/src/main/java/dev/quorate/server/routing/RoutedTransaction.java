@@ -64,6 +64,9 @@ public final class RoutedTransaction {
   /** What a session that begins just after an outage has probably lost on the node that failed. */
   private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A savepoint command that takes longer probably waits for a deferred lock or a coordinator. */
+  private static final long SAVEPOINT_CANCEL_DELAY_MILLIS = 250;
+
   private final SessionState session;
   private final Routes routes;
   private final LocalBackend replicaBackend;
@@ -71,6 +74,9 @@ public final class RoutedTransaction {
 
   private State state = State.IDLE;
   private @Nullable CompletableFuture<?> pendingStart;
+
+  /** The result of the last {@link #submitWithCancelDelay}. */
+  private CompletableFuture<Reply> savepointReply = COMPLETED;
 
   /** Present in states {@code LOCAL} and {@code STALE}. */
   private @Nullable LocalExecution local;
@@ -163,6 +169,33 @@ public final class RoutedTransaction {
         : 0;
   }
 
+  /** Returns a savepoint as the reply's value. See {@link #submitOrStart}. */
+  public CompletableFuture<Reply> createSavepoint(boolean expectsNoWrites) {
+    return submitWithCancelDelay(() -> submitOrStart(Step.CREATE_SAVEPOINT, expectsNoWrites));
+  }
+
+  public CompletableFuture<Reply> rollBackToSavepoint(int savepoint) {
+    return submitWithCancelDelay(() -> submit(new Request.RollbackToSavepoint(savepoint)));
+  }
+
+  /**
+   * A client cannot recover from the failure of a savepoint command, so a cancel or timeout applies
+   * to {@code submission} only after {@link #SAVEPOINT_CANCEL_DELAY_MILLIS}.
+   */
+  private CompletableFuture<Reply> submitWithCancelDelay(
+      Supplier<CompletableFuture<Reply>> submission) {
+    SqlException reason = link.getInterruptReason();
+    boolean isCanceled = reason != null && isCancelOrTimeout(reason);
+    if (isCanceled) {
+      link.setInterruptReason(null);
+    }
+    savepointReply = submission.get();
+    if (isCanceled) {
+      interrupt(requireNonNull(reason));
+    }
+    return savepointReply;
+  }
+
   /** Runs a query that misses the writes since {@code savepoint}. It needs {@link #isReadWrite}. */
   public CompletableFuture<Reply> submitAtSavepoint(Request.Execute request, int savepoint) {
     return dispatch(request, false, step -> step.withSavepoint(savepoint));
@@ -207,7 +240,7 @@ public final class RoutedTransaction {
   }
 
   /** Requests that the coordinator has started early get their own replies first. */
-  private boolean isInterrupted() {
+  public boolean isInterrupted() {
     return link.getInterruptReason() != null && !link.hasPrefetched();
   }
 
@@ -371,6 +404,26 @@ public final class RoutedTransaction {
    * one until {@link #resetInterrupt}. A suspended statement fails only if it is resumed meanwhile.
    */
   public void interrupt(SqlException reason) {
+    CompletableFuture<Reply> pending = savepointReply;
+    if (pending.isDone() || !isCancelOrTimeout(reason)) {
+      applyInterrupt(reason);
+      return;
+    }
+    var _ =
+        routes
+            .awaitDelay(SAVEPOINT_CANCEL_DELAY_MILLIS)
+            .thenRun(() -> {
+              if (!pending.isDone() && link.getInterruptReason() == null) {
+                applyInterrupt(reason);
+              }
+            });
+  }
+
+  private boolean isCancelOrTimeout(SqlException reason) {
+    return reason.getState() == SqlState.QUERY_CANCELED && !isClosed;
+  }
+
+  private void applyInterrupt(SqlException reason) {
     link.setInterruptReason(reason);
     if (pendingStart != null) {
       pendingStart.completeExceptionally(reason);

@@ -201,7 +201,11 @@ final class MessageHandler {
               : dispatcher.analyze(parsed);
         })
         .thenAccept(prepared -> {
-          session.statements.add(name, prepared);
+          try {
+            session.statements.add(name, prepared);
+          } catch (RuntimeException refusal) {
+            throw session.block.keepSavepointError(prepared.getStatement(), refusal);
+          }
           output.writeSignal(BackendEncoder.Signal.PARSE_COMPLETE);
         });
   }
@@ -245,7 +249,11 @@ final class MessageHandler {
         () -> {
           Portal portal = new Portal(prepared, parameters, bind.resultFormats());
           portal.boundSettings = session.state.getSettings();
-          session.portals.add(bind.portalName(), portal);
+          try {
+            session.portals.add(bind.portalName(), portal);
+          } catch (RuntimeException refusal) {
+            throw session.block.keepSavepointError(prepared.getStatement(), refusal);
+          }
           dispatcher.boundQueries.addPortal(bind.portalName(), portal);
           output.writeSignal(BackendEncoder.Signal.BIND_COMPLETE);
           return Steps.DONE;

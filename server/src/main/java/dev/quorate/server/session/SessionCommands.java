@@ -289,7 +289,11 @@ final class SessionCommands {
           cursor.postponedStart = () -> startCursor(cursor, declare, false);
           return completedFuture(null);
         })
-        .thenCompose(_ -> session.output.complete("DECLARE CURSOR"));
+        // The commit computes the remaining rows, and its error must replace the tag.
+        .thenCompose(_ ->
+            Steps.runAfter(
+                declare.hold() && options.isLast() ? session.block.finishImplicit() : Steps.DONE,
+                () -> session.output.complete("DECLARE CURSOR")));
   }
 
   private static void checkCursorQuery(SessionStatement.DeclareCursor declare, SqlStatement query) {

@@ -251,9 +251,13 @@ final class StatementDispatcher {
     }
     session.block.checkAllowed(statement);
     return statement.getKind() == StatementKind.TRANSACTION_CONTROL
-            && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint savepoint
+            && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint
         ? session.block.runSavepointStep(
-            savepoint.name(), () -> prepareAndExecute(portal, statement, options))
+            statement,
+            () ->
+                Steps.runAfter(
+                    session.block.deferFailure(pendingPortals.prepareFor(portal)),
+                    () -> execute(portal, statement, options)))
         : prepareAndExecute(portal, statement, options);
   }
 

@@ -3,7 +3,6 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
-import dev.quorate.server.execution.Request;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.SessionStatement;
@@ -76,7 +75,7 @@ final class TransactionBlock {
    * Why the last SAVEPOINT or ROLLBACK TO did not take effect. Drivers assume that neither fails,
    * as in PostgreSQL, and take COMMIT's tag ROLLBACK for success, so COMMIT reports it. They ignore
    * errors of ROLLBACK TO and of the RELEASE after it, so those report success, and the next other
-   * statement fails instead. It also holds an error of {@link #closePortalBeforeStatement}.
+   * statement fails instead. It also holds an error of {@link #deferFailure}.
    */
   private @Nullable SqlException savepointError;
 
@@ -121,7 +120,7 @@ final class TransactionBlock {
         default -> {
           SqlException error = savepointError;
           if (state != State.FAILED) {
-            throw Objects.requireNonNull(error);
+            throw convertKeptError(Objects.requireNonNull(error));
           }
           if (error != null) {
             // The client has ignored the error. pgjdbc answers 25P02 with a rollback to its last
@@ -134,6 +133,18 @@ final class TransactionBlock {
         }
       }
     }
+  }
+
+  /** Returns what a statement reports for {@code keptError}: 57014 only if it is interrupted. */
+  private SqlException convertKeptError(SqlException keptError) {
+    if (keptError.getState() != SqlState.QUERY_CANCELED || transaction.isInterrupted()) {
+      return keptError;
+    }
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was aborted because an earlier command was interrupted")
+        .with(SqlException.Field.DETAIL, "Its error was: " + keptError.getMessage() + ".")
+        .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
   }
 
   /** Reads the clock for all statements of a simple query, which share one timestamp. */
@@ -245,29 +256,49 @@ final class TransactionBlock {
    * portal started after every savepoint, so any rollback undoes it, and may discard the error.
    */
   CompletableFuture<?> closePortalBeforeStatement(String name) {
-    CompletableFuture<?> closed = portals.close(name);
-    if (state != State.EXPLICIT || closed.state() == Future.State.SUCCESS) {
-      return closed;
+    return deferFailure(portals.close(name));
+  }
+
+  /**
+   * In an explicit block, leaves an error of {@code step} to the next statement. The work of
+   * SAVEPOINT needs that: after its error, pgjdbc and psql skip the COMMIT or ROLLBACK that
+   * follows, and psqlODBC rolls back and continues in a new transaction.
+   */
+  CompletableFuture<?> deferFailure(CompletableFuture<?> step) {
+    if (state != State.EXPLICIT || step.state() == Future.State.SUCCESS) {
+      return step;
     }
-    return closed.exceptionally(failure -> {
+    return step.exceptionally(failure -> {
       deferError(Errors.toSqlException(failure));
       return null;
     });
   }
 
-  /**
-   * Runs {@code step}, which is all the work of SAVEPOINT {@code name}, and keeps its error for
-   * COMMIT.
-   */
-  CompletableFuture<?> runSavepointStep(String name, Supplier<CompletableFuture<?>> step) {
+  /** Runs {@code step}, which executes the SAVEPOINT {@code statement}, and keeps its error. */
+  CompletableFuture<?> runSavepointStep(
+      SqlStatement statement, Supplier<CompletableFuture<?>> step) {
     return Steps.DONE
         .thenCompose(_ -> step.get())
         .exceptionally(failure -> {
-          SqlException error = Errors.toSqlException(failure);
-          savepointError = error;
-          invalidateSavepoint(name, error);
-          throw error;
+          throw keepSavepointError(statement, failure);
         });
+  }
+
+  /**
+   * Returns the error for {@code failure}, and keeps it for COMMIT if {@code statement} is
+   * SAVEPOINT or ROLLBACK TO.
+   */
+  SqlException keepSavepointError(@Nullable SqlStatement statement, Throwable failure) {
+    SqlException error = Errors.toSqlException(failure);
+    switch (statement == null ? null : statement.getSyntaxTree()) {
+      case TransactionStatement.Savepoint savepoint -> {
+        savepointError = error;
+        invalidateSavepoint(savepoint.name(), error);
+      }
+      case TransactionStatement.RollbackToSavepoint _ -> savepointError = error;
+      case null, default -> {}
+    }
+    return error;
   }
 
   /**
@@ -312,7 +343,7 @@ final class TransactionBlock {
       case TransactionStatement.Commit commit -> {
         if (savepointError != null) {
           state = State.IMPLICIT;
-          throw savepointError;
+          throw convertKeptError(savepointError);
         }
         yield end(state != State.FAILED, commit.chain());
       }
@@ -381,14 +412,17 @@ final class TransactionBlock {
                 session.getSessionSettings(),
                 savepoints.isEmpty() ? settingsAtStart : savepoints.getLast().settings());
     memory.resize(session.getSessionSettings(), totalBytes);
-    return portals
-        .drainRunning()
-        .thenCompose(_ ->
-            savepointError != null
-                ? CompletableFuture.completedFuture(Reply.COMPLETE)
-                : transaction.submitOrStart(Request.Step.CREATE_SAVEPOINT, session.isReadOnly()))
-        .thenCompose(reply -> {
-          int position = (int) reply.requireSuccess().value();
+    CompletableFuture<Reply> created =
+        portals
+            .drainRunning()
+            .thenCompose(_ ->
+                savepointError != null
+                    ? CompletableFuture.completedFuture(Reply.COMPLETE)
+                    : transaction.createSavepoint(session.isReadOnly()))
+            .thenApply(Reply::requireSuccess);
+    return deferFailure(created)
+        .thenCompose(_ -> {
+          int position = savepointError != null ? 0 : (int) created.resultNow().value();
           savepoints.add(
               new Savepoint(
                   name,
@@ -412,7 +446,7 @@ final class TransactionBlock {
             savepoint.error() != null
                 ? CompletableFuture.completedFuture(
                     Reply.createFailure(Reply.Status.FAILED, savepoint.error()))
-                : transaction.submit(new Request.RollbackToSavepoint(savepoint.position())))
+                : transaction.rollBackToSavepoint(savepoint.position()))
         .thenCompose(reply -> {
           deferError(reply.error());
           savepoints.subList(index + 1, savepoints.size()).clear();

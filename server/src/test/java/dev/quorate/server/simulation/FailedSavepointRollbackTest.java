@@ -72,19 +72,21 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"earlier, C(COMMIT), 9", "later, E(57014), 10"})
+  @CsvSource({"earlier, C(COMMIT), 9", "later, E(40001), 10"})
   void onlyASavepointFromBeforeTheErrorClearsIt(
       String savepointName, String expectedReply, int expectedBalance) {
-    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT earlier");
-    session.query("UPDATE account SET balance = 8");
-    session.addExecution("SHOW TimeZone", List.of(), false);
-    session.addMessage('H');
-    session.addExecution("SAVEPOINT unused", List.of(), false);
-    session.addExecution("ROLLBACK TO earlier", List.of(), false);
-    session.cancelAtNextOutput();
-    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(ROLLBACK)");
+    session.query("SET quorate.local_execution = always");
+    session.query("BEGIN; UPDATE account SET balance = 9 WHERE id = 1; SAVEPOINT earlier");
+    session.query("UPDATE account SET balance = 8 WHERE id = 1");
+    session.query("SET LOCAL statement_timeout = 100");
+    cluster.depose();
+    cluster.crashCoordinator();
+    cluster.getNode(FOLLOWER).endTerm(cluster.getTermLog().getTerm(), false);
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.query("ROLLBACK TO earlier")).isEqualTo("C(ROLLBACK)");
+    electSuccessor(false);
     assertThat(session.query("SAVEPOINT later")).isEqualTo("C(SAVEPOINT)");
-    assertThat(session.query("TABLE account")).isEqualTo("E(57014)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(40001)");
     assertThat(session.query("ROLLBACK TO " + savepointName + "; COMMIT")).isEqualTo(expectedReply);
     assertThat(session.query("TABLE account"))
         .isEqualTo("D(1," + expectedBalance + ") C(SELECT 1)");
@@ -95,7 +97,8 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
     session.query(
         "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
-    assertThat(session.query("SAVEPOINT automatic")).isEqualTo("E(22012)");
+    assertThat(session.query("SAVEPOINT automatic")).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(22012)");
     assertThat(session.query("ROLLBACK TO automatic; COMMIT")).isEqualTo("E(22012)");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
     cluster.assertIdle();
@@ -106,35 +109,62 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
     session.query(
         "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
-    assertThat(session.query("SAVEPOINT named")).isEqualTo("E(22012)");
+    assertThat(session.query("SAVEPOINT named")).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(22012)");
     assertThat(session.query("INSERT INTO account VALUES (2, 0)")).isEqualTo("E(25P02)");
     assertThat(session.query("ROLLBACK TO automatic; COMMIT")).isEqualTo("E(22012)");
     cluster.assertIdle();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "SAVEPOINT reports a failover that it is the first to meet",
-      withExceptions = AssertionError.class)
-  void automaticSavepointAfterAnIdleFailoverDoesNotPreventRollback() {
-    session.query("BEGIN; UPDATE account SET balance = 9; SELECT txid_current(), pg_sleep(0)");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT txid_current(), pg_sleep(0)",
+        "DECLARE c CURSOR FOR SELECT repeat('x', 1000) FROM generate_series(1, 2000)"
+      })
+  void automaticSavepointAfterAnIdleFailoverDoesNotPreventRollback(String sql) {
+    session.query("BEGIN; UPDATE account SET balance = 9; " + sql);
     failOver(false);
     assertThat(session.query("SAVEPOINT automatic; ROLLBACK")).isEqualTo("C(ROLLBACK)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, off", "1, always", "3, off", "3, always"})
+  void cancelOfARollbackReachesNoLaterStatement(int nodeId, String localMode) {
+    session = connect(nodeId);
+    addCanceledRollback(localMode);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(ROLLBACK)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,9) C(SELECT 1)");
+    assertThat(session.query("COMMIT; TABLE account")).isEqualTo("D(1,9) C(SELECT 1)");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The next statement gets the 57014 of ROLLBACK TO",
-      withExceptions = AssertionError.class)
-  void cancelOfARollbackReachesNoLaterStatement() {
-    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT earlier");
-    session.addExecution("SHOW TimeZone", List.of(), false);
-    session.addMessage('H');
-    session.addExecution("SAVEPOINT unused", List.of(), false);
-    session.addExecution("ROLLBACK TO earlier", List.of(), false);
-    session.cancelAtNextOutput();
+  void cancelOfASavepointReachesNoLaterStatement() {
+    addCanceledRollback("off");
+    session.addExecution("SAVEPOINT later", List.of(), false);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.query("ROLLBACK TO later; COMMIT; TABLE account"))
+        .isEqualTo("D(1,9) C(SELECT 1)");
+  }
+
+  @Test
+  void cancelOfARollbackFailsTheRestOfItsPipeline() {
+    addCanceledRollback("off");
+    session.addExecution("TABLE account", List.of(), false);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(57014)");
+  }
+
+  @Test
+  void postponedCancelEndsWithItsRollback() {
+    ClientConnection holder = connect(2);
+    holder.query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    addCanceledRollback("off");
     session.awaitLastReply(session.sendSync());
-    assertThat(session.query("TABLE account")).isNotEqualTo("E(57014)");
+    var pending = session.sendQuery("SELECT pg_advisory_xact_lock(1); COMMIT");
+    cluster.loop.runFor(10 * REQUEST_MICROS);
+    holder.query("COMMIT");
+    assertThat(session.awaitLastReply(pending)).isEqualTo("C(COMMIT)");
   }
 
   @Test
@@ -147,16 +177,16 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @Test
-  void commitGetsTheTimeoutOfADeferredLock() {
+  void commitFailsAfterTheTimeoutOfADeferredLock() {
     session.query("SET quorate.local_execution = always; SET statement_timeout = 100");
     ClientConnection holder = connect(1);
     holder.query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE");
     session.query("BEGIN; UPDATE account SET balance = 9 WHERE id = 1; SAVEPOINT inner_block");
-    assertThat(session.query("INSERT INTO account VALUES (2, 0)")).isEqualTo("C(INSERT 0 1)");
     assertThat(session.query("ROLLBACK TO inner_block; RELEASE inner_block"))
         .isEqualTo("C(RELEASE)");
     holder.query("COMMIT");
-    assertThat(session.query("COMMIT")).isEqualTo("E(57014)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+    assertThat(session.getLastError()).contains("statement timeout");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
     cluster.assertIdle();
   }
@@ -165,7 +195,8 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   void commitRepeatsTheErrorOfSavepoint() {
     session.query("BEGIN; UPDATE account SET balance = 9; SELECT txid_current(), pg_sleep(0)");
     failOver(false);
-    assertThat(session.query("SAVEPOINT first_row")).isEqualTo("E(40001)");
+    assertThat(session.query("SAVEPOINT first_row")).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.query("INSERT INTO account VALUES (2, 0)")).isEqualTo("E(40001)");
     assertThat(session.query("SAVEPOINT second_row")).isEqualTo("E(25P02)");
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
@@ -177,7 +208,8 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT outer_block");
     session.query(
         "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
-    assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("E(22012)");
+    assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(22012)");
     assertThat(session.query("ROLLBACK TO outer_block; COMMIT")).isEqualTo("C(COMMIT)");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,9) C(SELECT 1)");
   }
@@ -224,7 +256,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.addMessage('B', "pending", "large", (short) 0, (short) 0, (short) 0);
     cluster.loop.runUntil("the portal is bound", session.sendSync()::isDone);
     failOver(false);
-    assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("E(40001)");
+    assertThat(session.query("SAVEPOINT inner_block")).isEqualTo("C(SAVEPOINT)");
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
   }
 
@@ -232,6 +264,45 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   @ExpectedToFail(
       value = "A failed wait for a deferred lock aborts the whole transaction",
       withExceptions = AssertionError.class)
+  void cancelInASavepointKeepsTheEarlierWrites() {
+    session.query("SET quorate.local_execution = always");
+    connect(1).query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE");
+    session.query("BEGIN; INSERT INTO account VALUES (2, 20); SAVEPOINT inner_block");
+    var pending =
+        session.sendQuery(
+            "UPDATE account SET balance = 9 WHERE id = 1; SELECT * FROM account WHERE id = 1");
+    cluster.loop.runFor(REQUEST_MICROS);
+    session.cancel();
+    assertThat(session.awaitLastReply(pending)).isEqualTo("E(57014)");
+    assertThat(session.query("ROLLBACK TO inner_block; COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SAVEPOINT inner_block", "ROLLBACK TO inner_block"})
+  void commitRepeatsTheRefusalToPrepareASavepointCommand(String sql) {
+    for (int index = 0; index < 10_000; index++) {
+      session.addMessage('P', "filler" + index, "SHOW TimeZone", (short) 0);
+    }
+    cluster.loop.runUntil("the statements are prepared", session.sendSync()::isDone);
+    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT inner_block");
+    session.addExecution(sql, List.of(), true);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(54000)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(54000)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+  }
+
+  @Test
+  void rollbackKeepsTheRefusalToBindASavepoint() {
+    session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
+    session.addMessage('P', "", "SAVEPOINT automatic", (short) 0);
+    for (int index = 0; index <= 1_000; index++) {
+      session.addMessage('B', "portal" + index, "", (short) 0, (short) 0, (short) 0);
+    }
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(54000)");
+    assertThat(session.query("ROLLBACK TO automatic; COMMIT")).isEqualTo("E(54000)");
+  }
+
+  @Test
   void statementTimeoutInASavepointKeepsTheEarlierWrites() {
     session.query("SET quorate.local_execution = always");
     connect(1).query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE");
@@ -243,6 +314,20 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
         .isEqualTo("E(57014)");
     assertThat(session.query("ROLLBACK TO inner_block; COMMIT")).isEqualTo("C(COMMIT)");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,10) D(2,20) C(SELECT 2)");
+  }
+
+  /** Queues a ROLLBACK TO that starts after a cancel has arrived. */
+  private void addCanceledRollback(String localMode) {
+    session.query("SET quorate.local_execution = " + localMode);
+    session.query("BEGIN; UPDATE account SET balance = 9 WHERE id = 1; SAVEPOINT earlier");
+    session.query("UPDATE account SET balance = 8 WHERE id = 1");
+    session.addExecution("SHOW TimeZone", List.of(), false);
+    // The session yields after so many steps, and the cancel finds no statement.
+    for (int count = 0; count < 300; count++) {
+      session.addMessage('H');
+    }
+    session.addExecution("ROLLBACK TO earlier", List.of(), false);
+    session.cancelAtNextOutput();
   }
 
   private void pausePortalInSavepoint() {

@@ -116,6 +116,16 @@ class InterruptSpanTest extends ScriptedClusterTest {
     assertThat(session.query("MOVE ALL IN wide")).isEqualTo("C(MOVE 2999)");
   }
 
+  @Test
+  void heldCursorThatFailsInItsCommitGetsNoTag() {
+    var pending =
+        session.sendQuery(
+            "DECLARE wide CURSOR WITH HOLD FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
+    assertThat(session.awaitLastReply(pending)).isEqualTo("E(22012)");
+    assertThat(pending.join().replies()).hasSize(1);
+    assertThat(session.query("FETCH wide")).isEqualTo("E(34000)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"FORWARD", "BACKWARD"})
   void cancelEndsAFetchOfBufferedRows(String direction) {

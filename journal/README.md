@@ -386,6 +386,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [old-disk-erases-high-water-mark](bugs/old-disk-erases-high-water-mark.md) | A start erased the high-water mark before the disk was proven | fixed |
 | [old-disk-ignores-reused-node-id](bugs/old-disk-ignores-reused-node-id.md) | Old disks ignored new voters that reused the IDs of removed nodes | fixed |
 | [old-disk-knows-new-voter-incarnation](bugs/old-disk-knows-new-voter-incarnation.md) | Old disks ignored new voters whose incarnations they already had | fixed |
+| [old-node-gets-temporary-table](bugs/old-node-gets-temporary-table.md) | A session on a node of 0.1.0 got a temporary table that its node ignored | fixed |
 | [open-transaction-fills-every-disk](bugs/open-transaction-fills-every-disk.md) | One open transaction made the log fill every disk | fixed |
 | [optional-filter-recheck-skips-row](bugs/optional-filter-recheck-skips-row.md) | A recheck took a subquery under OR or NOT for a semijoin | fixed |
 | [outer-join-recheck-drops-match](bugs/outer-join-recheck-drops-match.md) | A recheck took a subquery in an outer join's ON for a semijoin | fixed |

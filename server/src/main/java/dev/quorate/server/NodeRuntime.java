@@ -172,7 +172,10 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
         .setAcceptor(
             ChannelKind.FORWARDING,
             sqlLoops,
-            (hello, channel) -> acceptor.acceptChannel(hello.senderId(), channel));
+            (hello, channel) -> {
+              channel.attr(SUPPORTED_VERSION).set(hello.supportedVersion());
+              acceptor.acceptChannel(hello.senderId(), channel);
+            });
   }
 
   @Override

@@ -92,6 +92,22 @@ class OlderCoordinatorTest {
     execute(connection, "COMMIT");
   }
 
+  @Test
+  void sessionOfTheFirstReleaseGetsNoTemporaryTable() throws SQLException {
+    String creation = "CREATE TEMPORARY TABLE item AS SELECT 2 AS id";
+    cluster.getNode(COORDINATOR).setSessionNodeVersion(ClusterVersion.V1);
+    failOverToRelease(ClusterVersion.NEWEST);
+    assertSqlState("0A000", () -> execute(connection, creation));
+    execute(connection, "BEGIN; INSERT INTO item VALUES (3); SAVEPOINT inner_block");
+    assertSqlState("0A000", () -> execute(connection, creation));
+    execute(connection, "ROLLBACK TO inner_block; INSERT INTO item VALUES (4); COMMIT");
+    assertThat(queryValue(connection, "SELECT sum(id) FROM public.item")).isEqualTo("8");
+
+    cluster.getNode(COORDINATOR).setSessionNodeVersion(ClusterVersion.V2);
+    failOverToRelease(ClusterVersion.NEWEST);
+    assertThat(execute(connection, creation)).isOne();
+  }
+
   private void failOverToRelease(ClusterVersion supportedVersion) throws SQLException {
     cluster.getNode(COORDINATOR).setSupportedVersion(supportedVersion);
     cluster.failOverTo(COORDINATOR);

@@ -56,6 +56,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   private volatile boolean isStatusUnavailable;
   private volatile boolean isolated;
   private volatile ClusterVersion supportedVersion = ClusterVersion.NEWEST;
+  private volatile ClusterVersion sessionNodeVersion = ClusterVersion.NEWEST;
   private volatile ClusterVersion clusterVersion = ClusterVersion.NEWEST;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
@@ -161,6 +162,11 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
     supportedVersion = version;
   }
 
+  /** Makes the peers look like an older release on the channels that are accepted from now on. */
+  void setSessionNodeVersion(ClusterVersion version) {
+    sessionNodeVersion = version;
+  }
+
   /** Makes this node route as it does at {@code version}. The catalog keeps the newest. */
   void setClusterVersion(ClusterVersion version) {
     clusterVersion = version;
@@ -227,6 +233,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channel.attr(SUPPORTED_VERSION).set(sessionNodeVersion.getNumber());
                     acceptor.acceptChannel(0, channel);
                   }
                 })

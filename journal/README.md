@@ -172,6 +172,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
+| [loss-in-metadata-is-ignored](bugs/loss-in-metadata-is-ignored.md) | A rebooted node with a damaged or quarantined log ignored the newer voters | fixed |
 | [mark-with-one-newer-voter-is-ignored](bugs/mark-with-one-newer-voter-is-ignored.md) | An empty disk ignored a mark that named one newer voter | fixed |
 | [rollback-misses-commit-after-schema-change](bugs/rollback-misses-commit-after-schema-change.md) | After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit | fixed |
 | [replay-follows-later-lock-holder](bugs/replay-follows-later-lock-holder.md) | In a failover, a waiter can get a lock before its holder's replay | open |

@@ -75,11 +75,11 @@ final class Witnesses {
           .flatMap(report -> report.configuration().members().stream())
           .forEach(member -> nodeIds.add(member.nodeId()));
     }
-    // That old disk may have no sign of the loss that the empty disk's mark shows. Below three
-    // voters, an empty disk leaves no majority with data, so its vote elects only a trusted disk.
+    // That old disk may have no sign of the loss that this node's mark or metadata shows. Below
+    // three voters, an empty log leaves no majority with data, so it elects only a trusted disk.
     if (isBlankVoter
         && configuration.getVoterCount() >= 3
-        && node.state.lacksMarkedEvents(logEnd)) {
+        && (node.state.lacksMarkedEvents(logEnd) || node.hasLostData())) {
       nodeIds.addAll(node.state.getIncarnations().incarnations().keySet());
     }
     nodeIds.removeIf(id -> id == node.nodeId || configuration.isVoter(id));
@@ -124,12 +124,19 @@ final class Witnesses {
     if (voterCount < 3 && node.recovery != null && node.recovery.isListening()) {
       return false;
     }
-    // Four nodes tolerate one lost disk, and then one of the three voters objects. Events that a
-    // mark shows to be lost may have promoted the witness, which can have added further voters.
-    if (voterCount == 3 && witnessIds.size() == 1 && !node.state.lacksMarkedEvents(logEnd)) {
+    // Four nodes tolerate one lost disk, and then one of the three voters objects. Events that are
+    // known to be lost may have promoted the witness, which can have added further voters.
+    if (voterCount == 3 && witnessIds.size() == 1 && !hasEvidenceOfLoss(logEnd)) {
       return !hasBetterLog(witnessIds.first(), logEnd);
     }
     return witnessIds.stream().allMatch(hasConfirmed::test);
+  }
+
+  /** Returns true if this node has lost events, and they may outrank {@code logEnd}. */
+  private boolean hasEvidenceOfLoss(LogPosition logEnd) {
+    return node.state.lacksMarkedEvents(logEnd)
+        || node.state.mayLackLostEvents(logEnd)
+        || node.hasLostData();
   }
 
   private @Nullable Configuration findConfiguration(int candidateId, LogPosition logEnd) {

@@ -10,6 +10,7 @@ import dev.quorate.replication.simulation.Growth;
 import dev.quorate.replication.simulation.SimulatedDisk;
 import dev.quorate.replication.simulation.SimulatedNode;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -461,18 +462,55 @@ class GrownClusterTest {
   }
 
   @Test
+  void quarantinedLogWaitsForTheVotersInItsMetadata() {
+    List<SimulatedNode> newNodes = startTwoNodesBesideThreeVoters();
+    SimulatedNode secondNode = scenario.getNode(2);
+    SimulatedDisk image = secondNode.getDisk().copy();
+    scenario.getNode(3).kill();
+    addVoters(newNodes);
+    scenario.commitTransaction(1);
+    firstNode.cutPower();
+    firstNode.loseLogAndRows();
+    secondNode.cutPower();
+    secondNode.restoreDisk(image);
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
   void emptyDiskWaitsForTheOnlyNewerVoterInItsMark() {
+    assertFirstNodeWaitsForTheOnlyNewerVoter(_ -> firstNode.wipeDisk());
+  }
+
+  @Test
+  void damagedLogWaitsForTheOnlyNewerVoterInItsMetadata() {
+    assertFirstNodeWaitsForTheOnlyNewerVoter(growthLsn -> {
+      firstNode.cutPower();
+      firstNode.getDisk().damage(growthLsn);
+    });
+  }
+
+  @Test
+  void quarantinedLogWaitsForTheOnlyNewerVoterInItsMetadata() {
+    assertFirstNodeWaitsForTheOnlyNewerVoter(_ -> {
+      firstNode.cutPower();
+      firstNode.loseLogAndRows();
+    });
+  }
+
+  /** {@code diskFault} gets the LSN from which the first node must lose its log. */
+  private void assertFirstNodeWaitsForTheOnlyNewerVoter(LongConsumer diskFault) {
     growth.growTo(3);
     scenario.waitForConvergence(1, 2, 3);
     scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
     SimulatedNode secondNode = scenario.getNode(2);
     SimulatedDisk image = secondNode.getDisk().copy();
     scenario.getNode(3).kill();
+    long growthLsn = scenario.getStatus(1).lastLsn() + 1;
     growth.addLearner();
     growth.promoteLearner(4);
     growth.removeMember(3);
     scenario.commitTransaction(1);
-    firstNode.wipeDisk();
+    diskFault.accept(growthLsn);
     for (int nodeId = 5; nodeId <= 6; nodeId++) {
       growth.addLearner();
       growth.promoteLearner(nodeId);

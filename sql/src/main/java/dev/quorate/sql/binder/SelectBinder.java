@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Call;
@@ -80,10 +81,22 @@ final class SelectBinder {
     outer.statement.context.chargeWork(1);
     SelectBinder binder = bindFrom(query, select, outer);
     BoundQuery bound = QueryBinder.resolveUnknownColumns(binder.bindClauses(select), outer);
-    return binder.existenceRows == null || !binder.keepsFirstRow()
-        ? Subquery.createExists(bound.node(), false)
-        : Subquery.createExists(
+    if (binder.existenceRows == null || !binder.keepsFirstRow()) {
+      return Subquery.createExists(bound.node(), false);
+    }
+    Subquery exists =
+        Subquery.createExists(
             binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
+    BitSet otherSlots = Scalars.getSlots(exists);
+    for (Source source : outer.sources) {
+      if (source.relation() instanceof Table) {
+        otherSlots.andNot(Scalars.getSlots(BoundColumn.getValues(source.columns())));
+      }
+    }
+    if (otherSlots.isEmpty()) {
+      exists.markDirectTableReads();
+    }
+    return exists;
   }
 
   private static SelectBinder bindFrom(Query query, Query.Select select, Scope outer) {

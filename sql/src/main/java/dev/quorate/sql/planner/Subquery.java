@@ -27,6 +27,7 @@ public final class Subquery implements Scalar {
   private final boolean hasSideEffects;
   private boolean hasRunCounter;
   private boolean mayBeSemiJoin;
+  private boolean readsOnlyDirectTables;
 
   /** Kept, because BETWEEN repeats a subquery, and nested ones would be visited exponentially. */
   private @Nullable Boolean isThreadSafe;
@@ -67,11 +68,21 @@ public final class Subquery implements Scalar {
         : null;
   }
 
+  /** Records that the outer columns are those of tables that the enclosing query itself names. */
+  public void markDirectTableReads() {
+    readsOnlyDirectTables = true;
+  }
+
   /**
-   * Returns the FROM clause of a NOT EXISTS that has a {@link #findJoinCondition}, or else null.
+   * Returns the FROM clause of a NOT EXISTS that PostgreSQL joins below its row locks, or else
+   * null. It may lock a derived table's rows first, and a nested subquery may hide a volatile call.
    */
   static @Nullable LogicalNode findAntiJoinInput(Scalar condition) {
-    return condition instanceof Not(Subquery subquery) && subquery.findJoinCondition() != null
+    if (!(condition instanceof Not(Subquery subquery)) || !subquery.readsOnlyDirectTables) {
+      return null;
+    }
+    Scalar joinCondition = subquery.findJoinCondition();
+    return joinCondition != null && !isPartOf(joinCondition)
         ? subquery.node.getInputs().getFirst()
         : null;
   }

@@ -67,6 +67,7 @@ class FullRecheckTest extends DatabaseTest {
           1 = 0 OR NOT EXISTS (SELECT FROM category WHERE kind = s.kind) ! ''
           kind NOT IN (SELECT kind FROM category) ! ''
           NOT EXISTS (SELECT FROM category WHERE kind = s.kind OFFSET 0) ! ''
+          NOT EXISTS (SELECT FROM category WHERE kind = s.kind AND (SELECT random()) < 2) ! ''
           NOT EXISTS (SELECT WHERE s.kind < 3) ! ''
           NOT EXISTS (SELECT FROM (VALUES (3)) c (kind) WHERE c.kind > s.kind) ! ''
           NOT EXISTS (SELECT FROM (SELECT 1 AS kind UNION ALL SELECT 2) c WHERE c.kind = s.kind) ! ''
@@ -77,6 +78,22 @@ class FullRecheckTest extends DatabaseTest {
             "UPDATE stock SET kind = 1",
             "DELETE FROM stock s WHERE " + condition + " RETURNING id");
     assertThat(String.join(" ", rows)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(TABLE stock FOR UPDATE) s WHERE %s",
+        "(SELECT DISTINCT * FROM (TABLE stock FOR UPDATE) l) s WHERE %s",
+        "(TABLE stock ORDER BY id LIMIT 9) s WHERE %s FOR UPDATE",
+        "(WITH unused AS (SELECT) TABLE stock) s WHERE %s FOR UPDATE"
+      })
+  void notExistsOutsideALockingSubquerySeesTheNewestRow(String source) {
+    String condition = "NOT EXISTS (SELECT FROM category WHERE kind = s.kind)";
+    assertThat(
+            queryAfterWait(
+                "UPDATE stock SET kind = 1", "SELECT id FROM " + source.formatted(condition)))
+        .isEmpty();
   }
 
   @Test

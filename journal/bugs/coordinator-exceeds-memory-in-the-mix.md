@@ -16,6 +16,18 @@ scans of a preceding table that has under 1% of a block in that level or in its 
 across a multiple of 256 in table IDs. 64 sessions that scanned an empty preceding table reached 2,333 MiB, against 1,024 if it had 100 rows.
 A lasting separator would be a row, which earlier releases would return. Files of earlier releases keep their layout until they are compacted.
 
+These runs of the mix shared 12 cores with other work, which differed between them. Each broke [the limit of 1 s for a write](ke13-resource-mix-latency.md).
+
+| Build | Seed | Highest peak, MiB | Longest ledger write, s | Loads finished | Elections |
+|---|---|---|---|---|---|
+| Before | 1 | 2,713 | 1.2 | 257 | 0 |
+| With unshortened index keys | 1 | 1,870 | 5.1 | 189 | 0 |
+| After | 1 | 1,827 | 3.0 | 189 | 0 |
+| After | 2 | 1,867 | 3.9 | 161 | 1 |
+| After | 3 | 1,794 | 6.3 | 173 | 0 |
+
+Side by side on four cores for 200 s, single nodes finished 24 loads before and 25 after. Both were overloaded, so that does not exclude a cost in latency.
+
 **Cost.** That of the partial fix.
 
 **Test.** `BlockSeparatorsTest.scanOfAnEmptyPrecedingTableReadsNoCompactedWideRow`, expected to fail.

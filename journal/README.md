@@ -183,6 +183,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [streamed-reader-fails-in-failover](bugs/streamed-reader-fails-in-failover.md) | A reader that runs on the coordinator can get 40001 in a failover | open |
 | [slow-majority-never-completes-takeover](bugs/slow-majority-never-completes-takeover.md) | Where a majority was slow, one takeover after another timed out | fixed |
 | [temporary-default-uses-recreated-sequence](bugs/temporary-default-uses-recreated-sequence.md) | A temporary table's dropped default returns with a new sequence of the same name | fixed |
+| [undo-fails-on-some-tables](bugs/undo-fails-on-some-tables.md) | The documented undo command failed on three kinds of table | fixed |
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | fixed |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [values-accepts-named-locking-clause](bugs/values-accepts-named-locking-clause.md) | `VALUES` accepted `FOR UPDATE OF "*VALUES*"` | fixed |

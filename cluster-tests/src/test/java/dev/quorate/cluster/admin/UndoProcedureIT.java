@@ -33,14 +33,7 @@ class UndoProcedureIT {
       runSql(restored, 1, "INSERT INTO billing.ledger_entry SELECT generate_series(1, 7)");
       runSql(live, 1, "DELETE FROM ledger_entry; " + createInsert(5_000));
 
-      String manual = Files.readString(Path.of("../docs/operations.md"));
-      int start = manual.indexOf("pg_dump -h", manual.indexOf("## Undo a mistake"));
-      String command =
-          manual
-              .substring(start, manual.indexOf("```", start))
-              .replace("-p 6441", "-p " + restored.getSqlPort(1))
-              .replace("-h db1 -p 5441", "-h 127.0.0.1 -p " + live.getSqlPort(1));
-      assertThat(command).doesNotContain("db1");
+      String command = readCopyCommand(restored, live);
       CommandResult.run(new ProcessBuilder("bash", "-o", "pipefail", "-c", command))
           .assertSuccess();
 
@@ -54,6 +47,49 @@ class UndoProcedureIT {
           .assertSuccess();
       assertThat(runSql(live, 1, "SELECT count(*) FROM billing.ledger_entry")).isEqualTo("7");
     }
+  }
+
+  @Test
+  void copiesThroughAStagingTable() throws Exception {
+    String manual = Files.readString(Path.of("../docs/operations.md"));
+    List<String> statements =
+        manual.substring(manual.indexOf("CREATE TABLE lost_rows")).lines().limit(3).toList();
+    try (LocalCluster live = startNode("live");
+        LocalCluster restored = startNode("restored")) {
+      for (LocalCluster cluster : List.of(live, restored)) {
+        runSql(
+            cluster,
+            1,
+            """
+            CREATE TABLE ledger_entry (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+              amount int UNIQUE DEFERRABLE, parent_id bigint DEFAULT 1100 REFERENCES ledger_entry)
+            """);
+        runSql(cluster, 1, createInsert(1_100));
+      }
+      runSql(
+          live, 1, "UPDATE ledger_entry SET parent_id = 1; DELETE FROM ledger_entry WHERE id > 1");
+
+      runSql(restored, 1, statements.get(0));
+      runSql(live, 1, statements.get(1));
+      String command = readCopyCommand(restored, live).replace("ledger_entry", "lost_rows");
+      CommandResult.run(new ProcessBuilder("bash", "-o", "pipefail", "-c", command))
+          .assertSuccess();
+      runSql(live, 1, statements.get(2));
+
+      assertThat(runSql(live, 1, "SELECT count(*) FROM ledger_entry")).isEqualTo("1100");
+    }
+  }
+
+  private static String readCopyCommand(LocalCluster restored, LocalCluster live) throws Exception {
+    String manual = Files.readString(Path.of("../docs/operations.md"));
+    int start = manual.indexOf("pg_dump -h", manual.indexOf("## Undo a mistake"));
+    String command =
+        manual
+            .substring(start, manual.indexOf("```", start))
+            .replace("-p 6441", "-p " + restored.getSqlPort(1))
+            .replace("-h db1 -p 5441", "-h 127.0.0.1 -p " + live.getSqlPort(1));
+    assertThat(command).doesNotContain("db1");
+    return command;
   }
 
   private static String createInsert(int rowCount) {

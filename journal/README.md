@@ -417,6 +417,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [power-loss-waits-for-rebooted-former-member](bugs/power-loss-waits-for-rebooted-former-member.md) | After a power loss, four voters waited for a member that had rebooted before its removal | fixed |
 | [prefetched-pipeline-loses-cancel](bugs/prefetched-pipeline-loses-cancel.md) | A cancel of a forwarded pipeline was discarded | fixed |
 | [prepared-enum-literal-misses-acknowledged-ddl](bugs/prepared-enum-literal-misses-acknowledged-ddl.md) | A prepared statement kept an enum label after an acknowledged migration | fixed |
+| [prepared-literal-uses-later-time-zone](bugs/prepared-literal-uses-later-time-zone.md) | A statement prepared beside unrelated DDL read its time literal in a later time zone | fixed |
+| [prepared-result-change-follows-bind](bugs/prepared-result-change-follows-bind.md) | After ADD COLUMN, postgres.js got 0A000 from every run of a prepared query | fixed |
 | [prepared-statement-follows-temporary-table](bugs/prepared-statement-follows-temporary-table.md) | A prepared statement uses a later temporary table of the same name | refuted |
 | [prepared-statement-swaps-columns](bugs/prepared-statement-swaps-columns.md) | A prepared SELECT * returned values under each other's names | fixed |
 | [prepared-time-literal-misses-acknowledged-ddl](bugs/prepared-time-literal-misses-acknowledged-ddl.md) | A prepared statement's time literal kept its value just after an acknowledged migration | fixed |

@@ -17,6 +17,9 @@ public record ResultSignature(int[] typeOids, long nameDigest) {
 
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** pgjdbc and asyncpg prepare the statement again only if the routine has this name. */
+  private static final String MISMATCH_ROUTINE = "RevalidateCachedQuery";
+
   public static ResultSignature of(List<Column> columns) {
     int[] typeOids = new int[columns.size()];
     long digest = 1;
@@ -32,6 +35,11 @@ public record ResultSignature(int[] typeOids, long nameDigest) {
     return new ResultSignature(typeOids, digest);
   }
 
+  /** Returns whether {@code error} is that of {@link #requireMatch}. */
+  public static boolean isMismatch(SqlException error) {
+    return MISMATCH_ROUTINE.equals(error.getFields().get(SqlException.Field.ROUTINE));
+  }
+
   /** Throws 0A000 if DDL or another search path has given the statement other {@code columns}. */
   void requireMatch(List<Column> columns) {
     ResultSignature actual = of(columns);
@@ -39,8 +47,7 @@ public record ResultSignature(int[] typeOids, long nameDigest) {
         || (nameDigest != UNKNOWN_NAMES && nameDigest != actual.nameDigest)) {
       throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-          // pgjdbc and asyncpg prepare the statement again only if the routine has this name.
-          .with(SqlException.Field.ROUTINE, "RevalidateCachedQuery");
+          .with(SqlException.Field.ROUTINE, MISMATCH_ROUTINE);
     }
   }
 }

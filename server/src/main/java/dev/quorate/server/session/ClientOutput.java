@@ -27,6 +27,10 @@ final class ClientOutput implements RowDestination {
   private final AcknowledgmentMonitor acknowledgments;
   private @Nullable ByteBuf buffer;
 
+  // The range of the last BindComplete in the buffer. The end is -1 after a flush.
+  private int bindStartIndex;
+  private int bindEndIndex = -1;
+
   /** Null unless the channel is behind, or a large buffer is being sent. */
   private @Nullable OutputBacklog backlog;
 
@@ -67,6 +71,20 @@ final class ClientOutput implements RowDestination {
     BackendEncoder.writeSignal(getBuffer(), signal);
   }
 
+  void writeBindComplete() {
+    bindStartIndex = getBuffer().writerIndex();
+    writeSignal(BackendEncoder.Signal.BIND_COMPLETE);
+    bindEndIndex = getBuffer().writerIndex();
+  }
+
+  /** Removes the last message, if it is a BindComplete that has not been sent. */
+  void discardBindComplete() {
+    if (buffer != null && buffer.writerIndex() == bindEndIndex) {
+      buffer.writerIndex(bindStartIndex);
+      bindEndIndex = -1;
+    }
+  }
+
   void writeWarning(SqlState state, String message) {
     if (session.getSettings().isMessageLevelEnabled("WARNING")) {
       BackendEncoder.writeReport(getBuffer(), "WARNING", state.getCode(), message, Map.of());
@@ -103,6 +121,7 @@ final class ClientOutput implements RowDestination {
   void flush() {
     ByteBuf messages = buffer;
     buffer = null;
+    bindEndIndex = -1;
     isFlushRequested = false;
     if (messages != null) {
       send(messages);

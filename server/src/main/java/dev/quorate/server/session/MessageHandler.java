@@ -10,8 +10,10 @@ import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.server.execution.ResultEncoder;
+import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.Collections;
@@ -47,6 +49,9 @@ final class MessageHandler {
 
   private boolean isSkippingUntilSync;
   private boolean isCycleOpen;
+
+  /** Whether the current message executes the newest portal, and that has its own plan. */
+  private boolean isExecutingLastBind;
 
   MessageHandler(Session session, boolean isSuperuser) {
     this.session = session;
@@ -96,6 +101,10 @@ final class MessageHandler {
   CompletableFuture<?> handleFailure(SqlException error) {
     script = Collections.emptyIterator();
     isSkippingUntilSync = !isReadyDue;
+    if (isExecutingLastBind && ResultSignature.isMismatch(error)) {
+      // PostgreSQL fails the Bind, and only then does postgres.js prepare the statement again.
+      output.discardBindComplete();
+    }
     return session
         .block
         .fail()
@@ -121,6 +130,7 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> handleMessage(FrontendMessage message) {
+    isExecutingLastBind = false;
     return switch (message) {
       case FrontendMessage.Bind bind -> bind(bind);
       case FrontendMessage.Describe describe ->
@@ -255,7 +265,7 @@ final class MessageHandler {
             throw session.block.keepSavepointError(prepared.getStatement(), refusal);
           }
           dispatcher.boundQueries.addPortal(bind.portalName(), portal);
-          output.writeSignal(BackendEncoder.Signal.BIND_COMPLETE);
+          output.writeBindComplete();
           return Steps.DONE;
         });
   }
@@ -306,6 +316,11 @@ final class MessageHandler {
           .thenCompose(_ -> execute(execute, describeFlags));
     }
     boolean isLast = next == Signal.SYNC;
+    SqlStatement statement = portal.prepared.getStatement();
+    isExecutingLastBind =
+        portal.number == session.portals.getMark() - 1
+            && statement != null
+            && statement.getKind() != StatementKind.SESSION_CONTROL;
     return dispatcher.execute(
         portal,
         new ExecuteOptions(

@@ -181,7 +181,8 @@ final class StatementDispatcher {
         services.tryReadAppliedData(reader ->
             new LocalAnalysis(
                 reader.getSchemaVersion(), Analysis.of(engine, statement, session.state, reader)));
-    if (analysis == null) {
+    // A second analysis would read the literals with a later time zone or clock.
+    if (analysis == null || !analysis.result().resolvedSql().isEmpty()) {
       return false;
     }
     Settings settings = session.state.getSettings();

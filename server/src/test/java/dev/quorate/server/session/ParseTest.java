@@ -65,7 +65,7 @@ class ParseTest {
     client.query("SELECT 1");
     other.query(WIDEN);
 
-    assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("2 E(0A000) Z(I)");
+    assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("E(0A000) Z(I)");
   }
 
   @Test

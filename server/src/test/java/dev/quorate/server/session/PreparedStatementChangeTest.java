@@ -18,7 +18,7 @@ class PreparedStatementChangeTest extends WireSessionTest {
       client.query("RESET search_path; DEALLOCATE ALL");
       client.parse("s", sql).add('D', 'S', "s").sync();
       client.query("SET search_path = tenant");
-      assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("2 E(0A000) Z(I)");
+      assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("E(0A000) Z(I)");
     }
   }
 

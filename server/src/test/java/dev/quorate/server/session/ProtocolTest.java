@@ -204,7 +204,7 @@ class ProtocolTest {
   void preparedStatementRefusesToChangeItsResultType() throws IOException {
     client.parse("s", "SELECT * FROM t").sync();
     client.query("ALTER TABLE t ADD COLUMN v text");
-    assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("2 E(0A000) Z(I)");
+    assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("E(0A000) Z(I)");
   }
 
   @Test

@@ -34,6 +34,19 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
   }
 
   @Test
+  void parseKeepsItsTimeZoneBesideAnUnrelatedChange() {
+    ClientConnection session = connect(FOLLOWER);
+    queryInOtherSession("CREATE TABLE item (id int)");
+    session.query("SET TIME ZONE 'UTC'");
+    session.query("TABLE item");
+    alterItemWhileFollowerLags("");
+    session.addMessage('P', "s", "SELECT '2026-06-01'::timestamptz", (short) 0);
+    cluster.loop.runUntil("the statement is prepared", session.sendSync()::isDone);
+    session.query("SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(executeWithBind(session)).startsWith("D(2026-06-01 09:00:00+09)");
+  }
+
+  @Test
   void clockLiteralIsReadAgainAfterItsTableChanged() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT 1 AS id");

@@ -72,6 +72,21 @@ class MixedClusterIndexTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A failed build and an index that is hidden from older members have the same flag",
+      withExceptions = AssertionError.class)
+  void failedBuildStaysInvalidDuringAnUpgrade() {
+    createIndex(ClusterVersion.V1, "INDEX plain ON person (name)");
+    session.execute("INSERT INTO person VALUES (1, 'a@x'), (2, 'a@y')");
+    session.getSqlState(
+        "CREATE UNIQUE INDEX CONCURRENTLY derived ON person (split_part(name, '@', 1))");
+
+    assertThat(
+            session.query("SELECT indisvalid FROM pg_index WHERE indexrelid = 'derived'::regclass"))
+        .containsExactly("f");
+  }
+
+  @Test
   void unchangedIndexServesQueriesThroughoutAnUpgradeFromVersionTwo() {
     createIndex(ClusterVersion.V2, "INDEX derived ON person (lower(name))");
     String explanation = "EXPLAIN SELECT id FROM person WHERE lower(name) = 'ann'";

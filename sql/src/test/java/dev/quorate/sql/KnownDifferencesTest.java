@@ -90,6 +90,15 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Generated columns of cluster version 3 have stored this result",
+      withExceptions = AssertionError.class)
+  void nullEqualsNoElementOfNestedEmptyArrays() {
+    assertThat(session.query("SELECT NULL::int = ANY (ARRAY[a]) FROM (VALUES ('{}'::int[])) v (a)"))
+        .containsExactly("f");
+  }
+
+  @Test
   @ExpectedToFail("No call follows the last row")
   void setReturningFunctionCausesAnExtraVolatileCall() {
     session.execute("CREATE SEQUENCE counter");

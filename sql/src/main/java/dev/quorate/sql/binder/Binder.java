@@ -109,6 +109,12 @@ public final class Binder {
     return planQuery(bound.withColumns(BoundColumn.withValues(bound.columns(), values)));
   }
 
+  /** Plans the query of a new view by the rules that will bind its stored text. */
+  public QueryPlan planViewDefinition(Query query) {
+    statement.definesView = true;
+    return planStatement(query);
+  }
+
   /** Returns a scope with no names. */
   public Scope createScope() {
     return Scope.createRoot(statement, statement.resolver);

@@ -377,6 +377,7 @@ final class FromBinder {
         && right.is(common)
         && right.getTypmod() < 0
         && !(left.is(common) && left.getTypmod() < 0)
+        && !statement.definesView
         && !statement.literals.isInStoredText();
   }
 

@@ -59,6 +59,7 @@ final class StatementState {
   /** Set while an expression is bound only to learn its implicit casts. */
   @Nullable ImplicitCasts implicitCasts;
 
+  boolean definesView;
   boolean locksRows;
   boolean removesParents;
   final List<Query> viewQueries = new ArrayList<>();

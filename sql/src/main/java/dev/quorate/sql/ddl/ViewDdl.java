@@ -54,7 +54,7 @@ final class ViewDdl {
     Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
     List<Column> columns =
         ColumnDefinitions.fromResult(
-            binder.planStatement(query).columns(), statement.columnNames());
+            binder.planViewDefinition(query).columns(), statement.columnNames());
     if (resolver.getResolvedRelations().values().stream().anyMatch(Relation::isTemporary)) {
       throw SqlException.unsupported("a view of a temporary table");
     }

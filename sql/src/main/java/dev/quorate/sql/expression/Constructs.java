@@ -30,16 +30,12 @@ public final class Constructs {
         (_, values) -> isNested ? ArrayValue.stack(values) : ArrayValue.of(values.clone()));
   }
 
-  /**
-   * Returns the number of elements of a constant array or a flat {@code ARRAY[...]}, or else -1.
-   */
+  /** Returns the number of elements of a constant array or of {@code ARRAY[...]}, or else -1. */
   public static int getArrayLength(Scalar array) {
     if (array instanceof Constant constant && constant.value() instanceof ArrayValue value) {
       return value.elements().length;
     }
-    return array instanceof Call call
-            && call.getRoutine().name().equals(ARRAY_NAME)
-            && call.getChildren().stream().noneMatch(element -> element.type().isArray())
+    return array instanceof Call call && call.getRoutine().name().equals(ARRAY_NAME)
         ? call.getChildren().size()
         : -1;
   }

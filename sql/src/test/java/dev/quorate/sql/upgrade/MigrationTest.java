@@ -311,6 +311,16 @@ class MigrationTest {
   }
 
   @Test
+  void viewThatGroupsByTheLeftColumnOfUsingCanBeRestored() {
+    session.execute(
+        """
+        CREATE VIEW weight AS
+          SELECT kg FROM (VALUES (2)) a (kg) JOIN (VALUES (2.00)) b (kg) USING (kg) GROUP BY a.kg
+        """);
+    assertThat(session.query("SELECT kg = 2 FROM weight")).containsExactly("t");
+  }
+
+  @Test
   void viewThatNoLongerBindsCanStillBeDumped() {
     session.execute("CREATE VIEW period AS SELECT interval '1 day' AS length");
     CatalogRecords.replaceText(

@@ -454,6 +454,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [recover-claims-no-change](bugs/recover-claims-no-change.md) | recover said that nothing was changed after it cut a log | fixed |
 | [recursive-reference-rules](bugs/recursive-reference-rules.md) | Recursive queries did not follow PostgreSQL's rules for a self-reference | fixed |
 | [removed-member-keeps-temporary-tables](bugs/removed-member-keeps-temporary-tables.md) | A removed member's temporary tables were never freed | fixed |
+| [recorded-load-got-3b001](bugs/recorded-load-got-3b001.md) | One transaction of a recorded load got 3B001 | not reproduced |
 | [refused-admission-at-savepoint](bugs/refused-admission-at-savepoint.md) | A failed admission at a savepoint was thought to lose earlier statements | refuted |
 | [refused-savepoint-preparation-is-silent](bugs/refused-savepoint-preparation-is-silent.md) | A refused Parse or Bind of a savepoint command was not reported at COMMIT | fixed |
 | [rename-breaks-temporary-expressions](bugs/rename-breaks-temporary-expressions.md) | Another session's rename changed the meaning of a temporary table's expression | fixed |

@@ -42,6 +42,13 @@ A fifth trial shows nothing about the fixes: both commits' rates follow the stea
 | d28f5e9 | 14,782 (14.5%) | 15,697 (12.1%) | 9,404 (34.8%) | 14,782 |
 | 77eda78c | 16,869 (5.4%) | 18,523 (2.1%) | 10,250 (29.1%) | 16,869 |
 
+A sixth trial includes the wait of a write for its lock's previous holder. The two pairs with equal steal, runs 3 and 4, are 5.8% and 4.9% lower, as in the third trial.
+
+| Commit | Run 1 | Run 2 | Run 3 | Run 4 | Median |
+|---|---|---|---|---|---|
+| d28f5e9 | 15,481 (10.0%) | 15,052 (15.8%) | 11,374 (28.6%) | 13,098 (22.0%) | 14,075 |
+| 01c1cbf8 | 16,262 (7.3%) | 11,487 (26.9%) | 10,717 (29.4%) | 12,450 (22.2%) | 11,969 |
+
 ## Failover
 
 `DRIVER=jdbc benchmarks/connections.sh 6800 10000 7 kill` ran alternately on the same kind of machine. The ranges overlap, so no cost is shown.

@@ -488,6 +488,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [scans-load-wide-rows-of-other-tables](bugs/scans-load-wide-rows-of-other-tables.md) | Scans of narrow tables loaded the wide rows of others, past `--memory` | fixed |
 | [schema-create-privilege-not-checked](bugs/schema-create-privilege-not-checked.md) | New indexes and sequences of a table did not need CREATE on its schema | fixed |
 | [schema-lock-holder-queues](bugs/schema-lock-holder-queues.md) | The holder of the schema lock queued behind other long statements | fixed |
+| [schema-set-in-lost-transaction-leaks](bugs/schema-set-in-lost-transaction-leaks.md) | A `setSchema` that met its node's failure survived the rollback | fixed |
 | [sequence-drawn-before-row-lock](bugs/sequence-drawn-before-row-lock.md) | Sequence values ignored the order of a row lock if the row's bytes were unchanged | fixed |
 | [set-config-lock-timeout-ignored](bugs/set-config-lock-timeout-ignored.md) | A query ignored its own `set_config('lock_timeout', ...)` | fixed |
 | [set-schema-loses-concurrent-row](bugs/set-schema-loses-concurrent-row.md) | SET SCHEMA, OWNER TO and the row security actions blocked no writer | fixed |

@@ -232,6 +232,57 @@ class JdbcWrapperIT {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, rollback", "false, commit", "true, rollback", "true, commit"})
+  void schemaThatMeetsAFailureEndsWithItsTransaction(boolean hasCommittedSchema, String endingCall)
+      throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().getFirst()))) {
+      if (hasCommittedSchema) {
+        connection.setSchema("public");
+      }
+      connection.setAutoCommit(false);
+      countItems(connection);
+      terminateSession(connection);
+
+      connection.setSchema("information_schema");
+      connection.setSchema("pg_catalog");
+      assertThat(connection.getSchema()).isEqualTo("pg_catalog");
+      if (endingCall.equals("rollback")) {
+        connection.rollback();
+      } else {
+        assertSqlState("40001", connection::commit);
+      }
+
+      assertThat(connection.getSchema()).isEqualTo("public");
+      insert(connection, false);
+      breakSocket(connection);
+      assertThat(connection.getSchema()).isEqualTo("public");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, public", "true, pg_catalog"})
+  void schemaAfterAReportedLossSurvivesOnlyAsAReset(
+      boolean hasCommittedSchema, String expectedSchema) throws Exception {
+    try (Connection connection =
+        DriverManager.getConnection(getUrl(cluster.getSqlAddresses().getFirst()))) {
+      if (hasCommittedSchema) {
+        connection.setSchema("public");
+      }
+      connection.setAutoCommit(false);
+      countItems(connection);
+      terminateSession(connection);
+      connection.setSchema("information_schema");
+      assertSqlState("40001", () -> countItems(connection));
+
+      connection.setSchema("pg_catalog");
+      connection.rollback();
+
+      assertThat(connection.getSchema()).isEqualTo(expectedSchema);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"commit, pg_catalog", "rollback, public", "failed commit, public", "none, public"})
   void schemaSurvivesAReconnectionOnlyIfItsTransactionCommitted(
       String ending, String expectedSchema) throws Exception {

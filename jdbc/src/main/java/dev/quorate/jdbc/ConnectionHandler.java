@@ -83,6 +83,9 @@ final class ConnectionHandler implements Invocation.Handler {
   /** The open transaction was lost with its node. Nothing runs until the application ends it. */
   private boolean transactionLost;
 
+  /** A setter met the failure behind {@link #transactionLost}, and no call has thrown 40001 yet. */
+  private boolean isLossUnreported;
+
   /** SQL text has left state in the session that {@link #settings} would not restore. */
   private boolean hasSessionState;
 
@@ -324,7 +327,12 @@ final class ConnectionHandler implements Invocation.Handler {
 
   private void applySetting(Invocation call) throws SQLException {
     BaseConnection physical = invokeSetter(call);
-    settings.record(call, isInTransaction(physical) && !transactionLost);
+    settings.record(call, isInTransaction(physical) && !(transactionLost && mayResetSchema(call)));
+  }
+
+  /** Until the application learns that its transaction is lost, its setters are part of it. */
+  private boolean mayResetSchema(Invocation call) {
+    return !isLossUnreported && settings.replacesCommittedSchema(call);
   }
 
   /**
@@ -337,7 +345,7 @@ final class ConnectionHandler implements Invocation.Handler {
       BaseConnection physical = getPhysical();
       boolean inTransaction = isInTransaction(physical);
       try {
-        if (settings.replacesCommittedSchema(call)) {
+        if (mayResetSchema(call)) {
           invokeWithoutBegin(physical, call);
         } else {
           call.invokeOn(physical);
@@ -356,6 +364,7 @@ final class ConnectionHandler implements Invocation.Handler {
     if (closed || !(SqlErrors.isNodeFailure(failure) || physical.isClosed())) {
       throw failure;
     }
+    isLossUnreported |= inTransaction && !transactionLost;
     abandonTransaction(inTransaction);
     if (attempt == MAX_SETTER_ATTEMPTS) {
       throw closeAfterFailure(failure);
@@ -668,6 +677,8 @@ final class ConnectionHandler implements Invocation.Handler {
   /** Setters and metadata queries since the loss may have begun another physical transaction. */
   private void endLostTransaction() throws SQLException {
     transactionLost = false;
+    isLossUnreported = false;
+    settings.endTransaction(false);
     NodeConnection current = node;
     if (current != null && isInTransaction(current.connection())) {
       discardPhysical();
@@ -679,6 +690,7 @@ final class ConnectionHandler implements Invocation.Handler {
     if (!autoCommit) {
       rollbackPhysical(getPhysical());
       transactionLost = true;
+      isLossUnreported = false;
     }
     return SqlErrors.createRolledBack(null);
   }
@@ -686,6 +698,7 @@ final class ConnectionHandler implements Invocation.Handler {
   private void checkTransactionNotLost() throws SQLException {
     detectClosedPhysical();
     if (transactionLost) {
+      isLossUnreported = false;
       throw SqlErrors.createRolledBack(null);
     }
   }

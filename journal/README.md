@@ -181,6 +181,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [small-cluster-waits-for-learner](bugs/small-cluster-waits-for-learner.md) | After a power loss, fewer than five voters wait for a learner or a former member | open |
 | [small-follower-disk-aborts-transactions](bugs/small-follower-disk-aborts-transactions.md) | One follower that is short of disk aborts transactions on healthy nodes | open |
 | [stale-reader-cannot-take-id-or-lock](bugs/stale-reader-cannot-take-id-or-lock.md) | A reader gets 40001 for an ID, a sequence value or an advisory lock | open |
+| [stored-regproc-changes-in-upgrade](bugs/stored-regproc-changes-in-upgrade.md) | A stored regproc names another function after an upgrade | open |
 | [streamed-reader-fails-in-failover](bugs/streamed-reader-fails-in-failover.md) | A reader that runs on the coordinator can get 40001 in a failover | open |
 | [slow-majority-never-completes-takeover](bugs/slow-majority-never-completes-takeover.md) | Where a majority was slow, one takeover after another timed out | fixed |
 | [temporary-default-uses-recreated-sequence](bugs/temporary-default-uses-recreated-sequence.md) | A temporary table's dropped default returns with a new sequence of the same name | fixed |
@@ -529,6 +530,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [trusted-node-without-data](bugs/trusted-node-without-data.md) | A single node that had lost its rows suggested trusting its empty disk | fixed |
 | [type-change-omits-some-casts](bugs/type-change-omits-some-casts.md) | ALTER COLUMN TYPE still omitted some implicit casts | fixed |
 | [type-change-reinterprets-literal](bugs/type-change-reinterprets-literal.md) | ALTER COLUMN TYPE changed the meaning of a stored expression | fixed |
+| [type-change-with-deferred-constraints](bugs/type-change-with-deferred-constraints.md) | ALTER COLUMN TYPE kept a constraint's mode, and got 55006 needlessly | fixed |
 | [unchanged-alter-sequence-keeps-draws](bugs/unchanged-alter-sequence-keeps-draws.md) | A rollback kept the draws after an `ALTER SEQUENCE` that changed no value | fixed |
 | [uncommitted-restart-repeats-values](bugs/uncommitted-restart-repeats-values.md) | Values drawn after an uncommitted `ALTER SEQUENCE ... RESTART` can repeat after a failover | refuted |
 | [undo-procedure-rewinds-sequence](bugs/undo-procedure-rewinds-sequence.md) | The documented undo procedure set the live sequences back | fixed |

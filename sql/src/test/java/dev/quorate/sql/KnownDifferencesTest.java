@@ -99,6 +99,36 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The dump of such a view of an earlier release must restore",
+      withExceptions = AssertionError.class)
+  void viewCannotGroupByTheUsingColumnWithACast() {
+    session.execute("CREATE TABLE a (id int); CREATE TABLE b (id bigint)");
+
+    assertThat(
+            session.getSqlState(
+                "CREATE VIEW v AS SELECT id FROM a JOIN b USING (id) GROUP BY a.id"))
+        .isEqualTo("42803");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Generated columns of cluster version 3 have stored the later offset",
+      withExceptions = AssertionError.class)
+  void timeInASkippedHourHasTheEarlierOffset() {
+    assertThat(session.query("SELECT '2024-03-10 02:30 America/New_York'::timetz"))
+        .containsExactly("02:30:00-05");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A function's OID is its index in the registry, which differs between releases",
+      withExceptions = AssertionError.class)
+  void functionHasAFixedOid() {
+    assertThat(session.query("SELECT 'now'::regproc::oid")).containsExactly("1299");
+  }
+
+  @Test
   @ExpectedToFail("No call follows the last row")
   void setReturningFunctionCausesAnExtraVolatileCall() {
     session.execute("CREATE SEQUENCE counter");

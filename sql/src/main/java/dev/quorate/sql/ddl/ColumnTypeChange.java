@@ -22,6 +22,7 @@ import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Types;
@@ -90,6 +91,24 @@ final class ColumnTypeChange {
           change.position(),
           change.hasNewValues(),
           widensInteger(table.columns().get(change.position()).type(), change.column().type()));
+    }
+    changes.forEach(change -> resetConstraintModes(context, table, change.position()));
+  }
+
+  /**
+   * PostgreSQL recreates the constraints of the column at {@code position}, without their modes.
+   */
+  private static void resetConstraintModes(DdlContext context, Table table, int position) {
+    SessionState session = context.createExecutionContext().getSession();
+    for (Constraint constraint : table.constraints()) {
+      if (constraint.columns().contains(position)) {
+        DeferredChecks.resetMode(session, constraint);
+      }
+    }
+    for (Catalog.Referrer referrer : context.getCatalog().getReferrers(table.oid())) {
+      if (referrer.foreignKey().referencedColumns().contains(position)) {
+        DeferredChecks.resetMode(session, referrer.foreignKey());
+      }
     }
   }
 
@@ -288,7 +307,8 @@ final class ColumnTypeChange {
           recheckForeignKey(context, table, foreignKey, hasNewValues);
         } else if (hasNewValues
             && table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE) {
-          DeferredChecks.requireNone(context.createExecutionContext(), table);
+          DeferredChecks.discardChecks(
+              context.createExecutionContext().getSession(), table, constraint);
         } else if (constraint instanceof Constraint.Check check) {
           context.createExpressions(table).compileCheck(check.expression());
           if (check.validated()
@@ -319,7 +339,8 @@ final class ColumnTypeChange {
       DdlContext context, Table child, Constraint.ForeignKey foreignKey, boolean hasNewValues) {
     var _ = new ForeignKeyMapping(context.getCatalog(), child, foreignKey);
     if (hasNewValues) {
-      DeferredChecks.requireNone(context.createExecutionContext(), child);
+      DeferredChecks.discardChecks(
+          context.createExecutionContext().getSession(), child, foreignKey);
       context.lockTable(child.oid(), TableLockMode.SHARE);
       context.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
       if (foreignKey.validated()) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The constraint checks that wait for the commit of a session's transaction.
  *
- * <p>A check tests the data as it is then. It is removed only if the write that left it is undone.
+ * <p>A check tests the data as it is then. It is removed only if the write that left it is undone,
+ * or a rewrite checks all rows.
  */
 public final class DeferredChecks implements SessionState.Resource {
   /**
@@ -83,17 +84,38 @@ public final class DeferredChecks implements SessionState.Resource {
     getInstance(session).check(context, false);
   }
 
-  /** Throws 55006 if {@code table} has pending checks, whose values a rewrite would invalidate. */
-  public static void requireNone(ExecutionContext context, Table table) {
-    DeferredChecks checks = context.getSession().findResource(DeferredChecks.class);
-    if (checks != null
-        && checks.checksByConstraint.keySet().stream()
-            .anyMatch(id -> id.tableOid() == table.oid())) {
-      throw new SqlException(
-          SqlState.OBJECT_IN_USE,
-          "cannot change the type of a key because \""
-              + table.name()
-              + "\" has pending constraint checks");
+  /** Ends the effect of SET CONSTRAINTS statements that named {@code constraint}. */
+  public static void resetMode(SessionState session, Constraint constraint) {
+    ConstraintModes modes = session.getSessionSettings().constraintModes();
+    if (modes.deferredByOid().containsKey(constraint.oid())) {
+      session.setSessionSettings(
+          session.getSessionSettings().withConstraintModes(modes.withoutMode(constraint.oid())));
+    }
+  }
+
+  /**
+   * Removes the checks of {@code constraint}, whose values a change of type has invalidated. The
+   * caller must check all rows of {@code table} instead.
+   *
+   * @throws SqlException 55006 if a deferred or NOT VALID foreign key of {@code table} has checks
+   */
+  public static void discardChecks(SessionState session, Table table, Constraint constraint) {
+    Map<ConstraintId, List<PendingCheck>> pending = getInstance(session).checksByConstraint;
+    for (Constraint other : table.constraints()) {
+      if (other instanceof Constraint.ForeignKey key
+          && pending.containsKey(new ConstraintId(table.oid(), key.oid()))
+          && (!key.validated() || isDeferred(session, table, key))) {
+        throw new SqlException(
+            SqlState.OBJECT_IN_USE,
+            "cannot change the type of a key because \""
+                + table.name()
+                + "\" has pending constraint checks");
+      }
+    }
+    ConstraintId id = new ConstraintId(table.oid(), constraint.oid());
+    List<PendingCheck> discarded = pending.remove(id);
+    if (discarded != null) {
+      session.addUndoAction(() -> pending.put(id, discarded));
     }
   }
 

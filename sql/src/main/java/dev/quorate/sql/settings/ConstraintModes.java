@@ -23,6 +23,12 @@ public record ConstraintModes(@Nullable Boolean defersAll, Map<Integer, Boolean>
     return new ConstraintModes(defersAll, changed);
   }
 
+  public ConstraintModes withoutMode(int constraintOid) {
+    Map<Integer, Boolean> changed = new HashMap<>(deferredByOid);
+    changed.remove(constraintOid);
+    return new ConstraintModes(defersAll, changed);
+  }
+
   /** Returns whether a deferrable constraint is deferred. */
   public boolean isDeferred(int constraintOid, boolean isInitiallyDeferred) {
     return deferredByOid.getOrDefault(

@@ -94,13 +94,14 @@ final class DateTimeParser {
     if (zone instanceof ZoneOffset offset) {
       return ZonedTimes.create(localTime, offset.getTotalSeconds());
     }
-    // A named zone needs a date to have an offset.
+    // A named zone needs a date to have an offset. In a skipped hour PostgreSQL takes the earlier
+    // offset, but released indexes and generated columns have stored the later one.
     return zone == null && dateNumberCount == 0
         ? ZonedTimes.fromLocalTime(localTime, context)
         : ZonedTimes.create(
             localTime,
-            TimeZones.getLocalOffsetSeconds(
-                getLocalTimestamp(), zone != null ? zone : context.getTimeZone()));
+            TimeZones.getOffsetSeconds(
+                getTimestamp(), zone != null ? zone : context.getTimeZone()));
   }
 
   long getLocalTimestamp() {

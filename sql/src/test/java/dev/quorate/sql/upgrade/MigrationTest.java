@@ -321,6 +321,15 @@ class MigrationTest {
   }
 
   @Test
+  void checkOfATimeInASkippedHourKeepsItsReleasedResult() {
+    session.execute("CREATE TABLE shift (start text CHECK (start::timetz = '02:30-04'))");
+
+    assertThat(
+            session.getSqlState("INSERT INTO shift VALUES ('2024-03-10 02:30 America/New_York')"))
+        .isEqualTo("00000");
+  }
+
+  @Test
   void viewThatNoLongerBindsCanStillBeDumped() {
     session.execute("CREATE VIEW period AS SELECT interval '1 day' AS length");
     CatalogRecords.replaceText(

@@ -62,5 +62,5 @@ SELECT found FROM (VALUES (0.1, 0.2)) o (a, b), unnest(ARRAY[0.1::real IN (a, b)
   f
 SELECT octet_length(max(c)), octet_length(min(c)), max(n), min(n) FROM (VALUES ('a '::bpchar, 1.0), ('a', 1.00)) v (c, n)
   2|2|1.00|1.00
-SELECT '2024-03-10 02:30 America/New_York'::timetz, '2024-11-03 01:30 America/New_York'::timetz
-  02:30:00-05|01:30:00-05
+SELECT '2024-11-03 01:30 America/New_York'::timetz
+  01:30:00-05

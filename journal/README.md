@@ -168,6 +168,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [kt5-benchmark-omits-transaction-ids](bugs/kt5-benchmark-omits-transaction-ids.md) | The benchmark of 34,000 connections asks for no transaction IDs | open |
 | [kt9-fault-suite-gaps](bugs/kt9-fault-suite-gaps.md) | The fault suite leaves some promises unchecked | open |
 | [lock-keeps-renamed-table](bugs/lock-keeps-renamed-table.md) | `LOCK` also keeps the lock of a table that was renamed while it waited | open |
+| [lock-timeout-in-set-ignored](bugs/lock-timeout-in-set-ignored.md) | A row lock ignores a `lock_timeout` from its statement's SET list or subquery | open |
 | [mixed-dump-has-failed-index](bugs/mixed-dump-has-failed-index.md) | During an upgrade, a dump includes an index whose build had failed | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |

@@ -128,6 +128,21 @@ class KnownDifferencesTest extends DatabaseTest {
     assertThat(session.query("SELECT 'now'::regproc::oid")).containsExactly("1299");
   }
 
+  /** The invalid value shows, without timing, whether the call precedes the lock wait. */
+  @Test
+  @ExpectedToFail(
+      value = "SET expressions are evaluated after the row lock",
+      withExceptions = AssertionError.class)
+  void updateSetsItsLockTimeoutBeforeItWaits() {
+    session.execute("CREATE TABLE item (note text); INSERT INTO item VALUES ('')");
+    session.execute("BEGIN; TABLE item FOR UPDATE");
+    other.execute("SET lock_timeout = 1");
+    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+
+    assertThat(other.getSqlState("UPDATE item SET note = set_config('lock_timeout', 'x', true)"))
+        .isEqualTo("22023");
+  }
+
   @Test
   @ExpectedToFail("No call follows the last row")
   void setReturningFunctionCausesAnExtraVolatileCall() {

@@ -201,6 +201,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [archive-stalls-on-wide-row](bugs/archive-stalls-on-wide-row.md) | One wide row stopped the log archive for good | fixed |
 | [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
 | [automatic-savepoint-prevents-rollback](bugs/automatic-savepoint-prevents-rollback.md) | With automatic savepoints, a lost transaction could not be ended | fixed |
+| [autosave-discards-cancel](bugs/autosave-discards-cancel.md) | With pgjdbc's autosave, a cancel during the automatic SAVEPOINT was discarded | fixed |
 | [autosave-undoes-previous-statement](bugs/autosave-undoes-previous-statement.md) | With pgjdbc's autosave, a failed SAVEPOINT silently undid the previous statement | fixed |
 | [backup-inherits-idle-timeout](bugs/backup-inherits-idle-timeout.md) | A default idle timeout could end a backup | fixed |
 | [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |

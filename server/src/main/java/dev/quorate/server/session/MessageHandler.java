@@ -14,6 +14,7 @@ import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.Collections;
@@ -41,6 +42,12 @@ final class MessageHandler {
 
   private boolean isScriptMultiStatement;
 
+  /** Whether the current simple query has reached its last statement, and that is SAVEPOINT. */
+  private boolean isEndingWithSavepoint;
+
+  /** Whether the pending cancel also applies to the next cycle. */
+  private boolean keepsCancel;
+
   /**
    * Whether ReadyForQuery is due once {@link #script} is empty and its transaction has ended. The
    * first one completes the login.
@@ -66,11 +73,22 @@ final class MessageHandler {
     return isCycleOpen;
   }
 
+  /**
+   * SAVEPOINT reports no cancel, and pgjdbc sends it as a query of its own ahead of a statement. So
+   * the cancel goes to that statement, if it has already arrived.
+   */
+  void recordCancel() {
+    keepsCancel = isEndingWithSavepoint && input.peek() != null;
+  }
+
   /** Starts the next step, or returns null if that needs more input. */
   @Nullable CompletableFuture<?> startNextStep() {
     if (script.hasNext()) {
+      SqlStatement statement = script.next();
+      isEndingWithSavepoint =
+          !script.hasNext() && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint;
       Portal portal =
-          new Portal(new PreparedStatement(script.next(), null), Parameters.NONE, Formats.TEXT);
+          new Portal(new PreparedStatement(statement, null), Parameters.NONE, Formats.TEXT);
       return dispatcher.execute(
           portal, ExecuteOptions.forSimpleQuery(isScriptMultiStatement, !script.hasNext()));
     }
@@ -123,7 +141,11 @@ final class MessageHandler {
     isReadyDue = false;
     isCycleOpen = false;
     script = Collections.emptyIterator();
-    session.clearCancel();
+    if (!keepsCancel) {
+      session.clearCancel();
+    }
+    keepsCancel = false;
+    isEndingWithSavepoint = false;
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();
     return Steps.DONE;

@@ -420,6 +420,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     if (isBusy && (messages.isCycleOpen() || !lockAcquisition.isDone())) {
       pendingCancel =
           new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+      messages.recordCancel();
       transaction.interrupt(pendingCancel);
     }
   }

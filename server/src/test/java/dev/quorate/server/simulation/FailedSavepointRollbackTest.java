@@ -149,6 +149,21 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @Test
+  void cancelOfAnAutomaticSavepointFailsItsStatement() {
+    session.query("BEGIN; UPDATE account SET balance = 9");
+    session.addMessage('H');
+    session.addExecution("SHOW TimeZone", List.of(), false);
+    session.addMessage('Q', "SAVEPOINT automatic");
+    session.addExecution("UPDATE account SET balance = 8", List.of(), false);
+    session.cancelAtNextOutput();
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(SAVEPOINT)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.getLastError()).contains("57014");
+    assertThat(session.query("ROLLBACK TO automatic; COMMIT; TABLE account"))
+        .isEqualTo("D(1,9) C(SELECT 1)");
+  }
+
+  @Test
   void cancelOfARollbackFailsTheRestOfItsPipeline() {
     addCanceledRollback("off");
     session.addExecution("TABLE account", List.of(), false);

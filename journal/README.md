@@ -172,10 +172,12 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [mixed-dump-has-failed-index](bugs/mixed-dump-has-failed-index.md) | During an upgrade, a dump includes an index whose build had failed | open |
 | [mixed-dump-omits-indexes](bugs/mixed-dump-omits-indexes.md) | In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes | open |
 | [narrow-transaction-fills-zgc-heap](bugs/narrow-transaction-fills-zgc-heap.md) | Under ZGC, the largest transaction of narrow rows can get 53200 | open |
+| [odbc-continues-in-new-transaction](bugs/odbc-continues-in-new-transaction.md) | psqlODBC continues in a new transaction after its own statement fails | open |
 | [old-disks-without-evidence](bugs/old-disks-without-evidence.md) | Old disks with no sign of the cluster's growth can elect a coordinator | open |
 | [prepared-enum-literal-follows-name](bugs/prepared-enum-literal-follows-name.md) | A prepared statement's enum literal follows the label's name | open |
 | [loss-in-metadata-is-ignored](bugs/loss-in-metadata-is-ignored.md) | A rebooted node with a damaged or quarantined log ignored the newer voters | fixed |
 | [mark-with-one-newer-voter-is-ignored](bugs/mark-with-one-newer-voter-is-ignored.md) | An empty disk ignored a mark that named one newer voter | fixed |
+| [odbc-describe-hides-lost-transaction](bugs/odbc-describe-hides-lost-transaction.md) | psqlODBC reported a commit of a transaction that was lost in SQLDescribeCol | fixed |
 | [rollback-misses-commit-after-schema-change](bugs/rollback-misses-commit-after-schema-change.md) | After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit | fixed |
 | [replay-follows-later-lock-holder](bugs/replay-follows-later-lock-holder.md) | In a failover, a waiter can get a lock before its holder's replay | open |
 | [select-list-lock-timeout-ignored](bugs/select-list-lock-timeout-ignored.md) | A row lock ignores a `lock_timeout` that its query's select list sets | fixed |
@@ -188,6 +190,8 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [temporary-default-uses-recreated-sequence](bugs/temporary-default-uses-recreated-sequence.md) | A temporary table's dropped default returns with a new sequence of the same name | fixed |
 | [undo-fails-on-some-tables](bugs/undo-fails-on-some-tables.md) | The documented undo command failed on three kinds of table | fixed |
 | [upgrade-breaks-nullif-definitions](bugs/upgrade-breaks-nullif-definitions.md) | An upgrade changes the type of a stored NULLIF | fixed |
+| [unapplied-migration-delays-time-literal](bugs/unapplied-migration-delays-time-literal.md) | A literal that an unapplied migration makes a time value is read at its first use | open |
+| [unfetched-row-error-fails-autosave-commit](bugs/unfetched-row-error-fails-autosave-commit.md) | With pgjdbc's autosave, an error in an unfetched row fails the transaction | open |
 | [upgrade-failover-accepts-duplicate](bugs/upgrade-failover-accepts-duplicate.md) | In a rolling upgrade, older nodes trust index entries that a newer coordinator computed | open |
 | [values-accepts-named-locking-clause](bugs/values-accepts-named-locking-clause.md) | `VALUES` accepted `FOR UPDATE OF "*VALUES*"` | fixed |
 | [advisory-lock-not-taken-when-stale](bugs/advisory-lock-not-taken-when-stale.md) | pg_advisory_xact_lock returned without its lock | fixed |

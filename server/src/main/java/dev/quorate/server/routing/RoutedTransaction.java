@@ -120,6 +120,11 @@ public final class RoutedTransaction {
     return state == State.LOCAL || state == State.FORWARDED;
   }
 
+  /** Returns whether a failover or a failed replay has aborted the whole transaction. */
+  public boolean isLost() {
+    return link.hasLostTransaction();
+  }
+
   /** Returns the ID of the open transaction, or 0 if it has none yet. */
   public long getTransactionId() {
     return link.getTransactionId();

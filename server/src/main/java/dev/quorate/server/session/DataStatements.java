@@ -325,7 +325,7 @@ final class DataStatements {
                     && !FailoverBacklog.isRefusal(error)) {
                   return session
                       .block
-                      .fail()
+                      .fail(error)
                       .thenCompose(_ -> {
                         session.state.restore(checkpoint);
                         session.block.startStatement(false);

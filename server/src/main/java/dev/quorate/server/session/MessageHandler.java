@@ -125,7 +125,7 @@ final class MessageHandler {
     }
     return session
         .block
-        .fail()
+        .fail(error)
         .thenRun(() -> {
           Errors.writeError(output.getBuffer(), "ERROR", error);
           output.requestFlush();

@@ -79,6 +79,9 @@ final class TransactionBlock {
    */
   private @Nullable SqlException savepointError;
 
+  /** In state {@code FAILED}, its cause if COMMIT repeats that. See {@link #isRepeatedAtCommit}. */
+  private @Nullable SqlException abortError;
+
   TransactionBlock(
       SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
     this.session = session;
@@ -240,10 +243,24 @@ final class TransactionBlock {
     }
   }
 
-  /** Follows an error. Unless a savepoint may still be needed, locks are released right away. */
-  CompletableFuture<?> fail() {
+  /**
+   * Returns whether any query could have got {@code error}, whatever its text. psqlODBC ignores the
+   * errors of some of its own catalog queries, and takes COMMIT's tag ROLLBACK for success.
+   */
+  private boolean isRepeatedAtCommit(SqlException error) {
+    return transaction.isLost()
+        || error.getState() == SqlState.SERIALIZATION_FAILURE
+        || error.getState() == SqlState.CANNOT_CONNECT_NOW
+        || error.getState().getCode().startsWith("53");
+  }
+
+  /** Follows {@code error}. Unless a savepoint may still be needed, locks are released at once. */
+  CompletableFuture<?> fail(SqlException error) {
     if (state == State.NONE || state == State.IMPLICIT) {
       return rollback();
+    }
+    if (state == State.EXPLICIT) {
+      abortError = isRepeatedAtCommit(error) ? error : null;
     }
     state = State.FAILED;
     return Steps.runAfter(
@@ -341,9 +358,11 @@ final class TransactionBlock {
         yield output.complete("SET");
       }
       case TransactionStatement.Commit commit -> {
-        if (savepointError != null) {
+        SqlException keptError =
+            savepointError == null && state == State.FAILED ? abortError : savepointError;
+        if (keptError != null) {
           state = State.IMPLICIT;
-          throw convertKeptError(savepointError);
+          throw convertKeptError(keptError);
         }
         yield end(state != State.FAILED, commit.chain());
       }

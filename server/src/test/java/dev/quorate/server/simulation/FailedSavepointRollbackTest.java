@@ -292,6 +292,18 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     assertThat(session.query("ROLLBACK TO inner_block; COMMIT")).isEqualTo("C(COMMIT)");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "SAVEPOINT computes the remaining rows of an open portal, and keeps their error",
+      withExceptions = AssertionError.class)
+  void errorOfAnUnfetchedRowDoesNotFailTheCommit() {
+    session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT automatic");
+    session.query(
+        "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
+    session.query("SAVEPOINT automatic; TABLE account");
+    assertThat(session.query("ROLLBACK TO automatic; COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SAVEPOINT inner_block", "ROLLBACK TO inner_block"})
   void commitRepeatsTheRefusalToPrepareASavepointCommand(String sql) {

@@ -115,6 +115,25 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
     assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 09:00:00+09)");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Parse finds no time literal in the applied catalog, so the first Bind reads it",
+      withExceptions = AssertionError.class)
+  void parseKeepsItsTimeZoneAfterAnUnappliedTypeChange() {
+    ClientConnection session = connect(FOLLOWER);
+    queryInOtherSession("CREATE TABLE item (created text)");
+    session.query("SET TIME ZONE 'UTC'");
+    session.query("TABLE item");
+    alterItemWhileFollowerLags(
+        "ALTER TABLE item ALTER created TYPE timestamptz USING created::timestamptz;");
+    session.addMessage('P', "s", "INSERT INTO item VALUES ('2026-06-01')", (short) 0);
+    cluster.loop.runUntil("the statement is prepared", session.sendSync()::isDone);
+    session.query("SET TIME ZONE 'Asia/Tokyo'");
+    executeWithBind(session);
+
+    assertThat(session.query("SELECT created FROM item")).startsWith("D(2026-06-01 09:00:00+09)");
+  }
+
   private ClientConnection prepareInEarlierTimeZone() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT 1 AS id; SET TIME ZONE 'UTC'");

@@ -178,6 +178,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [loss-in-metadata-is-ignored](bugs/loss-in-metadata-is-ignored.md) | A rebooted node with a damaged or quarantined log ignored the newer voters | fixed |
 | [mark-with-one-newer-voter-is-ignored](bugs/mark-with-one-newer-voter-is-ignored.md) | An empty disk ignored a mark that named one newer voter | fixed |
 | [odbc-describe-hides-lost-transaction](bugs/odbc-describe-hides-lost-transaction.md) | psqlODBC reported a commit of a transaction that was lost in SQLDescribeCol | fixed |
+| [odbc-describe-hides-timeout](bugs/odbc-describe-hides-timeout.md) | psqlODBC reports a commit of a transaction that timed out in SQLDescribeCol | open |
 | [rollback-misses-commit-after-schema-change](bugs/rollback-misses-commit-after-schema-change.md) | After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit | fixed |
 | [replay-follows-later-lock-holder](bugs/replay-follows-later-lock-holder.md) | In a failover, a waiter can get a lock before its holder's replay | open |
 | [select-list-lock-timeout-ignored](bugs/select-list-lock-timeout-ignored.md) | A row lock ignores a `lock_timeout` that its query's select list sets | fixed |
@@ -206,6 +207,7 @@ Each entry has the finder, the symptom, the cause, the fix, its cost and its tes
 | [autocommit-retry-loses-timeout](bugs/autocommit-retry-loses-timeout.md) | A timeout between two autocommit attempts was lost | fixed |
 | [automatic-savepoint-prevents-rollback](bugs/automatic-savepoint-prevents-rollback.md) | With automatic savepoints, a lost transaction could not be ended | fixed |
 | [autosave-discards-cancel](bugs/autosave-discards-cancel.md) | With pgjdbc's autosave, a cancel during the automatic SAVEPOINT was discarded | fixed |
+| [autosave-discards-cancel-of-long-statement](bugs/autosave-discards-cancel-of-long-statement.md) | A cancel during an automatic SAVEPOINT misses a very long statement | open |
 | [autosave-undoes-previous-statement](bugs/autosave-undoes-previous-statement.md) | With pgjdbc's autosave, a failed SAVEPOINT silently undid the previous statement | fixed |
 | [backup-inherits-idle-timeout](bugs/backup-inherits-idle-timeout.md) | A default idle timeout could end a backup | fixed |
 | [batch-gets-no-keep-alive](bugs/batch-gets-no-keep-alive.md) | A batch with wide parameters got no keep-alive | fixed |

@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** pgjdbc sends SAVEPOINT as a simple query ahead of the statement. It completed despite the cancel, which ended at its ReadyForQuery.
 
-**Fix.** A cancel of a simple query's final SAVEPOINT also applies to the next messages, if they had arrived before it.
+**Fix.** A cancel of a simple query's final SAVEPOINT also applies to the next statement, if its first message had arrived. The first attempt counted any
+message, so a Flush carried the cancel to a later statement (`savepoint_cancel_fails_later_statement.py`).
+[A very long statement](autosave-discards-cancel-of-long-statement.md) still misses it.
 
 **Cost.** None.
 
-**Test.** `FailedSavepointRollbackTest.cancelOfAnAutomaticSavepointFailsItsStatement`.
+**Test.** `FailedSavepointRollbackTest.cancelOfAnAutomaticSavepointFailsItsStatement` and `cancelOfASavepointEndsDespiteAQueuedFlush`.

@@ -97,6 +97,20 @@ final class ClientInput {
     return decoded.get(headIndex + index);
   }
 
+  /** Returns whether the first message of a statement has arrived. */
+  boolean hasStatementStarted() {
+    for (int index = 0; ; index++) {
+      FrontendMessage message = peek(index);
+      if (message == null) {
+        return false;
+      }
+      if (!(message instanceof FrontendMessage.Close
+          || message instanceof FrontendMessage.Signal)) {
+        return true;
+      }
+    }
+  }
+
   /** Is {@link #peek()} for a session that does nothing until a whole message has arrived. */
   @Nullable FrontendMessage peekOrResumeReading() {
     FrontendMessage message = peek();

@@ -75,10 +75,10 @@ final class MessageHandler {
 
   /**
    * SAVEPOINT reports no cancel, and pgjdbc sends it as a query of its own ahead of a statement. So
-   * the cancel goes to that statement, if it has already arrived.
+   * the cancel goes to that statement, if its first message has arrived.
    */
   void recordCancel() {
-    keepsCancel = isEndingWithSavepoint && input.peek() != null;
+    keepsCancel = isEndingWithSavepoint && input.hasStatementStarted();
   }
 
   /** Starts the next step, or returns null if that needs more input. */

@@ -358,8 +358,11 @@ final class TransactionBlock {
         yield output.complete("SET");
       }
       case TransactionStatement.Commit commit -> {
+        // An error would end the chain, and later statements would then commit one by one.
         SqlException keptError =
-            savepointError == null && state == State.FAILED ? abortError : savepointError;
+            savepointError == null && state == State.FAILED && !commit.chain()
+                ? abortError
+                : savepointError;
         if (keptError != null) {
           state = State.IMPLICIT;
           throw convertKeptError(keptError);

@@ -78,6 +78,15 @@ final class ClientConnection {
     cancelsAtNextOutput = true;
   }
 
+  /** Delivers {@code sql} just after the cancel of {@link #cancelAtNextOutput}, with no latency. */
+  void sendQueryAfterCancel(String sql) {
+    cluster.loop.runUntil("the cancel is requested", () -> !cancelsAtNextOutput);
+    addMessage('Q', sql);
+    byte[] bytes = output.toByteArray();
+    output.reset();
+    cluster.loop.execute(() -> channel.receive(bytes));
+  }
+
   int getKeepAliveCount() {
     return keepAliveCount;
   }
@@ -139,6 +148,16 @@ final class ClientConnection {
   void addMessage(char type, Object... fields) {
     output.write(type);
     WireMessages.writeBody(output, fields);
+  }
+
+  /** Leaves the last {@code byteCount} bytes for the next {@link #flush}. */
+  CompletableFuture<Response> flushExceptLast(int byteCount) {
+    byte[] bytes = output.toByteArray();
+    output.reset();
+    output.write(bytes, 0, bytes.length - byteCount);
+    CompletableFuture<Response> pending = flush();
+    output.write(bytes, bytes.length - byteCount, byteCount);
+    return pending;
   }
 
   CompletableFuture<Response> flush() {

@@ -61,6 +61,28 @@ class DriverQueryFailureTest extends ScriptedClusterTest {
   }
 
   @Test
+  void commitAndChainOfAFailedBlockOpensTheNextOne() {
+    loseTransaction();
+    assertThat(session.query(CATALOG_QUERY)).isEqualTo("E(40001)");
+    assertThat(session.query("COMMIT AND CHAIN")).isEqualTo("C(ROLLBACK)");
+    session.query("UPDATE account SET balance = 8");
+    assertThat(session.query("ROLLBACK; TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "psqlODBC ignores a timeout in SQLDescribeCol, and takes ROLLBACK for success",
+      withExceptions = AssertionError.class)
+  void commitFailsAfterTheTimeoutOfACatalogQuery() {
+    connect(1).query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    session.query("SET statement_timeout = 100");
+    session.query("BEGIN; UPDATE account SET balance = 9");
+    assertThat(session.query("SELECT pg_advisory_xact_lock(1) FROM pg_class"))
+        .isEqualTo("E(57014)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "psqlODBC answers the error of SQLTables with ROLLBACK and a new transaction",
       withExceptions = AssertionError.class)

@@ -149,13 +149,38 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @Test
-  void cancelOfAnAutomaticSavepointFailsItsStatement() {
+  void cancelOfASavepointEndsDespiteAQueuedFlush() {
+    addCanceledSavepoint();
+    session.addMessage('H');
+    var _ = session.flush();
+    session.sendQueryAfterCancel("UPDATE account SET balance = 8");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,8) C(SELECT 1)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session that awaits the rest of a message is idle, which ends its cancel",
+      withExceptions = AssertionError.class)
+  void cancelOfASavepointFailsAPartlyReceivedStatement() {
+    addCanceledSavepoint();
+    session.addMessage('Q', "UPDATE account SET balance = 8");
+    assertThat(session.awaitLastReply(session.flushExceptLast(5))).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.awaitLastReply(session.flush())).isEqualTo("E(57014)");
+  }
+
+  private void addCanceledSavepoint() {
     session.query("BEGIN; UPDATE account SET balance = 9");
     session.addMessage('H');
     session.addExecution("SHOW TimeZone", List.of(), false);
     session.addMessage('Q', "SAVEPOINT automatic");
-    session.addExecution("UPDATE account SET balance = 8", List.of(), false);
     session.cancelAtNextOutput();
+  }
+
+  @Test
+  void cancelOfAnAutomaticSavepointFailsItsStatement() {
+    addCanceledSavepoint();
+    session.addExecution("UPDATE account SET balance = 8", List.of(), false);
     assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("C(SAVEPOINT)");
     cluster.loop.runFor(REQUEST_MICROS);
     assertThat(session.getLastError()).contains("57014");

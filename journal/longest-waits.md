@@ -102,4 +102,14 @@ other clusters had the rest; the load average reached 140. Together they had 330
 | 336902656 | **801** | **9** |
 
 The six waits that were printed are schema changes of 3.0 to 4.1 s. They began within 8 s of each other on the two clusters, which suggests the
-host. The campaign was not repeated on a quiet host, nor compared with d28f5e9, so a cost of the fixes is not excluded.
+host. Later runs separate the two:
+
+| Commit | Host | Seeds | Upper quartile | Result |
+|---|---|---|---|---|
+| 3e8ed191 | One cluster on 32 cores | 305495452, 336902652 | 2,013; 2,009 | Passed 44 failovers; longest wait 2,543 ms |
+| 85006eab | Two clusters sharing 28 cores, and other tests on 4; load average up to 128 | 305495452-3, 336902652-3 | **665; 700; 670; 660** | **All failed**, with 36, 26, 10 and 20 waits over 3 s. The campaign was then stopped |
+| 85006eab | One cluster on 32 cores, and other tests on 4 of them | 305495452, 336902652 | 1,923; 1,937 | Passed 46 failovers; longest wait 2,800 ms |
+
+No check of data failed. Eleven of the twelve printed waits are schema changes, of up to 4.9 s. The saturated runs are worse than those of 448e1312, but
+their cores were assigned differently. Neither was compared with d28f5e9, so a cost of the fixes under saturation, such as the schema lock's wait for
+its previous holder's commit, is not excluded.

@@ -1,5 +1,8 @@
 # Access control
 
+- Area: Operations and security
+- Decision: Eight holes, each closed in a way that survives a rolling upgrade
+
 ## Problem
 
 A review of the interfaces reproduced eight holes. Each fix had to work in a rolling upgrade.

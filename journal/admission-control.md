@@ -1,5 +1,9 @@
 # Admission control and overload
 
+- Area: Sessions and clients
+- Decision: A high admission limit, lock grants by earliest waiter, and slower keep-alives
+- Measured: In overload, from 1,980 writes a second to 4,430, with other changes
+
 ## Problem
 
 34,000 TLS connections offered 12,000 writes a second on cold nodes. The cluster fell to 2,750 a second with a p99 of

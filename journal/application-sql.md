@@ -1,5 +1,8 @@
 # Which SQL to add next
 
+- Area: SQL
+- Decision: SQL is added where real frameworks stopped
+
 ## Problem
 
 The differential tests only generate SQL that Quorate has. They cannot say what an application would

@@ -1,5 +1,9 @@
 # The baseline
 
+- Area: Benchmarks
+- Decision: The first whole system is the reference
+- Measured: 10,396-12,545 writes a second, against PostgreSQL's 12,420-13,641
+
 The tag `baseline` is commit 7c5c2f101d8f59bb0df9044aa069a5527b82b2dd, the first on which the demo and the
 ledger were both seen to pass. Later versions are measured against it.
 

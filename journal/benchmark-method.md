@@ -1,5 +1,8 @@
 # Benchmark method
 
+- Area: Benchmarks
+- Decision: One Poisson schedule for all clients, and three checks of the stored data
+
 ## Problem
 
 pgbench gives the headline figure, because nobody need trust our client for it. It cannot measure a

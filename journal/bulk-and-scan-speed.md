@@ -1,5 +1,9 @@
 # Bulk writes and scans
 
+- Area: Storage
+- Decision: A multiplied key hash, and a reused JNI buffer
+- Measured: A lock table insertion from 963-1,319 ns to 546-652
+
 ## Problem
 
 `benchmarks/workloads.sh` on five nodes, against PostgreSQL 18 with quorum commit:

@@ -1,5 +1,9 @@
 # Bulk writes
 
+- Area: Storage
+- Decision: New storage takes no locks, and ordered input is not sorted
+- Measured: `pgbench -i` from 20.1 s to 8.7, with the write buffer
+
 ## Problem
 
 On five nodes, `pgbench -i` with 3 million rows took 17.1 s against PostgreSQL's 3.1 s, an index on them

@@ -1,5 +1,9 @@
 # The catalog and schema changes
 
+- Area: Catalog and schema changes
+- Decision: The catalog is keys in the row store, held in persistent maps
+- Measured: Creating 1,000 tables from 14.6 s to 3.6-7.9
+
 ## Problem
 
 DDL must be transactional, replicated and atomic across a failover. Every statement needs the catalog,

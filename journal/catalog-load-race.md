@@ -1,5 +1,9 @@
 # A catalog that was loaded across a schema change
 
+- Area: Catalog and schema changes
+- Decision: A load compares the stamp before it decodes, and the cache evicts by recency
+- Measured: Loads on a coordinator fell from 1,685 in four faults to none
+
 ## Problem
 
 In 171 failovers, one `READ ONLY` reader got 42P01 for a table that other clients drop and create in one transaction. Its history was not kept.

@@ -1,5 +1,8 @@
 # Validating reads of the catalog
 
+- Area: Transactions
+- Decision: Name lookups and catalog queries are validated, by ID
+
 ## Problem
 
 A transaction recorded the tables that it used, and failed if one was altered under an exclusive lock. Nothing else in

@@ -1,5 +1,8 @@
 # The cluster version
 
+- Area: Operations and security
+- Decision: A replicated version decides which formats may be written
+
 ## Problem
 
 Five nodes of 0.1.0, one upgraded and made coordinator, then `CREATE TABLE device (address inet)`. The

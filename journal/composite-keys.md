@@ -1,5 +1,9 @@
 # Plans for composite keys
 
+- Area: SQL
+- Decision: Index prefixes are sampled, and a range with more conditions counts as smaller
+- Measured: Order entry from 1,383-1,671 µs to 855-1,053, with two other changes
+
 ## Problem
 
 Every workload so far had keys of one column, or a parent's key and a line number. An order-entry mix in the shape of

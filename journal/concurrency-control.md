@@ -1,5 +1,8 @@
 # Concurrency control
 
+- Area: Transactions
+- Decision: Locked writes, reads validated by column and predicate, and a snapshot that advances
+
 ## Problem
 
 The default isolation is strictly serializable, and the peer runs at READ COMMITTED. The ledger has

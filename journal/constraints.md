@@ -1,5 +1,9 @@
 # Unique and foreign keys
 
+- Area: Transactions
+- Decision: Keys are locked whether present or not, and one deferred check serves every case
+- Measured: 50,000 upserts in 232-319 ms, against PostgreSQL's 433-556
+
 ## Problem
 
 Constraints must hold at READ COMMITTED too, where nothing is validated at commit, and must not make the

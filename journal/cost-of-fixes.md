@@ -1,5 +1,9 @@
 # What each correctness fix costs the ledger
 
+- Area: Testing and reviews
+- Decision: Each correctness fix is measured by coverage and by CPU samples on its lines
+- Measured: 1.2% of the server's CPU in all, and at most 0.5% for one
+
 ## Problem
 
 After c58b583, about 45 commits fixed wrong answers, lost writes and security holes. The only figure for their cost was one run, 12% under

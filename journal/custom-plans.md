@@ -1,5 +1,9 @@
 # Generic and custom plans
 
+- Area: SQL
+- Decision: A statement that reads over 400 rows is planned again for its values
+- Measured: A query on a common value from 1,141-1,482 ms to 6.3-9.6
+
 ## Problem
 
 [The planner](query-planner.md) made one plan for all parameter values, with no knowledge of values. A

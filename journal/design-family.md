@@ -1,5 +1,9 @@
 # The replication design family
 
+- Area: Replication and failover
+- Decision: Raft's rules over interleaved transaction events, in a state machine with no I/O
+- Measured: At most 15% of the protocol thread at 300,000 events a second
+
 ## Problem
 
 The required mechanism is eager replication with a majority commit, transaction IDs and statuses in

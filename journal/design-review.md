@@ -1,5 +1,8 @@
 # Design review
 
+- Area: Testing and reviews
+- Decision: Three model reviews of structure, resource use and concurrency
+
 There were four reviews. The first used scans, the [second](#second-review) read the source, the
 [third](#third-review) read the concurrent code that followed 0.1.0, and the [fourth](#fourth-review) scanned the bytecode.
 

@@ -1,5 +1,9 @@
 # Diagnostics: measure on the session's node, and collect on demand
 
+- Area: Operations and security
+- Decision: Statements are measured in the session, and waits are collected on demand
+- Measured: Costs 0.60-0.74% of CPU samples
+
 ## The problem
 
 An operator could not tell which statement was slow. `quorate_locks` gave an encoded key and a transaction ID, and the

@@ -1,5 +1,9 @@
 # Differential testing against PostgreSQL
 
+- Area: Testing and reviews
+- Decision: Statements from a typed grammar are compared with PostgreSQL
+- Measured: After the fixes, one difference in 100,000 expressions
+
 ## Problem
 
 The promise is PostgreSQL's results and SQLSTATEs, and most of the rules (the scale of a quotient,

@@ -1,5 +1,8 @@
 # DO blocks
 
+- Area: SQL
+- Decision: A `DO` block is one statement, without variables or loops
+
 ## Problem
 
 Stored procedures are out of scope, and `DO` was refused with them. But Sequelize could not create a

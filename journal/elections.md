@@ -1,5 +1,9 @@
 # Fast elections, and the election timeout
 
+- Area: Replication and failover
+- Decision: Candidates defer to the best log, a closed connection starts an election, and the timeout is 500 ms
+- Measured: Simulated median outage after a kill: 24 ms, against 285 without ranking
+
 ## Problem
 
 The write outage is detection, plus election, plus takeover. Raft avoids split votes with a random

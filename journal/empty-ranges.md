@@ -1,5 +1,9 @@
 # Tombstones inside a scan
 
+- Area: Storage
+- Decision: Each table remembers the ranges that hold only tombstones
+- Measured: A priority queue after 12 s: from 3,038-3,535 µs a job to 518-611
+
 ## Problem
 
 [The row store](row-store.md#queues) skipped the tombstones at the start of a forward scan, which is all that the benchmark's

@@ -1,5 +1,9 @@
 # Executor model
 
+- Area: SQL
+- Decision: All operators of an execution share one frame of slots
+- Measured: A prepared point read takes 109-159 ns
+
 ## Problem
 
 A prepared point statement may cost about 3 µs in the SQL layer, so a plan must be built once and

@@ -1,5 +1,9 @@
 # Noticing a killed coordinator
 
+- Area: Replication and failover
+- Decision: A socket in a private descriptor table closes before a killed process frees its memory
+- Measured: Outage from 399-568 ms to 86-121
+
 ## Problem
 
 A closed connection starts an election at once, and a takeover took 50 to 65 ms. Yet the write outage after SIGKILL

@@ -1,5 +1,9 @@
 # Black-box fault testing
 
+- Area: Testing and reviews
+- Decision: Recorded histories of real processes are checked against each promise
+- Measured: 13 revealed commits and 12 outages over the limit found in c58b583
+
 ## Problem
 
 The simulator runs the protocol, but not the threads, sockets, SQL sessions or JDBC wrapper around

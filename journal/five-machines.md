@@ -1,5 +1,9 @@
 # Five machines: hot rows behind a round trip, and a reconnect storm
 
+- Area: Benchmarks
+- Decision: A follower forwards a pipeline together with its COMMIT
+- Measured: On hot rows, from 1,942-2,467 writes a second to 4,137-5,244
+
 ## Problem
 
 On separate machines, pgbench reached only 1.4 times PostgreSQL's throughput, and the reconnect storm of 34,000

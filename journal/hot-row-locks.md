@@ -1,5 +1,9 @@
 # A hot row's lock, when commits hold it for microseconds
 
+- Area: Transactions
+- Decision: A commit spins briefly for a lock, and a release wakes two commits
+- Measured: One row: from 2,950 writes a second to 16,400
+
 ## Problem
 
 With [local execution](local-execution.md), a commit holds a row for about 15 µs. One row should then carry over 50,000 transactions a

@@ -1,5 +1,9 @@
 # The JDBC wrapper
 
+- Area: Sessions and clients
+- Decision: A 1 s read timeout, and the transaction's ID before COMMIT
+- Measured: Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput
+
 ## Problem
 
 The server hides the coordinator's death from sessions on the other four nodes. It cannot help the

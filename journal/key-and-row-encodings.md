@@ -1,5 +1,9 @@
 # Key and row encodings
 
+- Area: Storage
+- Decision: Variable-length ordered keys, length-prefixed fields and binary jsonb
+- Measured: A jsonb member lookup from 391-438 ms to 51-174
+
 ## Problem
 
 The store orders opaque byte keys, and the log ships row bytes to five replicas, so every byte is

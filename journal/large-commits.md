@@ -1,5 +1,9 @@
 # A failover just after a large commit
 
+- Area: Replication and failover
+- Decision: A large transaction is sorted as its events arrive
+- Measured: Outage after a commit of 11 million rows: from 33-42 s to 0.13-0.71
+
 ## Problem
 
 A replica buffered a transaction's events, and decoded, sorted and cached them at its commit record. A successor

@@ -1,5 +1,9 @@
 # Data larger than memory
 
+- Area: Storage
+- Decision: One cold read in eight fills the block cache, a purge marks no file for compaction, and scans skip spans of commits
+- Measured: From 5,600-8,500 writes a second to 19,700-21,400, with a larger memory limit too. Spans, on five machines: from 7,000 to 11,300
+
 ## Problem
 
 The goal is 12,000 ledger writes a second at a p99 of 25 ms over 110 million shipments, with purging, and with caches

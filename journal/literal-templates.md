@@ -1,5 +1,9 @@
 # Literal templates that mean what the original does
 
+- Area: SQL
+- Decision: The syntax tree and the binder approve each literal that becomes a parameter
+- Measured: Differences from PostgreSQL: from 61 in one seed to none in 30
+
 ## Problem
 
 A simple query's literals are replaced by parameters, so that it shares a plan. The lexical pass excluded

@@ -1,5 +1,9 @@
 # Running transactions on the session's node
 
+- Area: Transactions
+- Decision: Statements run on the session's node, and the coordinator repeats them at COMMIT
+- Measured: On five machines, from 7,070 writes a second to 17,600
+
 ## Problem
 
 The coordinator ran every statement of a read-write transaction. With clients spread over five nodes, which is the only

@@ -1,5 +1,9 @@
 # Log format and sync strategy
 
+- Area: Storage
+- Decision: Checksummed frames in recycled, zero-filled segments
+- Measured: Median write and sync from 801-879 µs to 368-446
+
 ## Problem
 
 Every commit waits for one write and one sync on three of five disks, so the cost of that pair sets

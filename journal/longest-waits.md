@@ -1,5 +1,9 @@
 # What the longest waits of a failover consist of
 
+- Area: Replication and failover
+- Decision: An isolated node falls silent after 200 ms, and an earlier failover cancels no probation
+- Measured: A wrapper client leaves a bridged coordinator in 1.1 s instead of 1.9; two hung disks still take 2.75 s
+
 ## Problem
 
 At full load, one run of [the fault suite](fault-testing.md#the-full-load-on-a-machine-of-its-own) had five waits of up to 4,367 ms behind a bridged

@@ -1,5 +1,9 @@
 # The measurements of c58b583
 
+- Area: Benchmarks
+- Decision: The individual runs before local execution
+- Measured: 22,800 writes a second at a p99 under 25 ms, against PostgreSQL's 10,580
+
 These are the individual runs of commit c58b583, the last release in which the coordinator ran every statement of a
 read-write transaction. They are the baseline for [local execution](local-execution.md).
 [Performance](../docs/performance.md) describes the host and the peer, and has the current figures.

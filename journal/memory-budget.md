@@ -1,5 +1,9 @@
 # One memory budget
 
+- Area: Sessions and clients
+- Decision: One budget that fails its largest consumer
+- Measured: Peak resident memory at `--memory 2g` from 2,240 MiB to 1,848
+
 ## Problem
 
 Seven guards each had a share of the heap, and the shares added up to over 140%. Plans, read sets, the merge buffers of

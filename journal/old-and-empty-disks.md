@@ -1,5 +1,9 @@
 # Old and empty disks
 
+- Area: Replication and failover
+- Decision: A restarted node votes only with a high-water mark or after catching up
+- Measured: Without the mark's check, 200 of 2,000 simulator seeds fail
+
 ## Problem
 
 A, B and C hold a commit. C comes back with an empty disk, or with yesterday's image, and elects D

@@ -1,5 +1,9 @@
 # Schema changes that do not stop writers
 
+- Area: Catalog and schema changes
+- Decision: Validation reads a fixed snapshot, and raising a limit takes no conflicting lock
+- Measured: Under load, no failed transaction, and a longest outage of 93 ms
+
 ## Problem
 
 Every `ALTER TABLE` action took the exclusive lock, which also fails each writing transaction that has read the table.

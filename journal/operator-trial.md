@@ -1,5 +1,9 @@
 # Operator trial
 
+- Area: Operations and security
+- Decision: The release archive is operated from the manual alone
+- Measured: A rolling upgrade under load lost none of 40,841 writes
+
 Three model-run trials of the release archive, outside the checkout. [The second](#second-trial) and [the third](#third-trial) follow the first.
 
 The first trial had two parts. One used the manual alone. The other took its steps from the manual, but came after reading parts of the source.

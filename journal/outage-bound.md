@@ -1,5 +1,9 @@
 # Bounding the outage when faults stack
 
+- Area: Replication and failover
+- Decision: Heartbeats carry a timestamp, so that timeouts of consecutive faults do not add up
+- Measured: Simulated fault chains over 3 s: from 274 of 1,440 to 0
+
 ## Problem
 
 The three-second promise held on the 100,000 seeds that twelve liveness bugs had been fixed against, with 104 ms

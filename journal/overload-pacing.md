@@ -1,5 +1,9 @@
 # Pacing an overload to the collector, the cores and the log
 
+- Area: Sessions and clients
+- Decision: Long statements are paced to the collector, the cores and the log
+- Measured: From two elections in 200 s of the mix to none from pauses in ten minutes; rows of 30 MB can still exceed `--memory`
+
 ## Problem
 
 [The resource mix](resource-mix.md) stayed within the budget and still caused elections, waits of seconds and a resident size over `--memory`.

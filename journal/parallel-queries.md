@@ -1,5 +1,9 @@
 # Parallel queries
 
+- Area: SQL
+- Decision: Fork and join over batches of key ranges
+- Measured: `count(*)` of 3 million rows from 470-583 ms to 82-94
+
 ## Problem
 
 GROUP BY over three million rows was ten times slower than PostgreSQL, and a million-row NOT EXISTS 15 to 20 times.

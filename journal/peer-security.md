@@ -1,5 +1,9 @@
 # Authenticating and encrypting peer traffic
 
+- Area: Operations and security
+- Decision: Mutual TLS with a P-256 key derived from the cluster secret
+- Measured: 128 handshakes from 844-1,201 ms to 217-322
+
 ## Problem
 
 An operator sets one shared secret, and peer traffic must then be authenticated and encrypted, with

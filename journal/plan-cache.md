@@ -1,5 +1,9 @@
 # The plan cache and the cost of a write
 
+- Area: SQL
+- Decision: Statements and plans belong to the node
+- Measured: A point `UPDATE` from 32-71 µs to 1.5-2.8
+
 ## Problem
 
 The ledger needs about 370,000 statements a second from 34,000 connections. Parsing and planning a point

@@ -1,5 +1,9 @@
 # Point-in-time recovery
 
+- Area: Operations and security
+- Decision: A client archives committed events, and incremental backups use hard links
+- Measured: 308 MB of log in a 57 MB archive, for 34 ms of CPU each MB
+
 ## Problem
 
 After a wrong `DELETE`, all five replicas agree on the damage within milliseconds, and the only other copy was the last full

@@ -1,5 +1,9 @@
 # Functions that silently gave other values
 
+- Area: SQL
+- Decision: An own regular expression automaton, rewritten templates and correctly rounded floats
+- Measured: Differences in `exp`: from 1,096 of 20,599 arguments to 12
+
 The compatibility page listed differences such as "`to_number` takes the digits of its input wherever
 they are". An application does not read that page, so each had to match PostgreSQL or get 0A000. Every
 change below was compared with PostgreSQL 15 and 18 on generated inputs; a result counted as right if

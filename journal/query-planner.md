@@ -1,5 +1,9 @@
 # Query planner
 
+- Area: SQL
+- Decision: One top-down pass, and index probes that switch to a hash table
+- Measured: The switch: a million-row NOT EXISTS from 10 s to 4.0-4.6
+
 ## Problem
 
 Plans are shared by all parameter values and are cached while tables grow from empty. There are no

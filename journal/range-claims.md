@@ -1,5 +1,9 @@
 # A batch behind `FOR UPDATE` holders
 
+- Area: Sessions and clients
+- Decision: A waiting batch claims the rest of its range against first locks
+- Measured: The batch is no longer the longest wait; not measured by itself
+
 ## Problem
 
 A 5,000-row update took 10 to 30 s in a backlog. It locks rows in key order, and waits for each holder that it meets. While it waits, new

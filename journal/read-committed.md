@@ -1,5 +1,8 @@
 # READ COMMITTED: recheck or rerun
 
+- Area: Transactions
+- Decision: A statement keeps its snapshot and rechecks the locked row
+
 ## The problem
 
 READ COMMITTED shared the serializable mechanism: a locked read moved the snapshot to the newest commit, and the

@@ -1,5 +1,9 @@
 # The reconnect storm after local execution
 
+- Area: Sessions and clients
+- Decision: A long warm-up through forwarding and replay, and no unloading of compiled code
+- Measured: At half scale, the successor's compile time from 7.7 s to 2.9. At full scale, with pacing and five other changes, from 9.3 s to 2.2-2.6 in seven trials of eight on a quiet host
+
 ## Problem
 
 34,000 TLS connections carry 12,000 writes a second, one statement to a round trip. The coordinator is killed in the middle

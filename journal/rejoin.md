@@ -1,5 +1,9 @@
 # Rejoining at any size
 
+- Area: Replication and failover
+- Decision: The log is held for an absent member, and a rebuild reuses files
+- Measured: After ten minutes down, ready in 46 s with no snapshot
+
 ## Problem
 
 At 12,000 writes a second the log grows by about 19 MB a second. A node that was down had 512 MiB of it, or 28 s, so

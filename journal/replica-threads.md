@@ -1,5 +1,9 @@
 # The threads that drive replication
 
+- Area: Replication and failover
+- Decision: One protocol thread owns the log sockets, and a group waits at most 1 ms
+- Measured: A third fewer syncs on the coordinator
+
 ## Problem
 
 The protocol is a single-threaded state machine. Its driver must pass about 300,000 events and

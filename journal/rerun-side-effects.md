@@ -1,5 +1,8 @@
 # The side effects of a statement that runs again
 
+- Area: Transactions
+- Decision: A discarded attempt restores the session's state, or forbids the rerun
+
 ## The problem
 
 A statement runs again after a lock wait, after 400 rows on an event loop, after a conflict, and as an autocommit

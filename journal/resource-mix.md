@@ -1,5 +1,9 @@
 # An independent test of the memory budget
 
+- Area: Sessions and clients
+- Decision: An independent, seeded mix of memory-hungry loads runs beside the ledger
+- Measured: Three defects fixed, and the elections that pacing then removed
+
 ## Problem
 
 The budget was built against a list of inputs that had harmed a node. A model that had not read its code wrote 23 kinds of load from the

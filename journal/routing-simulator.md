@@ -1,5 +1,9 @@
 # A simulator for routing, replay and settlement
 
+- Area: Testing and reviews
+- Decision: Real sessions and forwarding, checked against a serial model
+- Measured: Eight defects fixed; all 32 mutations detected
+
 ## The problem
 
 Local execution made the session's node answer statements that the coordinator confirms later, and made a lost

@@ -1,5 +1,9 @@
 # The row store
 
+- Area: Storage
+- Decision: RocksDB with sorted apply batches and an off-heap row cache
+- Measured: The cache saves about 13% of the event loops' CPU
+
 ## Problem
 
 Each of five replicas applies 6.5 writes for each transaction, and the coordinator makes 6.5 point lookups. The

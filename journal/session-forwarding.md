@@ -1,5 +1,9 @@
 # Forwarding statements, or connecting to the coordinator
 
+- Area: Sessions and clients
+- Decision: Statements are forwarded, with predicted replies and whole pipelines
+- Measured: Autocommit through a follower from 4,939-6,481 a second to 8,666-10,825
+
 ## Problem
 
 Only the coordinator can run a write. If clients connect to it, its death closes every connection,

@@ -1,5 +1,9 @@
 # Memory of connections and statements
 
+- Area: Sessions and clients
+- Decision: An idle session holds no buffer, thread or plan
+- Measured: About 4 KB of heap for each TLS connection
+
 ## Problem
 
 34,000 clients connect with no pooler, and each idle connection may cost 64 KB. No client input may

@@ -1,5 +1,9 @@
 # Event loops that share threads
 
+- Area: Sessions and clients
+- Decision: Under CPU contention, a few threads poll all event loops
+- Measured: From 22,500 writes a second to 26,500, or 32,700-34,000 with huge pages. Sized for latency, p99 at 12,000 a second from 400-1,150 ms to 12-58
+
 ## Problem
 
 With local execution, five nodes on one 32-core host committed 20,000 to 23,000 spread ledger writes a second, and one

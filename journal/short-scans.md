@@ -1,5 +1,9 @@
 # Short range scans
 
+- Area: Storage
+- Decision: Inline key prefixes for validation; no iterator pool and no C API
+- Measured: Validation from 10.5% of the profile to 4.2%
+
 ## Problem
 
 sysbench's `oltp_read_write` ran at 0.6 of PostgreSQL's rate, and a SKIP LOCKED queue at only 1.2. The guess was that

@@ -1,5 +1,9 @@
 # The simulator
 
+- Area: Testing and reviews
+- Decision: Real replicas on a simulated clock, judged by their effects
+- Measured: About 16 ms of CPU for each seed
+
 ## Problem
 
 The protocol's worst bugs need several faults within milliseconds of each other. Real processes reach

@@ -1,5 +1,9 @@
 # SKIP LOCKED at SERIALIZABLE
 
+- Area: Transactions
+- Decision: `SKIP LOCKED` validates the added rows that no other worker has taken
+- Measured: Costs no retries on a FIFO backlog, and 29% with priorities
+
 ## Problem
 
 A `SKIP LOCKED` scan recorded no read, so that the workers of a queue would not conflict. Two transactions could each

@@ -1,5 +1,9 @@
 # Snapshots, backups and repair
 
+- Area: Operations and security
+- Decision: A snapshot or backup is the files of a RocksDB checkpoint
+- Measured: A 77 MiB checkpoint transfers in 0.74-1.03 s
+
 ## Problem
 
 A node that is empty, damaged or further behind than the retained log needs a copy of the rows, under

@@ -1,5 +1,8 @@
 # Review against the specifications
 
+- Area: Testing and reviews
+- Decision: Three model reviews against the protocol's and the libraries' documents
+
 There were three reviews. The [second](#second-review) read the documents themselves, and the
 [third](#third-review) covered the library and system calls that followed 0.1.0.
 

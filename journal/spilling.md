@@ -1,5 +1,9 @@
 # Sorting, hashing and spilling
 
+- Area: SQL
+- Decision: Mapped hash tables, packed sort prefixes, and moving window frames
+- Measured: A spilled join from 8.7-12.6 s to 4.5-5.3
+
 ## Problem
 
 Sorts, groups and hash joins must work on more rows than fit in memory. A query that exhausts the

@@ -1,5 +1,9 @@
 # The SQL parser
 
+- Area: SQL
+- Decision: A recursive-descent parser with no backtracking
+- Measured: 1.9-4.4 µs for a ledger statement, against JSqlParser's 54-130
+
 ## Problem
 
 Applications must run unchanged, so the parser has to accept what PostgreSQL accepts and build the

@@ -1,5 +1,9 @@
 # A successor that stalls, and the outage of each session
 
+- Area: Replication and failover
+- Decision: A successor keeps the takeover's short timeouts for 1.5 s
+- Measured: The next coordinator is ready within 400-700 simulated ms; waits had reached 4.7 s
+
 ## Problem
 
 Pause the coordinator, then stall its successor's disk just after the takeover: commits in doubt on healthy nodes waited

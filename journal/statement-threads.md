@@ -1,5 +1,9 @@
 # Which thread runs a statement
 
+- Area: Sessions and clients
+- Decision: Short statements run on the event loop, and long ones on platform threads
+- Measured: A third less CPU than virtual threads
+
 ## Problem
 
 A ledger transaction is nine or ten round trips, each with a few microseconds of SQL work. Whatever

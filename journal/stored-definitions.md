@@ -1,5 +1,9 @@
 # One meaning for stored definitions
 
+- Area: Catalog and schema changes
+- Decision: A literal is stored as the text of its value, and a view keeps its old names
+- Measured: Differences from PostgreSQL: from 72 and 10 in one seed to none
+
 ## Problem
 
 The catalog keeps defaults, checks, index expressions and views as SQL text, and each session bound that text with its

@@ -1,5 +1,9 @@
 # System catalogs
 
+- Area: Catalog and schema changes
+- Decision: Rows are derived from the catalog when they are read
+- Measured: A lookup of one table costs two to three times PostgreSQL's
+
 ## Problem
 
 Clients learn a schema by querying `pg_catalog`. `\d` sends 13 queries, pgjdbc joins up to nine

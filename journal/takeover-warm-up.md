@@ -1,5 +1,9 @@
 # Warming up a follower for its takeover
 
+- Area: Replication and failover
+- Decision: A follower runs writes on a scratch database at startup
+- Measured: Median switchover gap from 180 to 114 ms, with noise as large
+
 ## Problem
 
 A switchover should delay no transaction by more than 200 ms. In a series of six under load, clients

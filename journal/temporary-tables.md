@@ -1,5 +1,8 @@
 # Temporary tables
 
+- Area: SQL
+- Decision: Rows are replicated, and definitions are session state
+
 ## Problem
 
 Import jobs stage rows in a temporary table and merge them: `BEGIN; CREATE TEMP TABLE ... ON COMMIT

@@ -1,5 +1,9 @@
 # Ledger throughput
 
+- Area: Benchmarks
+- Decision: Early lock release, fewer event loops, and ZGC on large heaps, against a roofline
+- Measured: CPU for each write transaction from about 1,700 µs to 670. With spread clients, from 23,200 writes a second to 34,000
+
 ## Problem
 
 The goal is 40,000 write transactions a second with five nodes and pgbench on 32 cores: 800 µs of CPU for

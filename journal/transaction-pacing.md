@@ -1,5 +1,9 @@
 # Pacing the start of transactions
 
+- Area: Sessions and clients
+- Decision: An event loop starts a few transactions in each iteration
+- Measured: Nothing by itself; it keeps open transactions short in a backlog, and bounds the queue
+
 ## Problem
 
 After a failover under 34,000 connections, 13,000 to 33,000 transactions were open at once. An event loop serves every ready socket in

@@ -1,5 +1,9 @@
 # Replies and undurable commits
 
+- Area: Transactions
+- Decision: An update is evaluated on every value that a failover could leave
+- Measured: Costs 0.3 µs an update, and 30 ns for each pending version
+
 ## Problem
 
 Locks are released when a commit record is appended, so the next writer of a row reads a version that a failover can

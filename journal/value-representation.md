@@ -1,5 +1,9 @@
 # How SQL values are represented
 
+- Area: SQL
+- Decision: Plain objects, with one class for each family of types
+- Measured: Over 34 function workloads, a median of 0.78 times PostgreSQL's time
+
 ## Problem
 
 Every row that the executor touches is an array of values, and every function takes and returns

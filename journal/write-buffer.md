@@ -1,5 +1,9 @@
 # A write buffer in front of RocksDB
 
+- Area: Storage
+- Decision: Sorted runs in Java are drained into the memtable
+- Measured: Apply from 40-43 µs a transaction to 14-18
+
 ## Problem
 
 Five replicas apply every transaction, so apply was a quarter of the host's CPU, and its one thread capped a

@@ -24,6 +24,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Many unit tests run several nodes: one fork for every four cores, and at least one. -->
+    <unit.forkCount>0.25C</unit.forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:StringSplitter:OFF -Xep:RefactorSwitch:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ByteBufferBackingArray:OFF</errorprone.options>
   </properties>
 
@@ -187,6 +189,7 @@
           <configuration>
             <!-- The routing simulator schedules virtual threads, which has no public API. -->
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx4g</argLine>
+            <forkCount>${unit.forkCount}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

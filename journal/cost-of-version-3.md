@@ -1,6 +1,9 @@
 # The cost of the fixes since d28f5e9
 
-Several [fixes](README.md#bugs) add work to the commit path: a reply waits for its sequence reservation, a commit stamps its
+- Area: Benchmarks
+- Decision: The cost of the fixes in cluster version 3 is measured for all of them together
+
+Several [fixes](README.md#bugs-fixed) add work to the commit path: a reply waits for its sequence reservation, a commit stamps its
 locks, an insert without a key checks its row ID, and each read of the row store is watched. None was timed alone.
 
 The two commits ran alternately on a 32-core virtual machine that ran nothing else, on a shared host:

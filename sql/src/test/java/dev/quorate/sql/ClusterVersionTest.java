@@ -10,6 +10,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterVersionTest {
+  @Test
+  void functionKeepsItsOidOfVersion3(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect()) {
+      assertThat(session.query("SELECT 'to_regproc'::regproc::oid")).containsExactly("8067");
+      assertThat(session.query("SELECT 8060::regprocedure"))
+          .containsExactly("col_description(oid,integer)");
+    }
+  }
+
   @TempDir Path directory;
 
   @Test

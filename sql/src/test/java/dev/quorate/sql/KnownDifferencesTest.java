@@ -120,14 +120,6 @@ class KnownDifferencesTest extends DatabaseTest {
         .containsExactly("02:30:00-05");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A function's OID is its index in the registry, which differs between releases",
-      withExceptions = AssertionError.class)
-  void functionHasAFixedOid() {
-    assertThat(session.query("SELECT 'now'::regproc::oid")).containsExactly("1299");
-  }
-
   /** The invalid value shows, without timing, whether the call precedes the lock wait. */
   @Test
   @ExpectedToFail(

@@ -43,7 +43,7 @@ final class CoordinatorCompatibility {
   /** Returns 0A000 if a release with {@code supportedVersion} would misread {@code request}. */
   static @Nullable SqlException findError(
       Request request, SessionSettings settings, int supportedVersion) {
-    if (supportedVersion >= ClusterVersion.NEWEST.getNumber()) {
+    if (supportedVersion >= ClusterVersion.V3.getNumber()) {
       return null;
     }
     for (Map.Entry<String, String> entry : SettingsCodec.toMaps(settings).getLast().entrySet()) {
@@ -95,6 +95,6 @@ final class CoordinatorCompatibility {
         || name.equals(SettingsCodec.CONSTRAINT_MODES)) {
       return ClusterVersion.V1;
     }
-    return VERSION_2_NAMES.contains(name) ? ClusterVersion.V2 : ClusterVersion.NEWEST;
+    return VERSION_2_NAMES.contains(name) ? ClusterVersion.V2 : ClusterVersion.V3;
   }
 }

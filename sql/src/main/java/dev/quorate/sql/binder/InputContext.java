@@ -36,6 +36,11 @@ final class InputContext implements FunctionContext {
   }
 
   @Override
+  public boolean usesVersion3Results() {
+    return session.usesVersion3Results();
+  }
+
+  @Override
   public long getStatementTimestamp() {
     hasReadClock = true;
     return session.getStatementTimestamp();

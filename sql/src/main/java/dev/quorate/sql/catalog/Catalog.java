@@ -141,19 +141,19 @@ public final class Catalog {
 
   /** Returns whether this node's time zone rules give other entries than {@code index} has. */
   public boolean hasOtherTimeZoneRules(Index index) {
-    return getClusterVersion() == ClusterVersion.NEWEST
+    return getClusterVersion().isAtLeast(ClusterVersion.V3)
         && getTimeZoneData().differsFor(index, TimeZoneData.LOCAL);
   }
 
   /** Returns whether those rules can change a generated column or a check of {@code table}. */
   public boolean hasOtherTimeZoneRules(Table table) {
-    return getClusterVersion() == ClusterVersion.NEWEST
+    return getClusterVersion().isAtLeast(ClusterVersion.V3)
         && getTimeZoneData().differsFor(table, TimeZoneData.LOCAL);
   }
 
   /** Returns whether those rules can change the result of the stored {@code expression}. */
   public boolean hasOtherTimeZoneRules(String expression) {
-    return getClusterVersion() == ClusterVersion.NEWEST
+    return getClusterVersion().isAtLeast(ClusterVersion.V3)
         && getTimeZoneData().differsFor(expression, TimeZoneData.LOCAL);
   }
 
@@ -171,9 +171,9 @@ public final class Catalog {
     return mayDiffer ? IndexState.UNVERIFIED : state;
   }
 
-  /** Below the newest version, a member with other function results may write any index. */
+  /** Below version 3, a member with other function results may write any index. */
   public IndexState getMigrationState(Index index) {
-    return getClusterVersion() == ClusterVersion.NEWEST
+    return getClusterVersion().isAtLeast(ClusterVersion.V3)
             || PortableExpressions.isPortable(this, index)
         ? getUpgradeState().getIndexState(index)
         : IndexState.UNVERIFIED;

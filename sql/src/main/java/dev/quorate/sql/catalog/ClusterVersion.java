@@ -9,9 +9,10 @@ public enum ClusterVersion {
   /** The formats of the releases that have no cluster version. */
   V1,
   V2,
-  V3;
+  V3,
+  V4;
 
-  public static final ClusterVersion NEWEST = V3;
+  public static final ClusterVersion NEWEST = V4;
 
   /** Returns the number that is stored, sent to peers and shown to operators. */
   public int getNumber() {

@@ -7,11 +7,9 @@ import dev.quorate.sql.type.Resources;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of functions and operators. */
@@ -43,16 +41,19 @@ public final class FunctionRegistry {
 
   private final List<FunctionDefinition> definitions;
   private final Map<String, List<FunctionDefinition>> overloadsByName = new HashMap<>();
+  private final Map<Integer, Signature> signaturesByOid = new HashMap<>();
   private volatile @Nullable FunctionRegistry version1Overloads;
 
   private FunctionRegistry(List<FunctionDefinition> definitions) {
     this.definitions = List.copyOf(definitions);
-    Set<List<Object>> signatures = new HashSet<>();
+
     for (FunctionDefinition definition : definitions) {
       Signature signature = definition.signature();
-      if (!signatures.add(List.of(signature.name(), signature.getParameterTypes()))) {
+      Signature previous = signaturesByOid.put(FunctionOids.getOid(signature), signature);
+      if (previous != null) {
         throw new IllegalArgumentException(
-            "duplicate overload " + signature.name() + signature.getParameterTypes());
+            "the overloads %s and %s have the same OID"
+                .formatted(previous.formatIdentity(), signature.formatIdentity()));
       }
       overloadsByName.computeIfAbsent(signature.name(), _ -> new ArrayList<>()).add(definition);
     }
@@ -101,22 +102,20 @@ public final class FunctionRegistry {
           new FunctionRegistry(
               definitions.stream()
                   .filter(definition ->
-                      !VERSION_2_OVERLOADS.contains(formatSignature(definition.signature())))
+                      !VERSION_2_OVERLOADS.contains(definition.signature().formatIdentity()))
                   .toList());
       version1Overloads = registry;
     }
     return registry;
   }
 
-  private static String formatSignature(Signature signature) {
-    return signature.getParameterTypes().stream()
-        .map(DataType::getName)
-        .collect(Collectors.joining(",", signature.name() + "(", ")"));
-  }
-
   /** Returns all functions and operators in registration order, for pg_proc and pg_operator. */
   public List<FunctionDefinition> listDefinitions() {
     return definitions;
+  }
+
+  public @Nullable Signature findSignature(int oid) {
+    return signaturesByOid.get(oid);
   }
 
   /** Returns whether an overload of {@code name} is of {@code kind}. */
@@ -155,7 +154,7 @@ public final class FunctionRegistry {
         .resolve(findOverloads(symbol));
   }
 
-  private List<FunctionDefinition> findOverloads(String name) {
+  public List<FunctionDefinition> findOverloads(String name) {
     return overloadsByName.getOrDefault(name, List.of());
   }
 }

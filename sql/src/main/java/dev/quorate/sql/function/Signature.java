@@ -7,6 +7,7 @@ import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,13 @@ public record Signature(
 
   public List<DataType> getParameterTypes() {
     return parameters.stream().map(Parameter::type).toList();
+  }
+
+  /** Returns the text that identifies this overload, such as {@code rpad(text,int4)}. */
+  String formatIdentity() {
+    return getParameterTypes().stream()
+        .map(DataType::getName)
+        .collect(Collectors.joining(",", name + "(", ")"));
   }
 
   private static List<Parameter> parseParameters(String list) {

@@ -117,6 +117,11 @@ public final class ExecutionContext implements QueryContext {
     return derived;
   }
 
+  @Override
+  public boolean usesVersion3Results() {
+    return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V4);
+  }
+
   public ClusterVersion getBindingVersion() {
     return bindingVersion;
   }

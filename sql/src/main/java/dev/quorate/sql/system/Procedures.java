@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.FunctionOids;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -13,6 +14,7 @@ import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,6 @@ final class Procedures {
   private static final Map<Integer, String> INPUT_FUNCTIONS =
       new TreeMap<>(Map.of(ARRAY_IN, "array_in", ARRAY_RECV, "array_recv"));
 
-  /** A function's OID is this plus its index in the registry. */
-  private static final int FIRST_OID = 7000;
-
   private Procedures() {}
 
   static void writeProcedures(ExecutionContext context, CatalogRowBuilder rows) {
@@ -42,12 +41,11 @@ final class Procedures {
             .set("prokind", "f")
             .set("provolatile", "s")
             .set("prorettype", Types.ANYARRAY.getOid()));
-    int oid = FIRST_OID;
-    for (FunctionDefinition definition : listDefinitions(context)) {
+    for (FunctionDefinition definition : context.getEnvironment().functions().listDefinitions()) {
       Signature signature = definition.signature();
       if (!signature.isOperator()) {
         rows.addRow()
-            .set("oid", oid)
+            .set("oid", FunctionOids.getOid(signature))
             .set("proname", signature.name())
             .set("prosrc", signature.name())
             .set("proisstrict", definition.isStrict())
@@ -65,20 +63,26 @@ final class Procedures {
                   case SCALAR, SET_RETURNING -> "f";
                 });
       }
-      oid++;
     }
   }
 
   static @Nullable Signature findSignature(ExecutionContext context, int oid) {
-    List<FunctionDefinition> definitions = listDefinitions(context);
-    return oid >= FIRST_OID && oid - FIRST_OID < definitions.size()
-        ? definitions.get(oid - FIRST_OID).signature()
-        : null;
+    return context.getEnvironment().functions().findSignature(oid);
   }
 
   static @Nullable String findName(ExecutionContext context, int oid) {
     Signature signature = findSignature(context, oid);
     return signature != null ? signature.name() : INPUT_FUNCTIONS.get(oid);
+  }
+
+  /** Returns the {@code regprocedure} text of {@code oid}, or null if it is no function's. */
+  static @Nullable String findNameWithArguments(ExecutionContext context, int oid) {
+    Signature signature = findSignature(context, oid);
+    return signature == null
+        ? INPUT_FUNCTIONS.get(oid)
+        : signature.getParameterTypes().stream()
+            .map(DataType::getDisplayName)
+            .collect(Collectors.joining(",", Identifiers.quote(signature.name()) + "(", ")"));
   }
 
   /** Returns the OID of the only function called {@code text}. */
@@ -120,7 +124,9 @@ final class Procedures {
     if (name.schema() != null && !name.schema().equals("pg_catalog")) {
       return IntStream.empty();
     }
-    IntStream registered = IntStream.range(FIRST_OID, FIRST_OID + listDefinitions(context).size());
+    IntStream registered =
+        context.getEnvironment().functions().findOverloads(name.name()).stream()
+            .mapToInt(definition -> FunctionOids.getOid(definition.signature()));
     return IntStream.concat(
             INPUT_FUNCTIONS.keySet().stream().mapToInt(Integer::intValue), registered)
         .filter(oid -> name.name().equals(findName(context, oid)));
@@ -137,9 +143,5 @@ final class Procedures {
           SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + text + "\"");
     }
     return oids[0];
-  }
-
-  private static List<FunctionDefinition> listDefinitions(ExecutionContext context) {
-    return context.getEnvironment().functions().listDefinitions();
   }
 }

@@ -74,7 +74,8 @@ public final class SystemObjectNames implements ObjectNames {
       case "regnamespace" ->
           object instanceof Schema schema ? Identifiers.quote(schema.name()) : null;
       case "regrole" -> object instanceof Role role ? Identifiers.quote(role.name()) : null;
-      case "regproc", "regprocedure" -> Procedures.findName(context, (int) oid);
+      case "regproc" -> Procedures.findName(context, (int) oid);
+      case "regprocedure" -> Procedures.findNameWithArguments(context, (int) oid);
       default -> null;
     };
   }

@@ -31,6 +31,14 @@ public interface TypeContext {
     return 1;
   }
 
+  /**
+   * Returns whether the cluster version is below 4. Indexes and generated columns store immutable
+   * results, so a result that version 4 corrects must stay that of version 3 until then.
+   */
+  default boolean usesVersion3Results() {
+    return false;
+  }
+
   /** Returns whether the {@code IntervalStyle} setting is iso_8601 instead of postgres. */
   default boolean hasIsoIntervalStyle() {
     return false;

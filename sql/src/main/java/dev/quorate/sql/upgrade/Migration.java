@@ -44,7 +44,13 @@ public final class Migration {
     if (catalog.getClusterVersion().isAtLeast(version)) {
       return;
     }
-    List<Index> indexes = listIndexes(catalog, IndexState.UNVERIFIED);
+    List<Index> indexes =
+        catalog.list(Table.class).stream()
+            .flatMap(table -> table.indexes().stream())
+            .filter(index ->
+                catalog.getMigrationState(index) == IndexState.UNVERIFIED
+                    || (index.valid() && !PortableExpressions.isPortable(catalog, index)))
+            .toList();
     // The index state now keeps queries away, and the repair completes an invalid index.
     indexes.stream()
         .filter(index -> !index.valid())
@@ -61,14 +67,14 @@ public final class Migration {
                 .filter(table -> GeneratedColumns.existIn(table) || mayViolateChecks(table))
                 .map(Table::oid)
                 .collect(Collectors.toSet())));
-    if (version == ClusterVersion.NEWEST) {
+    if (version.isAtLeast(ClusterVersion.V3)) {
       editor.put(TimeZoneData.LOCAL);
     }
   }
 
   /** Returns whether this node, as coordinator, has to replace the stored time zone data. */
   public static boolean hasOtherTimeZoneData(Catalog catalog) {
-    return catalog.getClusterVersion() == ClusterVersion.NEWEST
+    return catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)
         && !catalog.getTimeZoneData().version().equals(TimeZoneData.LOCAL.version());
   }
 
@@ -124,7 +130,7 @@ public final class Migration {
 
   /** Returns the number of indexes and tables that the coordinator is now migrating. */
   public static int countPendingObjects(Catalog catalog) {
-    return catalog.getClusterVersion() != ClusterVersion.NEWEST
+    return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)
         ? 0
         : listIndexes(catalog, IndexState.UNVERIFIED).size() + listUnverifiedTables(catalog).size();
   }
@@ -136,7 +142,7 @@ public final class Migration {
    */
   public void run(Set<Integer> verifiedStorageIds) {
     Catalog catalog = transactions.read(ExecutionContext::getCatalog);
-    boolean isEveryMemberUpgraded = catalog.getClusterVersion() == ClusterVersion.NEWEST;
+    boolean isEveryMemberUpgraded = catalog.getClusterVersion().isAtLeast(ClusterVersion.V3);
     if (hasOtherTimeZoneData(catalog)) {
       transactions.editCatalog(Migration::storeLocalTimeZoneData);
       catalog = transactions.read(ExecutionContext::getCatalog);
@@ -165,7 +171,7 @@ public final class Migration {
    * than they look for. Release 0.1.0 could ignore a unique one only by failing its upserts.
    */
   private static List<Index> listExposedIndexes(Catalog catalog) {
-    if (catalog.getClusterVersion() == ClusterVersion.NEWEST) {
+    if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
       return List.of();
     }
     return listIndexes(catalog, IndexState.UNVERIFIED).stream()
@@ -222,7 +228,8 @@ public final class Migration {
     }
     transactions.editCatalog(editor -> {
       Index current = findCurrent(editor.getCatalog(), index);
-      if (current != null && editor.getCatalog().getClusterVersion() != ClusterVersion.NEWEST) {
+      if (current != null
+          && !editor.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
         setValid(editor, current, false);
         log.accept(TableVerifier.describeProblem(editor.getCatalog(), current, mismatch));
       }

@@ -73,7 +73,7 @@ final class BlockExecutor {
   }
 
   private void executeBlock(BlockStatement.Block block) {
-    int start = transaction.startSubstatement();
+    int start = transaction.getWritePosition();
     SessionState.Checkpoint checkpoint = session.createCheckpoint();
     try {
       executeBody(block.body());
@@ -88,7 +88,7 @@ final class BlockExecutor {
       }
       BlockStatement.Handler handler =
           findHandler(block, e.getState().getCode()).orElseThrow(() -> e);
-      transaction.undoSubstatements(start);
+      transaction.undoWritesSince(start);
       session.rollBackTo(checkpoint);
       executeBody(handler.body());
     }
@@ -196,12 +196,10 @@ final class BlockExecutor {
     if (statement.getSyntaxTree() instanceof UtilityStatement.Do) {
       throw SqlException.unsupported("DO in DO");
     }
-    transaction.startSubstatement();
     applyLockTimeout();
     SubstatementSink sink = new SubstatementSink(clientSink);
     switch (statement.getKind()) {
-      case READ, WRITE ->
-          engine.execute(statement, session, transaction, SqlEngine.NO_PARAMETERS, sink);
+      case READ, WRITE -> engine.executeNested(statement, context, SqlEngine.NO_PARAMETERS, sink);
       case SETTING -> engine.executeSetting(statement, session, sink);
       case TRANSACTION_CONTROL, SESSION_CONTROL ->
           throw SqlException.unsupported(

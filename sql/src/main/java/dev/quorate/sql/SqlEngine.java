@@ -305,6 +305,38 @@ public final class SqlEngine {
             session,
             transaction,
             parameters);
+    try {
+      return executeInContext(statement, context, sink);
+    } finally {
+      StatementMemory.forgetScannedRows();
+    }
+  }
+
+  /**
+   * Executes a {@code READ} or {@code WRITE} statement in the middle of the statement of {@code
+   * caller}, as {@link Transaction#runNestedStatement} and {@link ExecutionContext#createNested}
+   * describe.
+   */
+  public CommandResult executeNested(
+      SqlStatement statement, ExecutionContext caller, Object[] parameters, ResultSink sink) {
+    Transaction transaction = caller.getTransaction();
+    Set<Object> outerScans = StatementMemory.listCountedScans();
+    try {
+      return transaction.runNestedStatement(() -> {
+        Catalog catalog =
+            catalogStore.getCatalog(transaction, caller.getSession().getSessionSettings());
+        return executeInContext(statement, caller.createNested(catalog, parameters), sink);
+      });
+    } finally {
+      StatementMemory.forgetScannedRows(scan -> !outerScans.contains(scan));
+    }
+  }
+
+  private CommandResult executeInContext(
+      SqlStatement statement, ExecutionContext context, ResultSink sink) {
+    SessionState session = context.getSession();
+    Transaction transaction = context.getTransaction();
+    Object[] parameters = context.getParameters();
     CompiledStatement compiled = getPlan(statement, context);
     int parameterCount = compiled.description().parameterTypes().size();
     if (parameters.length < parameterCount) {
@@ -349,7 +381,6 @@ public final class SqlEngine {
         session.setSessionSettings(settingsBefore);
       }
       context.close();
-      StatementMemory.forgetScannedRows();
     }
   }
 
@@ -434,9 +465,7 @@ public final class SqlEngine {
   }
 
   private CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
-    CompiledStatement plan =
-        statement.findPlan(
-            context.getCatalog(), context.getSession().getSettings().getEnvironment());
+    CompiledStatement plan = statement.findPlan(context.getCatalog(), context.getPlanEnvironment());
     if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
       plan = new StatementCompiler(this, catalogStore, context, statement).compile();
       statementCache.addPlan(statement, plan);

@@ -74,7 +74,7 @@ final class StatementCompiler {
         Math.clamp(System.nanoTime() - startNanos, MIN_LIFETIME_MICROS, MAX_LIFETIME_MICROS);
     return new CompiledStatement(
         context.getCatalog(),
-        context.getSession().getSettings().getEnvironment(),
+        context.getPlanEnvironment(),
         new StatementDescription(
             binder.getParameterTypes(takesParameters ? statement.getParameterCount() : 0),
             plan.getColumns()),
@@ -109,7 +109,7 @@ final class StatementCompiler {
   }
 
   private NameResolver createResolver() {
-    Settings.Environment environment = context.getSession().getSettings().getEnvironment();
+    Settings.Environment environment = context.getPlanEnvironment();
     Role boundRole =
         environment.boundRoleOid() == 0
             ? null
@@ -157,7 +157,7 @@ final class StatementCompiler {
       case SessionStatement.SetVariable set ->
           (execution, sink) -> {
             CommandResult result = SettingCommands.execute(set, execution.getSession(), sink);
-            execution.applyRoleSettings();
+            execution.getSecurity().applyRoleSettings();
             return result;
           };
       default ->

@@ -2,6 +2,7 @@ package dev.quorate.transaction;
 
 import dev.quorate.transaction.TransactionException.Reason;
 import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -108,6 +109,14 @@ public final class StatementMemory implements AutoCloseable {
   /** Reserves memory for a plan or a list of {@code sizeBytes}, which is not copied. */
   public static void reserveStructure(long sizeBytes) {
     reserveValue(sizeBytes / COPY_COUNT);
+  }
+
+  /** Returns the scans that {@link #reserveScannedRow} counts now. */
+  public static Set<Object> listCountedScans() {
+    StatementMemory memory = CURRENT.get();
+    return memory.scannedRowBytes == 0
+        ? Set.of()
+        : new IdentityHashMap<>(memory.rowBytesByScan).keySet();
   }
 
   /** Starts a new sum of {@link #reserveScannedRow}, once the earlier scans' frames are garbage. */

@@ -70,14 +70,27 @@ public interface StatementOperations {
   void exposeWrites();
 
   /**
-   * Starts the next part of a compound statement, which treats the writes so far as those of
-   * earlier statements, and at READ COMMITTED has a new snapshot. Returns a position for {@link
-   * #undoSubstatements}.
+   * Runs {@code statement} in a frame of its own, at any point of the running attempt. It treats
+   * the writes so far as those of earlier statements, and at READ COMMITTED on the coordinator has
+   * a new snapshot. Afterwards the enclosing statement has its snapshot and its cursors as before;
+   * it misses the writes of {@code statement}, which count as its own.
+   *
+   * <p>A conflict reruns the outermost statement. The writes of a {@code statement} that throws are
+   * kept, so a caller that handles the error calls {@link #undoWritesSince}.
    */
-  int startSubstatement();
+  <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement);
+
+  /** Returns a position for {@link #undoWritesSince}. */
+  int getWritePosition();
 
   /** Undoes the running attempt's writes since {@code position}. Their locks and reads are kept. */
-  void undoSubstatements(int position);
+  void undoWritesSince(int position);
+
+  /**
+   * Keeps the frame of the running outermost statement beyond its end. This must be the attempt's
+   * last operation, and the caller must close the result if the attempt is discarded.
+   */
+  SuspendedStatement suspendStatement();
 
   /** Moves the snapshot to the newest commit. The attempt is rerun if that changes what it read. */
   void refreshSnapshot();

@@ -32,7 +32,8 @@ public final class SessionFunctions implements Extension {
     for (String name : List.of("current_user", "current_role", "user")) {
       defineAccessor(builder, name + "() name", context -> context.getCurrentRole().name());
     }
-    defineAccessor(builder, "session_user() name", context -> context.getSessionRole().name());
+    defineAccessor(
+        builder, "session_user() name", context -> context.getSecurity().getSessionRole().name());
     for (String name : List.of("current_database", "current_catalog")) {
       defineAccessor(builder, name + "() name", context -> context.getSession().getDatabaseName());
     }
@@ -107,12 +108,12 @@ public final class SessionFunctions implements Extension {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
     ExecutionContext context = ExecutionContext.from(functionContext);
-    context.requireSettable(name);
+    context.getSecurity().requireSettable(name);
     SessionState session = context.getSession();
     boolean isLocal = arguments[2] instanceof Boolean flag && flag;
     session.setSessionSettings(
         session.getSessionSettings().set(name, (String) arguments[1], isLocal));
-    context.applyRoleSettings();
+    context.getSecurity().applyRoleSettings();
     context.getTransaction().setLockTimeout(session.getSettings().getLockTimeoutMillis());
     return session.getSettings().get(name);
   }

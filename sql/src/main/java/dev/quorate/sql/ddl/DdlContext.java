@@ -97,7 +97,7 @@ final class DdlContext {
     Role role =
         switch (name) {
           case DdlStatement.CURRENT_USER -> getCurrentRole();
-          case DdlStatement.SESSION_USER -> createExecutionContext().getSessionRole();
+          case DdlStatement.SESSION_USER -> createExecutionContext().getSecurity().getSessionRole();
           default -> getCatalog().findRole(name);
         };
     if (role == null) {

@@ -186,7 +186,7 @@ final class RoleDdl {
 
   private static void requireRemovable(DdlContext context, Role role) {
     if (role.oid() == context.getCurrentRole().oid()
-        || role.oid() == context.createExecutionContext().getSessionRole().oid()) {
+        || role.oid() == context.createExecutionContext().getSecurity().getSessionRole().oid()) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE, "the current user cannot be dropped or renamed");
     }

@@ -91,7 +91,7 @@ final class ForeignKeyEnforcer {
   }
 
   void checkReferencingRow(ExecutionContext context, byte[] key, byte[] value, Object[] childRow) {
-    if (!context.enforcesForeignKeys()) {
+    if (!context.getSecurity().enforcesForeignKeys()) {
       return;
     }
     Reference reference = mapping.fromChildRow(context, childRow);
@@ -102,7 +102,9 @@ final class ForeignKeyEnforcer {
       addCheck(context, reference, new PendingCheck(reference.values(), true, row));
     } else if (context.repeatsParentChecks()
         && !DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
-      context.addEndAction(ForeignKeyEvent.QUEUE, new RepeatedCheck(this, reference, key, value));
+      context
+          .getAfterEvents()
+          .addEndAction(ForeignKeyEvent.QUEUE, new RepeatedCheck(this, reference, key, value));
     }
   }
 
@@ -129,7 +131,7 @@ final class ForeignKeyEnforcer {
   void checkReferencedRow(ExecutionContext context, Object[] oldRow, Object @Nullable [] newRow) {
     Reference reference = mapping.fromParentRow(oldRow);
     if (reference == null
-        || !context.enforcesForeignKeys()
+        || !context.getSecurity().enforcesForeignKeys()
         || (newRow != null
             && mapping
                 .parentLayout
@@ -140,7 +142,9 @@ final class ForeignKeyEnforcer {
     if (getAction(newRow) == Action.NO_ACTION) {
       addCheck(context, reference, new PendingCheck(reference.values(), false));
     } else {
-      context.addEndAction(ForeignKeyEvent.QUEUE, new Removal(this, reference, newRow));
+      context
+          .getAfterEvents()
+          .addEndAction(ForeignKeyEvent.QUEUE, new Removal(this, reference, newRow));
     }
   }
 
@@ -187,9 +191,11 @@ final class ForeignKeyEnforcer {
 
   private void addCheck(ExecutionContext context, Reference reference, PendingCheck check) {
     if (DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
-      context.addFinalAction(checkAction, check);
+      context.getAfterEvents().addFinalAction(checkAction, check);
     } else {
-      context.addEndAction(ForeignKeyEvent.QUEUE, new ImmediateCheck(this, reference, check));
+      context
+          .getAfterEvents()
+          .addEndAction(ForeignKeyEvent.QUEUE, new ImmediateCheck(this, reference, check));
     }
   }
 
@@ -220,8 +226,10 @@ final class ForeignKeyEnforcer {
               if (action == Action.RESTRICT) {
                 throw mapping.createStillReferencedError(context, removal.reference());
               }
-              context.runAsOwner(
-                  mapping.child, () -> applyAction(context, finders, removal, key, value));
+              context
+                  .getSecurity()
+                  .runAsOwner(
+                      mapping.child, () -> applyAction(context, finders, removal, key, value));
             });
   }
 

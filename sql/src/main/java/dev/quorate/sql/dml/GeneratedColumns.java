@@ -69,7 +69,9 @@ public final class GeneratedColumns {
     if (value == null || !isStale(context, value)) {
       return false;
     }
-    context.runAsOwner(table, () -> updater.update(context, key, value, new Object[0]));
+    context
+        .getSecurity()
+        .runAsOwner(table, () -> updater.update(context, key, value, new Object[0]));
     context.runEndActions();
     DeferredChecks.checkAll(context);
     return true;

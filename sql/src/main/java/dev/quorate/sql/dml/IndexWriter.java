@@ -307,7 +307,7 @@ public final class IndexWriter {
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {
       transaction.reserveMemory(DeferredChecks.estimateBytes(row));
-      context.addFinalAction(duplicateCheck, row);
+      context.getAfterEvents().addFinalAction(duplicateCheck, row);
     }
   }
 

@@ -32,10 +32,12 @@ public final class Violations {
                 context.getCatalog().get(Schema.class, table.schemaOid()).name())
             .with(SqlException.Field.TABLE, table.name());
     if (detail != null
-        && !context.getCatalog().isSubjectToRowSecurity(context.getCallerRole(), table.acl())
+        && !context
+            .getCatalog()
+            .isSubjectToRowSecurity(context.getSecurity().getCallerRole(), table.acl())
         && context
             .getCatalog()
-            .hasPrivilege(context.getCallerRole(), table.acl(), Privilege.SELECT)) {
+            .hasPrivilege(context.getSecurity().getCallerRole(), table.acl(), Privilege.SELECT)) {
       error.with(SqlException.Field.DETAIL, detail);
     }
     return error;

@@ -4,8 +4,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.SettingDefaults;
-import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.QueryContext;
@@ -14,7 +12,6 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.VolatileSource;
-import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
@@ -26,21 +23,12 @@ import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one attempt at a statement works with. One thread at a time uses it. */
 public final class ExecutionContext implements QueryContext {
-  private record EndBatch<T>(EndAction<T> action, List<T> items) {
-    void run(ExecutionContext context) {
-      action.run(context, items);
-    }
-  }
-
   /** More work than an event loop accepts. */
   private static final int BLOCKING_WORK_UNITS = 1 << 24;
 
@@ -49,25 +37,21 @@ public final class ExecutionContext implements QueryContext {
   private final SessionState session;
   private final Transaction transaction;
   private final Object[] parameters;
-  private final Settings initialSettings;
-
-  /** The settings as of the last {@link #applyRoleSettings}. */
-  private Settings appliedSettings;
+  final Settings initialSettings;
 
   private KeyReader reader;
   private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
-  private @Nullable Role currentRole;
+  private @Nullable SecurityContext security;
 
-  /** The current role during {@link #runAsOwner}. */
-  private @Nullable Role ownerRole;
+  /** The context whose assumed role this one has: its parent, or the enclosing statement's. */
+  private @Nullable ExecutionContext caller;
 
   /** The context that this one was derived from, which owns the temporary files. */
   private @Nullable ExecutionContext parent;
 
   private @Nullable ExecutionContext storedContext;
-  private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
-  private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
+  private @Nullable AfterEventQueue afterEvents;
   private boolean repeatsParentChecks;
   private ClusterVersion bindingVersion = ClusterVersion.NEWEST;
   private @Nullable List<Notice> notices;
@@ -88,7 +72,6 @@ public final class ExecutionContext implements QueryContext {
     this.reader = transaction;
     this.parameters = parameters;
     initialSettings = session.getSettings();
-    appliedSettings = initialSettings;
   }
 
   /** Returns {@code context}, which the engine passed to a function. */
@@ -106,8 +89,20 @@ public final class ExecutionContext implements QueryContext {
     ExecutionContext derived =
         new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
     derived.parent = this;
+    derived.caller = this;
     derived.bindingVersion = bindingVersion;
     return derived;
+  }
+
+  /**
+   * Returns the context of a statement that runs within this one. It has the same current role, and
+   * its own events, notices and temporary files.
+   */
+  public ExecutionContext createNested(Catalog nestedCatalog, Object[] nestedParameters) {
+    ExecutionContext nested =
+        new ExecutionContext(environment, nestedCatalog, session, transaction, nestedParameters);
+    nested.caller = this;
+    return nested;
   }
 
   /** Returns a context whose binder lacks what the releases of {@code version} lack. */
@@ -258,113 +253,29 @@ public final class ExecutionContext implements QueryContext {
     }
   }
 
-  /** Returns {@code session_user}. */
-  public Role getSessionRole() {
-    Settings.Environment roles = session.getSettings().getEnvironment();
-    Role authenticated = requireRole(roles.authenticatedUser());
-    Role role = requireRole(roles.sessionUser());
-    if (!authenticated.superuser() && role.oid() != authenticated.oid()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to set session authorization \"" + role.name() + "\"");
+  public SecurityContext getSecurity() {
+    if (security == null) {
+      security = new SecurityContext(this);
     }
-    return role;
+    return security;
+  }
+
+  /** Returns the role of the innermost {@link SecurityContext#runAsRole}, if any. */
+  @Nullable Role findAssumedRole() {
+    Role role = security == null ? null : security.assumedRole;
+    return role != null || caller == null ? role : caller.findAssumedRole();
   }
 
   /** Returns {@code current_user}. */
   public Role getCurrentRole() {
-    Role owner = findOwnerRole();
-    return owner != null ? owner : getCallerRole();
+    return getSecurity().getCurrentRole();
   }
 
-  /**
-   * Returns the role that runs the statement, whatever {@link #runAsOwner} has set. Membership is
-   * checked here, so no setting can bypass it.
-   */
-  public Role getCallerRole() {
-    return currentRole != null ? currentRole : checkRoleSettings();
-  }
-
-  /**
-   * Runs {@code task} with the owner of {@code table} as the current role. A write that the caller
-   * did not name must not lend the caller's privileges to the table's defaults and checks.
-   */
-  public void runAsOwner(Table table, Runnable task) {
-    Role previous = ownerRole;
-    ownerRole = catalog.get(Role.class, table.acl().ownerOid());
-    try {
-      task.run();
-    } finally {
-      ownerRole = previous;
-    }
-  }
-
-  /** Throws 42501 during {@link #runAsOwner} if the session's user authorizes {@code name}. */
-  public void requireSettable(String name) {
-    Role owner = findOwnerRole();
-    if (owner != null
-        && (name.equalsIgnoreCase("role")
-            || name.equalsIgnoreCase("session_authorization")
-            || (name.equalsIgnoreCase("session_replication_role") && !owner.superuser()))) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "cannot set parameter \"" + name + "\" as the owner of a table");
-    }
-  }
-
-  private @Nullable Role findOwnerRole() {
-    return ownerRole != null || parent == null ? ownerRole : parent.findOwnerRole();
-  }
-
-  /** Binds the session to the roles that a change of its settings named, and checks them. */
-  public void applyRoleSettings() {
-    session.setSessionSettings(session.getSessionSettings().resolveRoles(catalog));
-    Role role = checkRoleSettings();
-    // The change needs the current role's privilege, but the value outlasts a later SET ROLE.
-    if (session.getSettings().skipsForeignKeys() && !appliedSettings.skipsForeignKeys()) {
-      requireForeignKeyBypass(role);
-    }
-    appliedSettings = session.getSettings();
-  }
-
-  /** Checks that the session may use the role that its settings name, and returns that role. */
-  private Role checkRoleSettings() {
-    Role role = requireRole(session.getSettings().getEnvironment().currentUser());
-    if (!catalog.isMember(getSessionRole(), role.oid())) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role.name() + "\"");
-    }
-    Settings settings = session.getSettings();
-    if (settings.skipsForeignKeys()) {
-      requireForeignKeyBypass(requireRole(settings.getEnvironment().authenticatedUser()));
-    }
-    currentRole = role;
-    return role;
-  }
-
-  private void requireForeignKeyBypass(Role role) {
-    if (!maySkipForeignKeys(role)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to set parameter \"session_replication_role\"");
-    }
-  }
-
-  /** Only a superuser can store this default for a role. */
-  private boolean maySkipForeignKeys(Role user) {
-    return user.superuser()
-        || "replica"
-            .equalsIgnoreCase(
-                SettingDefaults.resolveValues(catalog, user.oid()).get("session_replication_role"));
-  }
-
-  /** Returns false if the session has disabled foreign keys, which it must be permitted to do. */
-  public boolean enforcesForeignKeys() {
-    if (!session.getSettings().skipsForeignKeys()) {
-      return true;
-    }
-    checkRoleSettings();
-    return false;
+  /** Returns all that a plan depends on besides the catalog, and so its key in a cache. */
+  public Settings.Environment getPlanEnvironment() {
+    Settings.Environment settings = session.getSettings().getEnvironment();
+    Role assumedRole = findAssumedRole();
+    return assumedRole == null ? settings : settings.withBoundRoleOid(assumedRole.oid());
   }
 
   /** Returns a new resolver for the current role and search path. */
@@ -435,24 +346,12 @@ public final class ExecutionContext implements QueryContext {
     }
   }
 
-  /** Schedules {@code action} to handle {@code item} when the statement has written its rows. */
-  public <T> void addEndAction(EndAction<T> action, T item) {
-    endBatches = addToBatch(endBatches, action, item);
-  }
-
-  /** Is {@link #addEndAction} for an action that writes nothing, and follows all the others. */
-  public <T> void addFinalAction(EndAction<T> action, T item) {
-    finalBatches = addToBatch(finalBatches, action, item);
-  }
-
-  @SuppressWarnings("unchecked") // A batch is stored under its own action.
-  private static <T> Map<EndAction<?>, EndBatch<?>> addToBatch(
-      @Nullable Map<EndAction<?>, EndBatch<?>> batches, EndAction<T> action, T item) {
-    Map<EndAction<?>, EndBatch<?>> result = batches == null ? new LinkedHashMap<>() : batches;
-    ((EndBatch<T>) result.computeIfAbsent(action, _ -> new EndBatch<>(action, new ArrayList<>())))
-        .items()
-        .add(item);
-    return result;
+  /** Returns the work that follows the rows of this statement, and of no nested one. */
+  public AfterEventQueue getAfterEvents() {
+    if (afterEvents == null) {
+      afterEvents = new AfterEventQueue();
+    }
+    return afterEvents;
   }
 
   /** Returns whether a later write of the statement may remove the parent of a row written now. */
@@ -464,17 +363,10 @@ public final class ExecutionContext implements QueryContext {
     repeatsParentChecks = repeats;
   }
 
-  /** Runs the scheduled actions, then those that they schedule, and then the final ones. */
+  /** Runs and empties {@link #getAfterEvents}. */
   public void runEndActions() {
-    while (endBatches != null) {
-      Collection<EndBatch<?>> round = endBatches.values();
-      endBatches = null;
-      round.forEach(batch -> batch.run(this));
-    }
-    if (finalBatches != null) {
-      Collection<EndBatch<?>> round = finalBatches.values();
-      finalBatches = null;
-      round.forEach(batch -> batch.run(this));
+    if (afterEvents != null) {
+      afterEvents.runActions(this);
     }
   }
 
@@ -544,14 +436,5 @@ public final class ExecutionContext implements QueryContext {
 
   private TypeContext getTextSettings() {
     return isForStoredExpressions() ? TypeContext.DEFAULT : session;
-  }
-
-  private Role requireRole(RoleReference reference) {
-    Role role = reference.findIn(catalog);
-    if (role == null) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "role \"" + reference.name() + "\" does not exist");
-    }
-    return role;
   }
 }

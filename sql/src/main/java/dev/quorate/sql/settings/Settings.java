@@ -43,7 +43,19 @@ public final class Settings {
       int boundRoleOid,
       List<String> searchPath,
       @Nullable ZoneId timeZone,
-      boolean hasExactFloatOutput) {}
+      boolean hasExactFloatOutput) {
+    /** Returns the environment of a plan that needs the privileges of the role {@code oid}. */
+    public Environment withBoundRoleOid(int oid) {
+      return new Environment(
+          authenticatedUser,
+          sessionUser,
+          currentUser,
+          oid,
+          searchPath,
+          timeZone,
+          hasExactFloatOutput);
+    }
+  }
 
   private final Map<String, String> values;
   private final Environment environment;

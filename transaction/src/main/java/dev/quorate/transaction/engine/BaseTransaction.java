@@ -3,10 +3,15 @@ package dev.quorate.transaction.engine;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.RowPredicate;
+import dev.quorate.transaction.SuspendedStatement;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
 import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.versions.RangeRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +21,12 @@ abstract class BaseTransaction implements Transaction {
   static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(null);
 
   final StatementControl control = new StatementControl();
-  final OpenCursors cursors = new OpenCursors(this, control);
+
+  /** Those of the running statement. A {@link SuspendedFrame} takes them, and puts them back. */
+  OpenCursors cursors = new OpenCursors(this, control);
+
+  /** Null until a statement is suspended. */
+  private @Nullable List<SuspendedFrame> suspendedFrames;
 
   /** The ID of the read-write transaction given to {@link #setParent}, or NONE. */
   long parentId = TransactionIds.NONE;
@@ -38,6 +48,41 @@ abstract class BaseTransaction implements Transaction {
       return runAttempts(attempt);
     } finally {
       statementThread = outerThread;
+    }
+  }
+
+  abstract SuspendedFrame suspendFrame();
+
+  @Override
+  public final SuspendedStatement suspendStatement() {
+    if (!control.isBlocking()) {
+      // The iterators of a non-blocking attempt can never read the disk.
+      cursors.endAttempt();
+      if (!cursors.isEmpty()) {
+        throw WouldBlockException.forSharedWork();
+      }
+    }
+    SuspendedFrame frame = suspendFrame();
+    if (suspendedFrames == null) {
+      suspendedFrames = new ArrayList<>();
+    }
+    suspendedFrames.add(frame);
+    return frame;
+  }
+
+  final boolean hasSuspendedFrames() {
+    return suspendedFrames != null && !suspendedFrames.isEmpty();
+  }
+
+  final void removeSuspendedFrame(SuspendedFrame frame) {
+    Objects.requireNonNull(suspendedFrames).remove(frame);
+  }
+
+  /** Closes every cursor and suspended statement, before the transaction ends. */
+  final void closeCursors() {
+    cursors.closeFrom(0);
+    while (suspendedFrames != null && !suspendedFrames.isEmpty()) {
+      suspendedFrames.getLast().close();
     }
   }
 

@@ -254,9 +254,16 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   }
 
   @Override
-  public int startSubstatement() {
+  public <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
     refuseIfRecording();
-    return super.startSubstatement();
+    return super.runNestedStatement(statement);
+  }
+
+  /** The frame would end with this transaction, when the coordinator takes over. */
+  @Override
+  SuspendedFrame suspendFrame() {
+    refuseIfRecording();
+    return super.suspendFrame();
   }
 
   @Override

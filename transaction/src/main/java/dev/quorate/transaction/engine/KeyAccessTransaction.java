@@ -181,19 +181,18 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
       }
       return newest.value();
     }
+    if (current.isFixed() && isolation == Isolation.SERIALIZABLE) {
+      // The transaction's snapshot may be past the one that had snapshotValue.
+      return readLocked(
+          getStatements().getMovingSnapshot(), entry, RowEntry.UNKNOWN, mode, revealedMask);
+    }
     byte[] value = current.getNewest(entry, snapshotValue, revealedMask);
     // Neither the check of a foreign key nor the lock of a new key orders sequence values.
     if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
       getStatements().draws.markLockTaken();
     }
     if (mode != LockMode.KEY_SHARE && value == null) {
-      StatementRunner runner = getStatements();
-      runner.absentKeyStamp =
-          Math.max(runner.absentKeyStamp, coordinator.lockStamps.findOwnStamp(entry.key));
-      runner.locksAbsentKey = true;
-      runner.hasAbsentKeyRace |=
-          runner.watchedLsn != 0
-              && coordinator.lockStamps.hasHolderAfter(entry.key, runner.watchedLsn);
+      getStatements().attempt.recordAbsentKey(entry.key, coordinator.lockStamps);
     }
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.

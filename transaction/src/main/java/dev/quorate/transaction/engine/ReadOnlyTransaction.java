@@ -163,12 +163,40 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
-  public int startSubstatement() {
+  public <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
+    return statement.get();
+  }
+
+  @Override
+  SuspendedFrame suspendFrame() {
+    AppliedSnapshot fixed = getSnapshot();
+    fixed.rows().retain();
+    return new SuspendedFrame(this) {
+      @Override
+      <T extends @Nullable Object> T runAtSnapshot(Supplier<T> continuation) {
+        AppliedSnapshot outer = snapshot;
+        snapshot = fixed;
+        try {
+          return continuation.get();
+        } finally {
+          snapshot = outer;
+        }
+      }
+
+      @Override
+      void releaseSnapshot() {
+        fixed.rows().close();
+      }
+    };
+  }
+
+  @Override
+  public int getWritePosition() {
     return 0;
   }
 
   @Override
-  public void undoSubstatements(int position) {
+  public void undoWritesSince(int position) {
     // There is nothing to undo.
   }
 
@@ -252,7 +280,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   @Override
   public CompletableFuture<?> rollback() {
     assertNotShared();
-    cursors.closeFrom(0);
+    closeCursors();
     releaseSnapshot();
     return COMPLETED;
   }

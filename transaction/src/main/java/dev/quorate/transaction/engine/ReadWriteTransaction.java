@@ -124,12 +124,22 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
-  public int startSubstatement() {
-    return statements.startSubstatement();
+  public <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
+    return statements.runNestedStatement(statement);
   }
 
   @Override
-  public void undoSubstatements(int position) {
+  SuspendedFrame suspendFrame() {
+    return statements.suspendFrame();
+  }
+
+  @Override
+  public int getWritePosition() {
+    return writes.size();
+  }
+
+  @Override
+  public void undoWritesSince(int position) {
     // The error that was handled may come from a commit that is not durable yet.
     statements.getSnapshot().dependOnAll();
     undoTo(position);
@@ -142,23 +152,26 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void refreshSnapshot() {
-    statements.getSnapshot().advance();
-    statements.getSnapshot().catchUpIfLagging();
+    statements.getMovingSnapshot().advance();
+    statements.getMovingSnapshot().catchUpIfLagging();
   }
 
   /** An unrelated schema change must not rerun a statement, or a stream of them would fail it. */
   @Override
   public void refreshSerializableSnapshot() {
-    statements.getSnapshot().advancePastSchemaChanges();
-    statements.getSnapshot().catchUpIfLagging();
+    statements.getMovingSnapshot().advancePastSchemaChanges();
+    statements.getMovingSnapshot().catchUpIfLagging();
   }
 
   @Override
   public void refreshSnapshotUnlessStaleReader() {
     if (writes.size() > 0) {
       refreshSerializableSnapshot();
-    } else if (statements.getSnapshot().tryAdvancePastSchemaChanges()) {
-      statements.getSnapshot().catchUpIfLagging();
+      return;
+    }
+    // The reads that a suspended statement has yet to make might not hold at a later position.
+    if (!hasSuspendedFrames() && statements.getMovingSnapshot().tryAdvancePastSchemaChanges()) {
+      statements.getMovingSnapshot().catchUpIfLagging();
     }
   }
 
@@ -169,7 +182,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void dependOnLockHolders() {
-    statements.dependsOnLockHolders = true;
+    statements.attempt.dependsOnLockHolders = true;
   }
 
   @Override
@@ -179,7 +192,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void requestRerun() {
-    statements.getSnapshot().markStale();
+    statements.getMovingSnapshot().markStale();
   }
 
   @Override
@@ -190,24 +203,24 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public long getAbsentKeyStamp() {
-    return statements.absentKeyStamp == 0
+    return statements.attempt.absentKeyStamp == 0
         ? 0
-        : TransactionIds.of(coordinator.getTerm(), statements.absentKeyStamp);
+        : TransactionIds.of(coordinator.getTerm(), statements.attempt.absentKeyStamp);
   }
 
   @Override
   public long getAbsentKeyLsn() {
-    return statements.locksAbsentKey ? coordinator.lockStamps.getAppliedLsn() : 0;
+    return statements.attempt.locksAbsentKey ? coordinator.lockStamps.getAppliedLsn() : 0;
   }
 
   @Override
   public void watchAbsentKeys(long lsn) {
-    statements.watchedLsn = lsn;
+    statements.attempt.watchedLsn = lsn;
   }
 
   @Override
   public boolean hasAbsentKeyRace() {
-    return statements.hasAbsentKeyRace;
+    return statements.attempt.hasAbsentKeyRace;
   }
 
   @Override
@@ -229,7 +242,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void lockTable(long tableId, TableLockMode mode) {
-    boolean isNewLock = schema.lockTable(statements.getSnapshot(), tableId, mode);
+    boolean isNewLock = schema.lockTable(statements.getMovingSnapshot(), tableId, mode);
     if (mode == TableLockMode.WRITE) {
       statements.noteIntentLock(tableId, isNewLock);
     } else if (mode != TableLockMode.READ) {
@@ -250,16 +263,16 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public void lockSchema() {
     statements.noteRowLock(schema.lockSchema().key);
-    statements.getSnapshot().advance();
+    statements.getMovingSnapshot().advance();
     // Catching up may already have moved the snapshot past a change, which advance() then misses.
-    statements.getSnapshot().advanceIfSchemaChanged();
+    statements.getMovingSnapshot().advanceIfSchemaChanged();
     statements.checkNotStale();
   }
 
   @Override
   public void lockSchemaKeepingPlan() {
     statements.noteRowLock(schema.lockSchema().key);
-    statements.getSnapshot().adoptNewestSchema();
+    statements.getMovingSnapshot().adoptNewestSchema();
     statements.checkNotStale();
   }
 
@@ -473,7 +486,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public CompletableFuture<?> commit() {
     checkNotEnded();
-    cursors.closeFrom(0);
+    closeCursors();
     if (!hasEffects() && !writes.hasLoggedEvent()) {
       if (mustAwaitLockHolders()) {
         dependOnEarlierCommits();
@@ -512,7 +525,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     if (ended) {
       return COMPLETED;
     }
-    cursors.closeFrom(0);
+    closeCursors();
     allocatedObjectIds.forEach(coordinator.sequences::forget);
     CompletableFuture<?> logged =
         idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;

@@ -6,10 +6,10 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.WouldBlockException;
-import dev.quorate.transaction.apply.Applier;
 import dev.quorate.transaction.control.MemoryAccount;
 import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.transaction.cursors.OpenCursors;
+import dev.quorate.transaction.engine.StatementAttempt.State;
 import dev.quorate.transaction.locks.LockOwner;
 import dev.quorate.transaction.sequences.SequenceDraws;
 import dev.quorate.transaction.versions.Commit;
@@ -19,13 +19,12 @@ import dev.quorate.transaction.versions.Version;
 import dev.quorate.transaction.versions.WriteSet;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the statements of one read-write transaction, each as a series of attempts. It owns the
- * snapshot, and decides whether a failed attempt is rerun, suspended or reported.
+ * stack of their frames, and decides whether a failed attempt is rerun, suspended or reported.
  */
 final class StatementRunner {
   /** Abandons a stale attempt whose plan or output cannot be trusted to go on. */
@@ -41,24 +40,24 @@ final class StatementRunner {
   private static final int MAX_RERUNS_WITHOUT_NEW_LOCKS = 8;
 
   private static final int CATCH_UP_INTERVAL_OPERATIONS = 1_024;
-  private static final long LOG_RECHECK_MILLIS = 50;
   private static final int HEAP_CHECK_INTERVAL_STATEMENTS = 16;
 
-  /** A transaction this large waits for the log's backlog before each statement. */
-  private static final long BULK_BYTES = 64 << 10;
-
   final SequenceDraws draws = new SequenceDraws();
+  final StatementAttempt attempt = new StatementAttempt();
   private final Coordinator coordinator;
   private final ReadWriteTransaction transaction;
   private final Isolation isolation;
   private final WriteSet writes;
   private final MemoryAccount memory;
   private final StatementControl control;
-  private final OpenCursors cursors;
+  private final WriteLogger logger;
   private final LockOwner locks;
 
-  /** Null before the first statement and after the end. */
+  /** That of the outermost frame. Null before the first statement and after the end. */
   private @Nullable Snapshot snapshot;
+
+  /** The innermost frame; the call stack has the others. It is null when {@link #snapshot} is. */
+  private @Nullable StatementFrame frame;
 
   /** The quorum round that shows that no later term had begun when the snapshot was taken. */
   private @Nullable CompletableFuture<?> confirmation;
@@ -66,37 +65,19 @@ final class StatementRunner {
   /** The round of an earlier READ COMMITTED statement. */
   private @Nullable CompletableFuture<?> earlierConfirmation;
 
-  /** The newest of {@link LockStamps#findOwnStamp} for the absent keys that the attempt locked. */
-  long absentKeyStamp;
-
-  boolean locksAbsentKey;
-
-  /** The argument of {@link ReadWriteTransaction#watchAbsentKeys} in this attempt, or 0. */
-  long watchedLsn;
-
-  boolean hasAbsentKeyRace;
-
-  /** Whether this attempt has called {@link ReadWriteTransaction#dependOnLockHolders}. */
-  boolean dependsOnLockHolders;
-
   /** Once it is durable, so are the commits of the previous holders of this transaction's locks. */
   private @Nullable Commit lastLockHolder;
 
   /** Whether any statement has taken a lock whose previous holder's commit may be pending. */
   boolean followsPendingCommit;
 
-  private int substatementStart;
   private int statementCount;
 
   /** How many statements at the start of the transaction have read no rows. */
   private int postponingStatementCount;
 
   private int operationCount;
-  private boolean rerunForbidden;
   private int rerunsWithoutNewLocks;
-
-  /** Whether the running statement has had an attempt that ended in a wait. */
-  private boolean isSuspended;
 
   /** From before the running or last statement took its snapshot. */
   private long strongTableLockMark;
@@ -119,30 +100,27 @@ final class StatementRunner {
     this.writes = writes;
     this.memory = memory;
     control = transaction.control;
-    cursors = transaction.cursors;
+    logger = new WriteLogger(transaction);
     locks = transaction.locks;
   }
 
-  <T extends @Nullable Object> T runStatement(Supplier<T> attempt) {
+  <T extends @Nullable Object> T runStatement(Supplier<T> body) {
     while (true) {
+      OpenCursors cursors = transaction.cursors;
       long firstCursor = cursors.getNextNumber();
       int statementStart = writes.size();
       int lockCount = locks.held.getLockCount();
-      substatementStart = statementStart;
-      rerunForbidden = false;
-      absentKeyStamp = 0;
-      locksAbsentKey = false;
-      watchedLsn = 0;
-      hasAbsentKeyRace = false;
-      dependsOnLockHolders = false;
       try {
-        startAttempt();
-        T result = attempt.get();
-        cursors.endAttempt();
+        startAttempt(attempt.start() == State.WAITING);
+        T result = body.get();
+        // They are not those of the start if the statement is suspended.
+        transaction.cursors.endAttempt();
         getSnapshot().finishSkippingScans();
         checkNotStale();
         reserveReads();
-        logStatement();
+        if (!expectsCommit || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
+          logger.logWrites();
+        }
         if (confirmation == null && !revealsColumns && writes.size() > statementStart) {
           // A write by key reports no stored value, and only its commit can make it true.
           confirmation = earlierConfirmation;
@@ -155,9 +133,9 @@ final class StatementRunner {
         // An error of a stale attempt may come from its inconsistent reads.
         boolean rerun =
             e instanceof RerunException
-                || (snapshot != null && snapshot.isStale() && !rerunForbidden);
+                || (snapshot != null && snapshot.isStale() && attempt.state != State.FINAL);
         if (e instanceof WouldBlockException wait) {
-          isSuspended = true;
+          attempt.state = State.WAITING;
           discardAttempt();
           if (wait.isLongStatement()) {
             // A long statement may have to queue, and short ones must not wait with it.
@@ -188,35 +166,36 @@ final class StatementRunner {
   }
 
   void keepSnapshot() {
-    isSuspended =
-        snapshot != null
-            // Otherwise the statement may need a rerun, and fail if it has sent rows by then.
-            && snapshot.hasNewestSchemaAndAllVersions()
-            // It has no table locks yet, and must see the writes of their previous holders.
-            && !coordinator.rows.hasHadStrongTableLockerSince(strongTableLockMark);
+    if (snapshot != null
+        // Otherwise the statement may need a rerun, and fail if it has sent rows by then.
+        && snapshot.hasNewestSchemaAndAllVersions()
+        // It has no table locks yet, and must see the writes of their previous holders.
+        && !coordinator.rows.hasHadStrongTableLockerSince(strongTableLockMark)) {
+      attempt.state = State.WAITING;
+    }
   }
 
-  private void startAttempt() {
-    if (!isSuspended) {
+  private void startAttempt(boolean followsWait) {
+    if (!followsWait) {
       strongTableLockMark = coordinator.rows.getStrongTableLockMark();
     }
     if (snapshot != null) {
       if (isolation == Isolation.SERIALIZABLE
           && statementCount > 0
           && statementCount == postponingStatementCount
-          && !isSuspended) {
+          && !followsWait) {
         coordinator.checkOpen();
         // It stays where it is if a definition that those statements used has changed.
         snapshot.tryCommitAfter(coordinator.history.getLast());
         confirmation = null;
       }
-      snapshot.startAttempt(!cursors.isEmpty(), isSuspended);
+      snapshot.startAttempt(!transaction.cursors.isEmpty(), followsWait);
     }
     control.startAttempt();
     coordinator.checkOpen();
     locks.finishWait();
-    if (snapshot == null || memory.getUsedBytes() > BULK_BYTES) {
-      awaitLogCapacity();
+    if (snapshot == null || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
+      logger.awaitLogCapacity();
     }
     if (snapshot == null) {
       if (!isAdmitted) {
@@ -224,10 +203,12 @@ final class StatementRunner {
         isAdmitted = true;
       }
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
+      frame = new StatementFrame(snapshot, snapshot, 0);
       snapshot.startAttempt(false, false);
     }
+    getFrame().firstWriteIndex = writes.size();
     if (statementCount % HEAP_CHECK_INTERVAL_STATEMENTS == HEAP_CHECK_INTERVAL_STATEMENTS - 1
-        && memory.getUsedBytes() + snapshot.estimateReadBytes() > BULK_BYTES
+        && memory.getUsedBytes() + snapshot.estimateReadBytes() > WriteLogger.BULK_BYTES
         && HeapMonitor.isCollectorBehind()) {
       // Many short statements fill the heap as a long one does, so they wait as it would.
       control.requireBlocking();
@@ -248,7 +229,7 @@ final class StatementRunner {
 
   /** Makes a long statement wait until earlier large commits have released their memory. */
   private void awaitCleanup(Snapshot current) {
-    awaitStoreCapacity();
+    logger.awaitStoreCapacity();
     CompletableFuture<?> cleanup;
     while (control.isBlocking()
         && (cleanup = coordinator.history.getCleanupBackpressure()) != null) {
@@ -259,18 +240,6 @@ final class StatementRunner {
     }
   }
 
-  private void awaitStoreCapacity() {
-    // The memory of a change exceeds its cost, so this covers a transaction that is staged alone.
-    if (memory.getUsedBytes() > Applier.DEFAULT_MAX_UNSTAGED_COST) {
-      coordinator.awaitStoreCapacity(control);
-    }
-  }
-
-  private void awaitLogCapacity() {
-    awaitStoreCapacity();
-    coordinator.awaitLogCapacity(control, isBulk());
-  }
-
   void expectCommit() {
     expectsCommit = true;
     locks.expectCommit();
@@ -279,63 +248,6 @@ final class StatementRunner {
   /** Notes that the running attempt's reply can depend on the values of {@code columnMask}. */
   void noteRevealedColumns(long columnMask) {
     revealsColumns |= columnMask != ColumnMasks.NONE;
-  }
-
-  private void logStatement() {
-    if (expectsCommit && memory.getUsedBytes() <= BULK_BYTES) {
-      return;
-    }
-    while (writes.hasUnloggedChanges()) {
-      if (control.isBlocking() && memory.getUsedBytes() > BULK_BYTES) {
-        logBulkEvent();
-      } else {
-        writes.logEvent();
-        if (writes.hasUnloggedChanges()) {
-          awaitCapacityBetweenEvents();
-        }
-      }
-    }
-  }
-
-  private void awaitCapacityBetweenEvents() {
-    try {
-      awaitLogCapacity();
-    } catch (WouldBlockException _) {
-      // Its own events may be the backlog, which each attempt that cannot wait would log again.
-      throw WouldBlockException.forSharedWork();
-    }
-  }
-
-  /** Checks for capacity and appends in one step, or all that a gate releases would append. */
-  private void logBulkEvent() {
-    awaitStoreCapacity();
-    while (true) {
-      CompletableFuture<?> backpressure;
-      synchronized (coordinator.bulkLogMutex) {
-        backpressure = coordinator.getLogBackpressure(isBulk());
-        if (backpressure == null) {
-          writes.logEvent();
-          break;
-        }
-      }
-      awaitLogBackpressure(backpressure);
-    }
-    // The log's and the applier's copies fill the heap as the writes did.
-    control.runThrottle();
-  }
-
-  /** A small transaction that others wait for does not queue with the large ones. */
-  private boolean isBulk() {
-    return memory.getUsedBytes() > BULK_BYTES && !(locks.hasBlockedOthers() && memory.isSmall());
-  }
-
-  /** A waiter for one of this transaction's locks may arrive meanwhile, so the wait is short. */
-  private void awaitLogBackpressure(CompletableFuture<?> backpressure) {
-    control.await(
-        backpressure
-            .handle((_, _) -> false)
-            .completeOnTimeout(false, LOG_RECHECK_MILLIS, TimeUnit.MILLISECONDS));
-    coordinator.checkOpen();
   }
 
   /** Keeps the reads so far for the validation of later statements and of the commit. */
@@ -357,7 +269,7 @@ final class StatementRunner {
     keepReads();
     locks.endStatement();
     statementCount++;
-    isSuspended = false;
+    attempt.state = State.ENDED;
     rerunInput = null;
     rerunsWithoutNewLocks = 0;
     draws.clear();
@@ -382,16 +294,18 @@ final class StatementRunner {
   }
 
   void checkNotStale() {
-    if (getSnapshot().isStale()) {
-      throw rerunForbidden ? Snapshot.createSerializationFailure() : new RerunException();
+    if (getMovingSnapshot().isStale()) {
+      throw attempt.state == State.FINAL
+          ? Snapshot.createSerializationFailure()
+          : new RerunException();
     }
   }
 
   void tryRerunOnSnapshot(Object input) {
-    if (!rerunForbidden) {
+    if (attempt.state != State.FINAL) {
       rerunInput = input;
       // The next attempt keeps the snapshot as it would after a wait, unless that is stale.
-      isSuspended = true;
+      attempt.state = State.WAITING;
       throw new RerunException();
     }
   }
@@ -431,7 +345,7 @@ final class StatementRunner {
 
   /** The holder of a table lock has excluded the lockers of all rows, but stamps none of them. */
   void noteIntentLock(long tableId, boolean isNewLock) {
-    if (dependsOnLockHolders || isNewLock) {
+    if (attempt.dependsOnLockHolders || isNewLock) {
       noteRowLock(LockOwner.getTableKey(tableId));
     }
   }
@@ -442,8 +356,18 @@ final class StatementRunner {
     }
   }
 
+  private StatementFrame getFrame() {
+    return Objects.requireNonNull(frame, "no statement is running");
+  }
+
+  /** Returns the snapshot that the innermost statement reads. */
   Snapshot getSnapshot() {
-    return Objects.requireNonNull(snapshot, "no statement is running");
+    return getFrame().snapshot;
+  }
+
+  /** Returns the snapshot that the locks of the innermost statement advance. */
+  Snapshot getMovingSnapshot() {
+    return getFrame().movingSnapshot;
   }
 
   /** Counts one read or write, and returns the snapshot, which it may first move forward. */
@@ -467,7 +391,7 @@ final class StatementRunner {
   void forbidRerun() {
     control.requireBlocking();
     checkNotStale();
-    rerunForbidden = true;
+    attempt.state = State.FINAL;
   }
 
   @Nullable CompletableFuture<?> getReplyBarrier() {
@@ -482,41 +406,86 @@ final class StatementRunner {
         confirmation, dependency == null ? BaseTransaction.COMPLETED : dependency.durability);
   }
 
-  int startSubstatement() {
+  <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
     control.countWork(1);
-    getSnapshot().finishSkippingScans();
     checkNotStale();
-    if (isolation == Isolation.READ_COMMITTED) {
-      getSnapshot().endAttempt(true);
-      getSnapshot().startAttempt(!cursors.isEmpty(), false);
-    } else {
-      getSnapshot().startSubstatement();
-      checkNotStale();
+    return getMovingSnapshot()
+        .runNested(nested ->
+            runInFrame(
+                new StatementFrame(nested, nested, writes.size()),
+                writes.size(),
+                () -> {
+                  checkNotStale();
+                  return statement.get();
+                }));
+  }
+
+  /** Runs {@code body} in {@code inner}, where reads see the first {@code exposedCount} writes. */
+  private <T extends @Nullable Object> T runInFrame(
+      StatementFrame inner, int exposedCount, Supplier<T> body) {
+    StatementFrame outer = getFrame();
+    int outerExposedCount = writes.getExposedCount();
+    frame = inner;
+    writes.exposeUpTo(exposedCount);
+    try {
+      return body.get();
+    } finally {
+      frame = outer;
+      writes.exposeUpTo(outerExposedCount);
     }
-    writes.expose();
-    substatementStart = writes.size();
-    return substatementStart;
+  }
+
+  SuspendedFrame suspendFrame() {
+    return new SuspendedFrame(transaction) {
+      private final int firstWriteIndex = getFrame().firstWriteIndex;
+      private final int exposedCount = writes.getExposedCount();
+      private Snapshot fixed = getSnapshot().openFixedCopy();
+
+      @Override
+      <T extends @Nullable Object> T runAtSnapshot(Supplier<T> continuation) {
+        Snapshot moving = getMovingSnapshot();
+        if (isolation == Isolation.SERIALIZABLE && fixed.isLagging()) {
+          // Validation would soon lack the history. All reads so far hold at both positions.
+          checkNotStale();
+          fixed.close();
+          fixed = moving.openFixedCopy();
+        }
+        try {
+          return runInFrame(
+              new StatementFrame(fixed, moving, firstWriteIndex), exposedCount, continuation);
+        } finally {
+          moving.adoptReads(fixed);
+        }
+      }
+
+      @Override
+      void releaseSnapshot() {
+        fixed.close();
+      }
+    };
   }
 
   void hideWritesFrom(int index) {
-    writes.hideFrom(index);
-    substatementStart = index;
+    writes.exposeUpTo(index);
+    getFrame().firstWriteIndex = index;
   }
 
-  /** Returns whether the running statement or substatement has written {@code key}. */
+  /** Returns whether the innermost statement, or one within it, has written {@code key}. */
   boolean hasWritten(byte[] key) {
-    if (writes.size() == substatementStart) {
+    int firstWriteIndex = getFrame().firstWriteIndex;
+    if (writes.size() == firstWriteIndex) {
       return false;
     }
     RowEntry entry = coordinator.rows.find(new Key(key));
     Version newest = entry == null ? null : entry.newest;
-    return newest != null && writes.isOwn(newest) && newest.index >= substatementStart;
+    return newest != null && writes.isOwn(newest) && newest.index >= firstWriteIndex;
   }
 
   void close() {
     if (snapshot != null) {
       snapshot.close();
       snapshot = null;
+      frame = null;
     }
   }
 }

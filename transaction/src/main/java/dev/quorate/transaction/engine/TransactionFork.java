@@ -21,6 +21,9 @@ final class TransactionFork implements ForkedReader {
   private final BaseTransaction transaction;
   private final OpenCursors cursors;
 
+  /** Those of the statement that forked. */
+  private final OpenCursors statementCursors;
+
   /** All that a read-only transaction sees; null for a read-write one. */
   private final @Nullable RowSnapshot rows;
 
@@ -31,6 +34,7 @@ final class TransactionFork implements ForkedReader {
   TransactionFork(BaseTransaction transaction, @Nullable RowSnapshot rows) {
     this.transaction = transaction;
     this.rows = rows;
+    statementCursors = transaction.cursors;
     // A statement forks only in blocking mode, so its policy allows reads of the disk.
     cursors = new OpenCursors(this, transaction.control);
   }
@@ -148,7 +152,7 @@ final class TransactionFork implements ForkedReader {
     }
 
     synchronized (transaction) {
-      transaction.cursors.removeFork(this);
+      statementCursors.removeFork(this);
     }
   }
 }

@@ -16,9 +16,19 @@ final class PinnedView {
   private @Nullable AscendingLookup lookup;
 
   PinnedView(History history, StatementControl control) {
+    this(history, control, history.acquireView());
+  }
+
+  private PinnedView(History history, StatementControl control, View view) {
     this.history = history;
     this.control = control;
-    view = history.acquireView();
+    this.view = view;
+  }
+
+  /** Returns another holder of the same view, which the caller must close. */
+  PinnedView openCopy() {
+    view.retain();
+    return new PinnedView(history, control, view);
   }
 
   View get() {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class Snapshot {
   private static final int MAX_OPEN_SCAN_COUNT = 1_024;
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
 
-  public final ReplyDependency replies = new ReplyDependency();
+  public final ReplyDependency replies;
 
   final History history;
   final RowTable rows;
@@ -63,13 +64,63 @@ public final class Snapshot {
 
   private boolean followsSchemaChanges;
 
+  /** Whether this is a result of {@link #openFixedCopy}. */
+  private boolean isFixed;
+
   public Snapshot(History history, RowTable rows, Isolation isolation, StatementControl control) {
     this.history = history;
     this.rows = rows;
     this.isolation = isolation;
     this.control = control;
+    replies = new ReplyDependency();
     pinned = new PinnedView(history, control);
     position = pinned.pinNewest();
+  }
+
+  /** Creates another snapshot of the transaction of {@code source}, which has the same replies. */
+  private Snapshot(Snapshot source, PinnedView pinned, Commit position) {
+    history = source.history;
+    rows = source.rows;
+    isolation = source.isolation;
+    control = source.control;
+    replies = source.replies;
+    this.pinned = pinned;
+    this.position = position;
+  }
+
+  /**
+   * Returns a snapshot that stays at the present position, and throws a serialization failure where
+   * it would have to move. The caller passes it to {@link #adoptReads}, and must close it.
+   */
+  public Snapshot openFixedCopy() {
+    Snapshot copy = new Snapshot(this, pinned.openCopy(), position);
+    copy.isFixed = true;
+    copy.mayCatchUp = false;
+    copy.followsMoves = followsMoves;
+    copy.oldestReadSequence = oldestReadSequence;
+    return copy;
+  }
+
+  public boolean isFixed() {
+    return isFixed;
+  }
+
+  /**
+   * Moves the reads of {@code fixed} to the running attempt. At SERIALIZABLE, it throws a
+   * serialization failure unless they hold at this position too.
+   */
+  public void adoptReads(Snapshot fixed) {
+    try {
+      if (isolation == Isolation.SERIALIZABLE) {
+        fixed.finishSkippingScans();
+        if (!fixed.attemptReads.holdsBetween(fixed.position, position, rows, history)) {
+          throw createSerializationFailure();
+        }
+        attemptReads.addAll(fixed.attemptReads);
+      }
+    } finally {
+      fixed.endAttempt(false);
+    }
   }
 
   public Commit getPosition() {
@@ -131,12 +182,38 @@ public final class Snapshot {
   }
 
   /**
-   * Prepares for a statement that is planned in the middle of an attempt. The position may have
-   * passed a schema change, whose new storage only a later view has.
+   * Passes {@code statement}, which is planned in the middle of an attempt, its snapshot: this one
+   * at SERIALIZABLE, and otherwise a new one. If that becomes stale, so does the attempt.
    */
-  public void startSubstatement() {
+  public <T extends @Nullable Object> T runNested(Function<Snapshot, T> statement) {
+    return isolation == Isolation.SERIALIZABLE ? runAtPosition(statement) : runAtNewest(statement);
+  }
+
+  private <T extends @Nullable Object> T runAtPosition(Function<Snapshot, T> statement) {
+    long outerSchemaVersion = attemptSchemaVersion;
+    int outerScanCount = openScans.size();
+    // The position may have passed a schema change, whose new storage only a later view has.
     requireView(0);
     attemptSchemaVersion = position.schemaVersion;
+    try {
+      return statement.apply(this);
+    } finally {
+      attemptSchemaVersion = outerSchemaVersion;
+      finishSkippingScansFrom(outerScanCount);
+    }
+  }
+
+  private <T extends @Nullable Object> T runAtNewest(Function<Snapshot, T> statement) {
+    catchUpIfLagging();
+    PinnedView newest = new PinnedView(history, control);
+    Snapshot nested = new Snapshot(this, newest, newest.pinNewest());
+    try {
+      nested.startAttempt(false, true);
+      return statement.apply(nested);
+    } finally {
+      stale |= nested.stale;
+      nested.close();
+    }
   }
 
   /** Ends the running attempt. Its reads stay recorded if its result or its error is reported. */
@@ -194,7 +271,11 @@ public final class Snapshot {
 
   /** Validates the attempt's SKIP LOCKED scans up to the position, and at every later move. */
   public void finishSkippingScans() {
-    while (!openScans.isEmpty()) {
+    finishSkippingScansFrom(0);
+  }
+
+  private void finishSkippingScansFrom(int firstIndex) {
+    while (openScans.size() > firstIndex) {
       OpenScan scan = openScans.removeLast();
       stale =
           stale
@@ -332,7 +413,7 @@ public final class Snapshot {
   /** Returns false, and keeps the position, if the reads of earlier statements no longer hold. */
   public boolean tryAdvancePastSchemaChanges() {
     Commit target = history.getLast();
-    if (!earlierReads.holdsBetween(position, target, rows, history)) {
+    if (isFixed || !earlierReads.holdsBetween(position, target, rows, history)) {
       return false;
     }
     stale = stale || !attemptReads.holdsBetween(position, target, rows, history);
@@ -347,9 +428,14 @@ public final class Snapshot {
     attemptSchemaVersion = position.schemaVersion;
   }
 
+  /** Returns whether the view holds back so much history that it risks being frozen. */
+  public boolean isLagging() {
+    return history.isLagging(getView());
+  }
+
   /** Releases old history where the reads allow, so that a long writer can still commit. */
   public void catchUpIfLagging() {
-    if (history.isLagging(getView())) {
+    if (isLagging()) {
       catchUpIfValid();
     }
   }

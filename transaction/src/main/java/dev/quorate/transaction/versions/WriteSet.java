@@ -99,9 +99,13 @@ public final class WriteSet {
     exposedCount = changes.size();
   }
 
-  /** Hides the changes from {@code index} on from snapshot reads, until {@link #expose}. */
-  public void hideFrom(int index) {
-    exposedCount = index;
+  public int getExposedCount() {
+    return exposedCount;
+  }
+
+  /** Lets snapshot reads see only the changes before {@code endIndex}. */
+  public void exposeUpTo(int endIndex) {
+    exposedCount = Math.min(endIndex, changes.size());
   }
 
   public boolean isOwn(@Nullable Version version) {

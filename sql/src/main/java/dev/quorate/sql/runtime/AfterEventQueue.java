@@ -1,0 +1,56 @@
+package dev.quorate.sql.runtime;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The work that one statement has scheduled for the time when it has written all its rows. */
+public final class AfterEventQueue {
+  private record EndBatch<T>(EndAction<T> action, List<T> items) {
+    void run(ExecutionContext context) {
+      action.run(context, items);
+    }
+  }
+
+  private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
+  private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
+
+  AfterEventQueue() {}
+
+  /** Schedules {@code action} to handle {@code item} when the statement has written its rows. */
+  public <T> void addEndAction(EndAction<T> action, T item) {
+    endBatches = addToBatch(endBatches, action, item);
+  }
+
+  /** Is {@link #addEndAction} for an action that writes nothing, and follows all the others. */
+  public <T> void addFinalAction(EndAction<T> action, T item) {
+    finalBatches = addToBatch(finalBatches, action, item);
+  }
+
+  @SuppressWarnings("unchecked") // A batch is stored under its own action.
+  private static <T> Map<EndAction<?>, EndBatch<?>> addToBatch(
+      @Nullable Map<EndAction<?>, EndBatch<?>> batches, EndAction<T> action, T item) {
+    Map<EndAction<?>, EndBatch<?>> result = batches == null ? new LinkedHashMap<>() : batches;
+    ((EndBatch<T>) result.computeIfAbsent(action, _ -> new EndBatch<>(action, new ArrayList<>())))
+        .items()
+        .add(item);
+    return result;
+  }
+
+  /** Runs the scheduled actions, then those that they schedule, and then the final ones. */
+  void runActions(ExecutionContext context) {
+    while (endBatches != null) {
+      Collection<EndBatch<?>> round = endBatches.values();
+      endBatches = null;
+      round.forEach(batch -> batch.run(context));
+    }
+    if (finalBatches != null) {
+      Collection<EndBatch<?>> round = finalBatches.values();
+      finalBatches = null;
+      round.forEach(batch -> batch.run(context));
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.SettingDefaults;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.settings.RoleReference;
+import dev.quorate.sql.settings.Settings;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The roles of one {@link ExecutionContext}. */
+public final class SecurityContext {
+  private final ExecutionContext context;
+  private final SessionState session;
+
+  /** The settings as of the last {@link #applyRoleSettings}. */
+  private Settings appliedSettings;
+
+  /** The role that {@link #checkedSettings} name. A nested statement can change the settings. */
+  private @Nullable Role callerRole;
+
+  private @Nullable Settings checkedSettings;
+
+  /** The current role during {@link #runAsRole}. */
+  @Nullable Role assumedRole;
+
+  SecurityContext(ExecutionContext context) {
+    this.context = context;
+    session = context.getSession();
+    appliedSettings = context.initialSettings;
+  }
+
+  /** Returns {@code session_user}. */
+  public Role getSessionRole() {
+    Settings.Environment roles = session.getSettings().getEnvironment();
+    Role authenticated = requireRole(roles.authenticatedUser());
+    Role role = requireRole(roles.sessionUser());
+    if (!authenticated.superuser() && role.oid() != authenticated.oid()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set session authorization \"" + role.name() + "\"");
+    }
+    return role;
+  }
+
+  /** Returns {@code current_user}. */
+  Role getCurrentRole() {
+    Role owner = context.findAssumedRole();
+    return owner != null ? owner : getCallerRole();
+  }
+
+  /**
+   * Returns the role that runs the statement, whatever {@link #runAsRole} has set. Membership is
+   * checked here, so no setting can bypass it.
+   */
+  public Role getCallerRole() {
+    return callerRole != null && session.getSettings().equals(checkedSettings)
+        ? callerRole
+        : checkRoleSettings();
+  }
+
+  /**
+   * Runs {@code task} with the owner of {@code table} as the current role. A write that the caller
+   * did not name must not lend the caller's privileges to the table's defaults and checks.
+   */
+  public void runAsOwner(Table table, Runnable task) {
+    runAsRole(
+        context.getCatalog().get(Role.class, table.acl().ownerOid()),
+        () -> {
+          task.run();
+          return null;
+        });
+  }
+
+  /** Runs {@code task}, and the statements nested in it, with {@code role} as the current role. */
+  public <T extends @Nullable Object> T runAsRole(Role role, Supplier<T> task) {
+    Role previous = assumedRole;
+    assumedRole = role;
+    try {
+      return task.get();
+    } finally {
+      assumedRole = previous;
+    }
+  }
+
+  /** Throws 42501 during {@link #runAsRole} if the session's user authorizes {@code name}. */
+  public void requireSettable(String name) {
+    Role owner = context.findAssumedRole();
+    if (owner != null
+        && (name.equalsIgnoreCase("role")
+            || name.equalsIgnoreCase("session_authorization")
+            || (name.equalsIgnoreCase("session_replication_role") && !owner.superuser()))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "cannot set parameter \"" + name + "\" as the owner of a table");
+    }
+  }
+
+  /** Binds the session to the roles that a change of its settings named, and checks them. */
+  public void applyRoleSettings() {
+    session.setSessionSettings(session.getSessionSettings().resolveRoles(context.getCatalog()));
+    Role role = checkRoleSettings();
+    // The change needs the current role's privilege, but the value outlasts a later SET ROLE.
+    if (session.getSettings().skipsForeignKeys() && !appliedSettings.skipsForeignKeys()) {
+      requireForeignKeyBypass(role);
+    }
+    appliedSettings = session.getSettings();
+  }
+
+  /** Checks that the session may use the role that its settings name, and returns that role. */
+  private Role checkRoleSettings() {
+    Role role = requireRole(session.getSettings().getEnvironment().currentUser());
+    if (!context.getCatalog().isMember(getSessionRole(), role.oid())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role.name() + "\"");
+    }
+    Settings settings = session.getSettings();
+    if (settings.skipsForeignKeys()) {
+      requireForeignKeyBypass(requireRole(settings.getEnvironment().authenticatedUser()));
+    }
+    callerRole = role;
+    checkedSettings = settings;
+    return role;
+  }
+
+  private void requireForeignKeyBypass(Role role) {
+    if (!maySkipForeignKeys(role)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set parameter \"session_replication_role\"");
+    }
+  }
+
+  /** Only a superuser can store this default for a role. */
+  private boolean maySkipForeignKeys(Role user) {
+    return user.superuser()
+        || "replica"
+            .equalsIgnoreCase(
+                SettingDefaults.resolveValues(context.getCatalog(), user.oid())
+                    .get("session_replication_role"));
+  }
+
+  /** Returns false if the session has disabled foreign keys, which it must be permitted to do. */
+  public boolean enforcesForeignKeys() {
+    if (!session.getSettings().skipsForeignKeys()) {
+      return true;
+    }
+    checkRoleSettings();
+    return false;
+  }
+
+  private Role requireRole(RoleReference reference) {
+    Role role = reference.findIn(context.getCatalog());
+    if (role == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + reference.name() + "\" does not exist");
+    }
+    return role;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.quorate.transaction.engine;
+
+import dev.quorate.transaction.Key;
+
+/**
+ * The state of a read-write transaction's running or last attempt at a statement. One instance
+ * serves all attempts, so that a statement allocates none.
+ */
+final class StatementAttempt {
+  enum State {
+    /** No attempt is running, and the next one starts as a new statement does. */
+    ENDED,
+    /** No attempt is running, and the next one keeps the snapshot unless that is stale. */
+    WAITING,
+    /** The attempt is running, and a conflict discards it. */
+    RERUNNABLE,
+    /** The attempt has had an effect that cannot be discarded, so a conflict fails it. */
+    FINAL
+  }
+
+  State state = State.ENDED;
+
+  /** The newest of {@link LockStamps#findOwnStamp} for the absent keys that the attempt locked. */
+  long absentKeyStamp;
+
+  boolean locksAbsentKey;
+
+  /** The argument of {@link ReadWriteTransaction#watchAbsentKeys}, or 0. */
+  long watchedLsn;
+
+  boolean hasAbsentKeyRace;
+
+  /** Whether the attempt has called {@link ReadWriteTransaction#dependOnLockHolders}. */
+  boolean dependsOnLockHolders;
+
+  /** Starts the next attempt, and returns the state that the previous one left. */
+  State start() {
+    State previous = state;
+    state = State.RERUNNABLE;
+    absentKeyStamp = 0;
+    locksAbsentKey = false;
+    watchedLsn = 0;
+    hasAbsentKeyRace = false;
+    dependsOnLockHolders = false;
+    return previous;
+  }
+
+  /** Follows the lock of {@code key}, which has no value. */
+  void recordAbsentKey(Key key, LockStamps stamps) {
+    absentKeyStamp = Math.max(absentKeyStamp, stamps.findOwnStamp(key));
+    locksAbsentKey = true;
+    hasAbsentKeyRace |= watchedLsn != 0 && stamps.hasHolderAfter(key, watchedLsn);
+  }
+}

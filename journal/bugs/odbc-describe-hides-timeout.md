@@ -1,6 +1,6 @@
 # psqlODBC reports a commit of a transaction that timed out in SQLDescribeCol
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): `odbc_describe_hides_timeout.py`.
 
@@ -9,8 +9,8 @@ Status: open
 **Cause.** The driver ignores the 57014 of its own catalog query, and takes COMMIT's tag ROLLBACK for success. PostgreSQL gives that tag too;
 the driver was not run against a stalled PostgreSQL.
 
-**Fix.** None was tried. COMMIT could [repeat](odbc-describe-hides-lost-transaction.md) every timeout, but that changes its reply after any client's slow query.
+**Fix.** COMMIT gives 40001 if a catalog query was canceled after a write. [Repeating](odbc-describe-hides-lost-transaction.md) every timeout would change its reply after any client's slow query.
 
 **Cost.** None.
 
-**Test.** `DriverQueryFailureTest.commitFailsAfterTheTimeoutOfACatalogQuery`, expected to fail.
+**Test.** `DriverQueryFailureTest.commitFailsAfterTheTimeoutOfACatalogQuery`.

@@ -34,6 +34,7 @@ final class ClientOutput implements RowDestination {
   /** Null unless the channel is behind, or a large buffer is being sent. */
   private @Nullable OutputBacklog backlog;
 
+  private long resultByteCount;
   private boolean isFlushRequested;
   private @Nullable CompletableFuture<Void> writability;
 
@@ -55,7 +56,13 @@ final class ClientOutput implements RowDestination {
     return buffer;
   }
 
+  /** Returns the total size of the arguments of {@link #writeMessages}. */
+  long getResultByteCount() {
+    return resultByteCount;
+  }
+
   void writeMessages(byte[] messages) {
+    resultByteCount += messages.length;
     if (messages.length <= OutputBacklog.SLICE_BYTES) {
       getBuffer().writeBytes(messages);
     } else {

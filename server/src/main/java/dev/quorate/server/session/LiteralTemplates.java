@@ -5,19 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.sql.LiteralTemplate;
-import dev.quorate.sql.SqlEngine;
-import org.jspecify.annotations.Nullable;
 
 /** Lets simple queries that differ only in their literals share one syntax tree and one plan. */
 final class LiteralTemplates {
   private LiteralTemplates() {}
 
-  /** Returns a portal that has the literals of {@code sql} as parameters, or null if it cannot. */
-  static @Nullable Portal createPortal(SqlEngine engine, String sql) {
-    LiteralTemplate template = LiteralTemplate.create(engine, sql);
-    if (template == null) {
-      return null;
-    }
+  /** Returns a portal of {@code template} that has the literals of {@code sql} as parameters. */
+  static Portal createPortal(LiteralTemplate template, String sql) {
     byte[][] values = new byte[template.values().size()][];
     for (int index = 0; index < values.length; index++) {
       values[index] = template.values().get(index).getBytes(UTF_8);

@@ -11,6 +11,7 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.execution.ResultSignature;
+import dev.quorate.sql.LiteralTemplate;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
@@ -87,10 +88,12 @@ final class MessageHandler {
       SqlStatement statement = script.next();
       isEndingWithSavepoint =
           !script.hasNext() && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint;
-      Portal portal =
-          new Portal(new PreparedStatement(statement, null), Parameters.NONE, Formats.TEXT);
-      return dispatcher.execute(
-          portal, ExecuteOptions.forSimpleQuery(isScriptMultiStatement, !script.hasNext()));
+      ExecuteOptions options =
+          ExecuteOptions.forSimpleQuery(isScriptMultiStatement, !script.hasNext());
+      PreparedStatement prepared = new PreparedStatement(statement, null);
+      return session.block.runSimpleStatement(
+          statement,
+          () -> dispatcher.execute(new Portal(prepared, Parameters.NONE, Formats.TEXT), options));
     }
     if (isReadyDue) {
       session.meter.startImplicitCommit();
@@ -190,12 +193,16 @@ final class MessageHandler {
     isReadyDue = true;
     session.statements.remove("");
     SqlEngine engine = session.services.execution().engine();
-    Portal template = LiteralTemplates.createPortal(engine, sql);
+    LiteralTemplate template = LiteralTemplate.create(engine, sql);
     return Steps.runAfter(
         session.block.closePortalBeforeStatement(""),
         () ->
             template != null
-                ? dispatcher.execute(template, SINGLE_QUERY)
+                ? session.block.runSimpleStatement(
+                    template.statement(),
+                    () ->
+                        dispatcher.execute(
+                            LiteralTemplates.createPortal(template, sql), SINGLE_QUERY))
                 : dispatcher.parse(sql, () -> engine.parse(sql)).thenAccept(this::setScript));
   }
 

@@ -280,7 +280,9 @@ final class StatementDispatcher {
     }
     session.meter.start(portal);
     // COMMIT and ROLLBACK must end the transaction even if they are interrupted.
-    if (statement.getKind() != StatementKind.TRANSACTION_CONTROL) {
+    // psqlODBC ignores an error of DEALLOCATE, and would get 42P05 whenever it reused the name.
+    if (statement.getKind() != StatementKind.TRANSACTION_CONTROL
+        && !(statement.getSyntaxTree() instanceof SessionStatement.Deallocate)) {
       session.transaction.checkNotInterrupted();
     }
     if (portal.startError != null) {
@@ -309,6 +311,7 @@ final class StatementDispatcher {
                 if (portal.argumentBinder == null) {
                   session.block.startStatement(options.isInScript());
                 }
+                session.block.recordWrites(statement);
                 return dataStatements.execute(portal, options);
               });
       case TRANSACTION_CONTROL -> {

@@ -4,8 +4,9 @@ import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.routing.RoutedTransaction;
+import dev.quorate.sql.MetadataQueries;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.ast.SessionStatement;
+import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.TransactionStatement.Modes;
 import dev.quorate.sql.error.SqlException;
@@ -16,7 +17,6 @@ import dev.quorate.sql.type.DateTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -35,6 +35,13 @@ final class TransactionBlock {
     IMPLICIT,
     EXPLICIT,
     FAILED
+  }
+
+  /** What the statements of the open transaction may have changed. */
+  private enum WriteScope {
+    NONE,
+    ROWS,
+    SCHEMA
   }
 
   /**
@@ -58,9 +65,11 @@ final class TransactionBlock {
   private final RoutedTransaction transaction;
   private final Portals portals;
   private final ClientOutput output;
+  private final DeferredErrorPolicy errors;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final SettingsMemory memory = new SettingsMemory();
   private State state = State.NONE;
+  private WriteScope writeScope = WriteScope.NONE;
   private SessionSettings settingsAtStart;
   private String isolationName = "";
   private long scriptTimestamp;
@@ -71,23 +80,13 @@ final class TransactionBlock {
   private boolean hasOnlyBoundQueries;
   private boolean areTemporaryObjectsInDoubt;
 
-  /**
-   * Why the last SAVEPOINT or ROLLBACK TO did not take effect. Drivers assume that neither fails,
-   * as in PostgreSQL, and take COMMIT's tag ROLLBACK for success, so COMMIT reports it. They ignore
-   * errors of ROLLBACK TO and of the RELEASE after it, so those report success, and the next other
-   * statement fails instead. It also holds an error of {@link #deferFailure}.
-   */
-  private @Nullable SqlException savepointError;
-
-  /** In state {@code FAILED}, its cause if COMMIT repeats that. See {@link #isRepeatedAtCommit}. */
-  private @Nullable SqlException abortError;
-
   TransactionBlock(
       SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
     this.session = session;
     this.transaction = transaction;
     this.portals = portals;
     this.output = output;
+    errors = new DeferredErrorPolicy(transaction);
     settingsAtStart = session.getSessionSettings();
   }
 
@@ -107,47 +106,92 @@ final class TransactionBlock {
     return state == State.IMPLICIT;
   }
 
-  /** Throws 25P02 or {@link #savepointError} if the transaction cannot run {@code statement}. */
+  /** Throws 25P02 or the deferred error if the transaction cannot run {@code statement}. */
   void checkAllowed(@Nullable SqlStatement statement) {
-    if ((state == State.FAILED || savepointError != null) && statement != null) {
-      switch (statement.getSyntaxTree()) {
-        case TransactionStatement.Commit _,
-            TransactionStatement.Rollback _,
-            TransactionStatement.RollbackToSavepoint _ -> {}
-        // psycopg sends DEALLOCATE as part of its rollback. With automatic savepoints, pgjdbc and
-        // psql send SAVEPOINT before COMMIT and ROLLBACK.
-        case TransactionStatement.Savepoint _,
-            TransactionStatement.ReleaseSavepoint _,
-            SessionStatement.Deallocate _
-            when state != State.FAILED -> {}
-        default -> {
-          SqlException error = savepointError;
-          if (state != State.FAILED) {
-            throw convertKeptError(Objects.requireNonNull(error));
-          }
-          if (error != null) {
-            // The client has ignored the error. pgjdbc answers 25P02 with a rollback to its last
-            // automatic savepoint, which can precede statements that succeeded.
-            savepoints.replaceAll(savepoint -> savepoint.withError(error));
-          }
-          throw new SqlException(
-              SqlState.IN_FAILED_SQL_TRANSACTION,
-              "current transaction is aborted, commands ignored until end of transaction block");
-        }
+    SqlException deferredError = errors.findDeferredError();
+    if ((state != State.FAILED && deferredError == null)
+        || statement == null
+        || isAllowedAfterFailure(statement)) {
+      return;
+    }
+    if (state != State.FAILED) {
+      errors.checkStatement(statement);
+      return;
+    }
+    if (deferredError != null) {
+      // The client has ignored the error. pgjdbc answers 25P02 with a rollback to its last
+      // automatic savepoint, which can precede statements that succeeded.
+      invalidateSavepoints(deferredError);
+      if (writeScope != WriteScope.NONE && MetadataQueries.matches(statement)) {
+        throw DeferredErrorPolicy.createFatalError(deferredError);
       }
+    }
+    throw new SqlException(
+        SqlState.IN_FAILED_SQL_TRANSACTION,
+        "current transaction is aborted, commands ignored until end of transaction block");
+  }
+
+  private static boolean isAllowedAfterFailure(SqlStatement statement) {
+    return switch (statement.getSyntaxTree()) {
+      case TransactionStatement.Commit _,
+          TransactionStatement.Rollback _,
+          TransactionStatement.RollbackToSavepoint _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Precedes the execution of {@code statement} in the open transaction. */
+  void recordWrites(SqlStatement statement) {
+    if (statement.mayChangeSchema()) {
+      writeScope = WriteScope.SCHEMA;
+    } else if (writeScope == WriteScope.NONE && statement.getKind() == StatementKind.WRITE) {
+      writeScope = WriteScope.ROWS;
     }
   }
 
-  /** Returns what a statement reports for {@code keptError}: 57014 only if it is interrupted. */
-  private SqlException convertKeptError(SqlException keptError) {
-    if (keptError.getState() != SqlState.QUERY_CANCELED || transaction.isInterrupted()) {
-      return keptError;
+  /**
+   * Runs {@code execution}, which executes {@code statement} of a simple query. psqlODBC answers an
+   * error of its metadata query with a new transaction. So if the block's writes are lost, such a
+   * query runs again without them, and the next statement of the application gets the error.
+   */
+  CompletableFuture<?> runSimpleStatement(
+      SqlStatement statement, Supplier<CompletableFuture<?>> execution) {
+    if (state != State.EXPLICIT || writeScope == WriteScope.NONE || !statement.isDataStatement()) {
+      return execution.get();
     }
-    return new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "the transaction was aborted because an earlier command was interrupted")
-        .with(SqlException.Field.DETAIL, "Its error was: " + keptError.getMessage() + ".")
-        .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
+    long resultByteCount = output.getResultByteCount();
+    return Steps.recover(
+        execution,
+        error -> {
+          if (error.getState() == SqlState.QUERY_CANCELED) {
+            if (MetadataQueries.readsOnlyMetadata(statement)) {
+              errors.repeatAtCommit(error);
+            }
+            throw error;
+          }
+          if (error.getState() == SqlState.ADMIN_SHUTDOWN
+              || !errors.isTransactionError(error)
+              || !MetadataQueries.matches(statement)) {
+            throw error;
+          }
+          if (writeScope == WriteScope.SCHEMA || output.getResultByteCount() != resultByteCount) {
+            throw DeferredErrorPolicy.createFatalError(error);
+          }
+          return rerunWithoutWrites(execution, error);
+        });
+  }
+
+  /** The transaction that {@code execution} opens never commits, since nothing clears the error. */
+  private CompletableFuture<?> rerunWithoutWrites(
+      Supplier<CompletableFuture<?>> execution, SqlException error) {
+    errors.deferError(error);
+    invalidateSavepoints(error);
+    return Steps.recover(
+        () -> Steps.runAfter(abortTransaction(), execution),
+        _ -> {
+          throw DeferredErrorPolicy.createFatalError(error);
+        });
   }
 
   /** Reads the clock for all statements of a simple query, which share one timestamp. */
@@ -243,24 +287,13 @@ final class TransactionBlock {
     }
   }
 
-  /**
-   * Returns whether any query could have got {@code error}, whatever its text. psqlODBC ignores the
-   * errors of some of its own catalog queries, and takes COMMIT's tag ROLLBACK for success.
-   */
-  private boolean isRepeatedAtCommit(SqlException error) {
-    return transaction.isLost()
-        || error.getState() == SqlState.SERIALIZATION_FAILURE
-        || error.getState() == SqlState.CANNOT_CONNECT_NOW
-        || error.getState().getCode().startsWith("53");
-  }
-
   /** Follows {@code error}. Unless a savepoint may still be needed, locks are released at once. */
   CompletableFuture<?> fail(SqlException error) {
     if (state == State.NONE || state == State.IMPLICIT) {
       return rollback();
     }
-    if (state == State.EXPLICIT) {
-      abortError = isRepeatedAtCommit(error) ? error : null;
+    if (state == State.EXPLICIT && errors.isTransactionError(error)) {
+      errors.repeatAtCommit(error);
     }
     state = State.FAILED;
     return Steps.runAfter(
@@ -286,18 +319,23 @@ final class TransactionBlock {
       return step;
     }
     return step.exceptionally(failure -> {
-      deferError(Errors.toSqlException(failure));
+      errors.deferError(Errors.toSqlException(failure));
       return null;
     });
   }
 
-  /** Runs {@code step}, which executes the SAVEPOINT {@code statement}, and keeps its error. */
+  /**
+   * Runs {@code step}, which executes the SAVEPOINT {@code statement}. It fails only at a limit of
+   * the session, which a savepoint with a deferred error would exceed.
+   */
   CompletableFuture<?> runSavepointStep(
       SqlStatement statement, Supplier<CompletableFuture<?>> step) {
-    return Steps.DONE
-        .thenCompose(_ -> step.get())
-        .exceptionally(failure -> {
-          throw keepSavepointError(statement, failure);
+    return Steps.recover(
+        step,
+        error -> {
+          throw state == State.EXPLICIT && writeScope != WriteScope.NONE
+              ? DeferredErrorPolicy.createFatalError(error)
+              : keepSavepointError(statement, error);
         });
   }
 
@@ -309,10 +347,10 @@ final class TransactionBlock {
     SqlException error = Errors.toSqlException(failure);
     switch (statement == null ? null : statement.getSyntaxTree()) {
       case TransactionStatement.Savepoint savepoint -> {
-        savepointError = error;
+        errors.deferError(error);
         invalidateSavepoint(savepoint.name(), error);
       }
-      case TransactionStatement.RollbackToSavepoint _ -> savepointError = error;
+      case TransactionStatement.RollbackToSavepoint _ -> errors.deferError(error);
       case null, default -> {}
     }
     return error;
@@ -327,12 +365,8 @@ final class TransactionBlock {
         savepoint -> savepoint.name().equals(name) ? savepoint.withError(error) : savepoint);
   }
 
-  /** Sets {@link #savepointError}, and throws {@code error} if it ends the session. */
-  private void deferError(@Nullable SqlException error) {
-    savepointError = error;
-    if (error != null && error.getState() == SqlState.ADMIN_SHUTDOWN) {
-      throw error;
-    }
+  private void invalidateSavepoints(SqlException error) {
+    savepoints.replaceAll(savepoint -> savepoint.withError(error));
   }
 
   /** Executes {@code statement} and writes its command tag. */
@@ -358,14 +392,10 @@ final class TransactionBlock {
         yield output.complete("SET");
       }
       case TransactionStatement.Commit commit -> {
-        // An error would end the chain, and later statements would then commit one by one.
-        SqlException keptError =
-            savepointError == null && state == State.FAILED && !commit.chain()
-                ? abortError
-                : savepointError;
+        SqlException keptError = errors.findCommitError(commit.chain());
         if (keptError != null) {
           state = State.IMPLICIT;
-          throw convertKeptError(keptError);
+          throw keptError;
         }
         yield end(state != State.FAILED, commit.chain());
       }
@@ -405,7 +435,11 @@ final class TransactionBlock {
   }
 
   private CompletableFuture<?> rollback() {
-    return Steps.runAfter(portals.stopRunning(), transaction::rollback).thenRun(() -> close(false));
+    return abortTransaction().thenRun(() -> close(false));
+  }
+
+  private CompletableFuture<?> abortTransaction() {
+    return Steps.runAfter(portals.stopRunning(), transaction::rollback);
   }
 
   /** Reserves what the last steps have left of settings and savepoints, or throws 53200. */
@@ -438,13 +472,14 @@ final class TransactionBlock {
         portals
             .drainRunning()
             .thenCompose(_ ->
-                savepointError != null
+                errors.findDeferredError() != null
                     ? CompletableFuture.completedFuture(Reply.COMPLETE)
                     : transaction.createSavepoint(session.isReadOnly()))
             .thenApply(Reply::requireSuccess);
     return deferFailure(created)
         .thenCompose(_ -> {
-          int position = savepointError != null ? 0 : (int) created.resultNow().value();
+          SqlException error = errors.findDeferredError();
+          int position = error != null ? 0 : (int) created.resultNow().value();
           savepoints.add(
               new Savepoint(
                   name,
@@ -453,7 +488,7 @@ final class TransactionBlock {
                   session.isReadOnly(),
                   portals.getMark(),
                   totalBytes,
-                  savepointError));
+                  error));
           return output.complete("SAVEPOINT");
         });
   }
@@ -470,7 +505,11 @@ final class TransactionBlock {
                     Reply.createFailure(Reply.Status.FAILED, savepoint.error()))
                 : transaction.rollBackToSavepoint(savepoint.position()))
         .thenCompose(reply -> {
-          deferError(reply.error());
+          if (reply.error() == null) {
+            errors.clearError();
+          } else {
+            errors.deferError(reply.error());
+          }
           savepoints.subList(index + 1, savepoints.size()).clear();
           portals.closeSince(savepoint.portalMark());
           session.setSessionSettings(session.getSessionSettings().rollBackTo(savepoint.settings()));
@@ -544,7 +583,8 @@ final class TransactionBlock {
     state = State.NONE;
     analysisTimestamp = 0;
     hasOnlyBoundQueries = false;
-    savepointError = null;
+    writeScope = WriteScope.NONE;
+    errors.clearError();
     savepoints.clear();
     portals.endTransaction(isCommitted);
   }

@@ -2,9 +2,11 @@ package dev.quorate.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Errors of the statements that psqlODBC sends by itself within an application's transaction. */
 class DriverQueryFailureTest extends ScriptedClusterTest {
@@ -22,7 +24,7 @@ class DriverQueryFailureTest extends ScriptedClusterTest {
   @Test
   void commitRepeatsTheErrorOfAFailover() {
     loseTransaction();
-    assertThat(session.query(CATALOG_QUERY)).isEqualTo("E(40001)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(40001)");
     assertThat(session.query(CATALOG_QUERY)).isEqualTo("E(25P02)");
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
     assertThat(session.query("BEGIN; TABLE account; COMMIT")).isEqualTo("C(COMMIT)");
@@ -32,11 +34,11 @@ class DriverQueryFailureTest extends ScriptedClusterTest {
   }
 
   @Test
-  void commitRepeatsTheConflictOfADeferredWrite() {
+  void commitReportsTheConflictOfADeferredWrite() {
     session.query("SET quorate.local_execution = always");
     session.query("BEGIN; INSERT INTO account VALUES (2, 20)");
     queryInOtherSession("INSERT INTO account VALUES (2, 30)");
-    assertThat(session.query(CATALOG_QUERY)).isEqualTo("E(40001)");
+    assertThat(session.query(CATALOG_QUERY)).isEqualTo("D(1) C(SELECT 1)");
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
     cluster.assertIdle();
   }
@@ -51,28 +53,28 @@ class DriverQueryFailureTest extends ScriptedClusterTest {
   }
 
   @Test
+  void catalogQueryInAnOutageClosesTheConnection() {
+    startOutageAfterWrite();
+    assertClosesConnection(CATALOG_QUERY, "57P03");
+  }
+
+  @Test
   void commitRepeatsTheErrorOfAnOutage() {
-    session.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE account SET balance = 9");
-    cluster.depose();
-    cluster.crashCoordinator();
-    cluster.getNode(FOLLOWER).endTerm(cluster.getTermLog().getTerm(), false);
-    assertThat(session.query(CATALOG_QUERY)).isEqualTo("E(57P03)");
+    startOutageAfterWrite();
+    assertThat(session.query("TABLE account")).isEqualTo("E(57P03)");
     assertThat(session.query("COMMIT")).isEqualTo("E(57P03)");
   }
 
   @Test
   void commitAndChainOfAFailedBlockOpensTheNextOne() {
     loseTransaction();
-    assertThat(session.query(CATALOG_QUERY)).isEqualTo("E(40001)");
+    assertThat(session.query("TABLE account")).isEqualTo("E(40001)");
     assertThat(session.query("COMMIT AND CHAIN")).isEqualTo("C(ROLLBACK)");
     session.query("UPDATE account SET balance = 8");
     assertThat(session.query("ROLLBACK; TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "psqlODBC ignores a timeout in SQLDescribeCol, and takes ROLLBACK for success",
-      withExceptions = AssertionError.class)
   void commitFailsAfterTheTimeoutOfACatalogQuery() {
     connect(1).query("BEGIN; SELECT pg_advisory_xact_lock(1)");
     session.query("SET statement_timeout = 100");
@@ -82,32 +84,82 @@ class DriverQueryFailureTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "psqlODBC answers the error of SQLTables with ROLLBACK and a new transaction",
-      withExceptions = AssertionError.class)
-  void catalogQueryLeavesAFailoverToTheNextStatement() {
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE account", "COMMIT", "ROLLBACK TO earlier; COMMIT"})
+  void catalogQueryLeavesAFailoverToTheNextStatement(String nextSql) {
     loseTransaction();
+    assertThat(session.query("SELECT current_schema()")).isEqualTo("D(public) C(SELECT 1)");
+    assertThat(session.query("SAVEPOINT later; " + CATALOG_QUERY)).isEqualTo("D(1) C(SELECT 1)");
+    failOver(false);
     assertThat(session.query(CATALOG_QUERY)).isEqualTo("D(1) C(SELECT 1)");
-    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+    assertThat(session.query(nextSql)).isEqualTo("E(40001)");
+    assertThat(session.query("ROLLBACK; TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+    cluster.assertIdle();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "psqlODBC answers the refusal of SAVEPOINT with ROLLBACK and a new transaction",
-      withExceptions = AssertionError.class)
-  void savepointLeavesItsRefusalToTheNextStatement() {
+  void catalogQueryAfterLostDdlClosesTheConnection() {
+    session.query("BEGIN; CREATE TABLE note ()");
+    failOver(false);
+    assertClosesConnection(CATALOG_QUERY, "40001");
+  }
+
+  @Test
+  void catalogQueryAfterAnIgnoredDeferredErrorClosesTheConnection() {
+    loseTransaction();
+    assertThat(session.query("SAVEPOINT later; SHOW max_identifier_length"))
+        .isEqualTo("D(63) C(SHOW)");
+    assertThat(session.query("SHOW TimeZone")).isEqualTo("E(40001)");
+    assertClosesConnection(CATALOG_QUERY, "40001");
+  }
+
+  @Test
+  void refusedSavepointClosesTheConnectionOnlyAfterWrites() {
     session.query("BEGIN READ ONLY");
+    createMaxSavepoints();
+    assertThat(session.query("SAVEPOINT automatic")).isEqualTo("E(54000)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(54000)");
+
+    session = connect(1);
+    session.query("BEGIN; UPDATE account SET balance = 9");
+    createMaxSavepoints();
+    assertClosesConnection("SAVEPOINT automatic", "54000");
+    assertThat(queryInOtherSession("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
+  }
+
+  @Test
+  void cancelDoesNotFailDeallocate() {
+    session.query("PREPARE plan AS TABLE account; BEGIN; UPDATE account SET balance = 9");
+    session.addMessage('H');
+    session.addExecution("SHOW TimeZone", List.of(), false);
+    session.cancelAtNextOutput();
+    assertThat(session.query("SAVEPOINT automatic; DEALLOCATE plan; RELEASE automatic"))
+        .isEqualTo("C(RELEASE)");
+    assertThat(session.query("PREPARE plan AS TABLE account")).isEqualTo("C(PREPARE)");
+  }
+
+  private void createMaxSavepoints() {
     for (int batchIndex = 0; batchIndex < 1_000; batchIndex++) {
       session.query("SAVEPOINT s;".repeat(100));
     }
-    assertThat(session.query("SAVEPOINT automatic")).isEqualTo("C(SAVEPOINT)");
-    assertThat(session.query("TABLE account")).isEqualTo("E(54000)");
+  }
+
+  private void assertClosesConnection(String sql, String expectedCause) {
+    assertThat(session.query(sql)).isEqualTo("E(57P01)");
+    assertThat(session.getLastError()).contains("FATAL", expectedCause);
+    assertThat(session.isOpen()).isFalse();
+  }
+
+  private void startOutageAfterWrite() {
+    session.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE account SET balance = 9");
+    cluster.depose();
+    cluster.crashCoordinator();
+    cluster.getNode(FOLLOWER).endTerm(cluster.getTermLog().getTerm(), false);
   }
 
   private void loseTransaction() {
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE account SET balance = 9");
-    session.query("SAVEPOINT automatic; RELEASE automatic");
+    session.query("SAVEPOINT earlier");
     failOver(false);
   }
 }

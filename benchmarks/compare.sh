@@ -14,12 +14,13 @@ warmup_seconds=${WARMUP:-15}
 
 # Prints the machine's total and stolen CPU ticks.
 read_cpu_ticks() { awk '$1 == "cpu" { print $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9, $9 }' /proc/stat; }
+run_client() { taskset -c "$(list_cores clients)" "$@"; }
 
 measure_with_pgbench() {
     local start_ticks output
-    RATE=$rate "$ledger" run "$client_conninfo" "$warmup_seconds" "$client_count" >&2 || return
+    RATE=$rate run_client "$ledger" run "$client_conninfo" "$warmup_seconds" "$client_count" >&2 || return
     start_ticks=$(read_cpu_ticks)
-    output=$(RATE=$rate "$ledger" run "$client_conninfo" "$seconds" "$client_count") || { echo "$output"; return 1; }
+    output=$(RATE=$rate run_client "$ledger" run "$client_conninfo" "$seconds" "$client_count") || { echo "$output"; return 1; }
     echo "$output" >&2
     echo "$start_ticks $(read_cpu_ticks)" |
         awk -v result="${output##*$'\n'}" '{ printf "%s steal_percent=%.1f\n", result, 100 * ($4 - $2) / ($3 - $1) }'
@@ -28,7 +29,7 @@ measure_with_pgbench() {
 measure_with_jdbc() {
     local options output
     read -ra options <<<"${BENCH_OPTIONS:-}"
-    output=$("$quorate" bench run --hosts "$client_hosts" --user "$user" --database "$user" \
+    output=$(run_client "$quorate" bench run --hosts "$client_hosts" --user "$user" --database "$user" \
         --clients "$client_count" --rate "${rate:-0}" --hot-percent "${HOT_PERCENT:-20}" \
         --warmup "$warmup_seconds" --seconds "$seconds" "${options[@]}") || { echo "$output"; return 1; }
     echo "$output" >&2

@@ -13,60 +13,35 @@
 # QUORATE_JAVA_OPTIONS applies to the nodes, not to the load generator.
 # COORDINATOR_CPUS and OTHER_CPUS, such as 0-9 and 10-17, give the coordinator of `run` its own cores.
 set -euo pipefail
-quorate=${QUORATE:-$(dirname "$(readlink -f "$0")")/../bin/quorate}
+# shellcheck source=benchmarks/nodes.sh
+source "$(dirname "$(readlink -f "$0")")/nodes.sh"
 command=${1:?usage: large-data.sh load|run|faults|check DIRECTORY ...}
 directory=${2:?DIRECTORY is required}
-first_port=${SQL_PORT:-5441} nodes=(1 2 3 4 5) memory=8g limit_mebibytes='' bench_pid=''
-cgroup_prefix=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/quorate-$$-
-declare -a pids
+first_port=${SQL_PORT:-5441} cluster_directory=$directory MEMORY=8g cgroup_prefix='' bench_pid=''
 
-get_address() { echo "127.0.0.1:$((first_port + $1 - 1 + ${2:-0}))"; }
-get_status_field() { curl -s -m 2 "$(get_address "$1" 200)/status" | sed -nE "s/.*\"$2\":\"?([a-z0-9]+).*/\1/p" || true; }
 get_coordinator_address() { get_address "$(get_status_field 1 coordinator_id)"; }
-get_millis() { date +%s%3N; }
 get_mebibytes() { du -sm "$1" 2>/dev/null | cut -f1 || true; }
 get_page_cache_mebibytes() { awk '$1 == "cache" { print int($2 / 2^20) }' "$cgroup_prefix$1/memory.stat" 2>/dev/null || echo -; }
-list_hosts() { for node in "${nodes[@]}"; do get_address "$node"; done | paste -sd,; }
-list_peers() { for node in "${nodes[@]}"; do echo "$node=$(get_address "$node" 100)"; done | paste -sd,; }
-
-start_node() {
-    (
-        [[ -z $limit_mebibytes ]] || echo $BASHPID >"$cgroup_prefix$1/cgroup.procs"
-        exec "$quorate" server --node-id "$1" --data-dir "$directory/node$1" --cluster "$(list_peers)" --memory "$memory" \
-            --sql-port $((first_port + $1 - 1)) --http-port $((first_port + $1 + 199)) "${@:2}"
-    ) >>"$directory/node$1.log" 2>&1 &
-    pids[$1]=$!
-}
-
-kill_node() {
-    kill -KILL "${pids[$1]}"
-    wait "${pids[$1]}" 2>/dev/null || true
-}
-
-wait_until_ready() {
-    until [[ $(get_status_field "$1" ready) == true ]]; do
-        kill -0 "${pids[$1]}"
-        sleep 0.1
-    done
-}
 
 stop_cluster() {
-    kill ${bench_pid:+"$bench_pid"} "${pids[@]}" 2>/dev/null || true
+    [[ -z $bench_pid ]] || kill "$bench_pid" 2>/dev/null || true
+    stop_nodes
     wait
-    [[ -z $limit_mebibytes ]] || rmdir "$cgroup_prefix"?
+    [[ -z $cgroup_prefix ]] || rmdir "$cgroup_prefix"?
 }
 
 start_cluster() {
-    local start_millis node
+    local start_millis
     start_millis=$(get_millis)
     trap stop_cluster EXIT
-    for node in "${nodes[@]}"; do start_node "$node" "$@"; done
-    for node in "${nodes[@]}"; do wait_until_ready "$node"; done
-    echo "all nodes ready after $(($(get_millis) - start_millis)) ms, with --memory $memory"
+    start_nodes "$@"
+    echo "all nodes ready after $(($(get_millis) - start_millis)) ms, with --memory $MEMORY"
 }
 
 limit_memory() {
-    limit_mebibytes=${1:?LIMIT_MIB is required} memory=$(($1 * ${MEMORY_PERCENT:-75} / 100))m
+    local limit_mebibytes=${1:?LIMIT_MIB is required}
+    MEMORY=$((limit_mebibytes * ${MEMORY_PERCENT:-75} / 100))m
+    cgroup_prefix=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/quorate-$$-
     for node in "${nodes[@]}"; do
         mkdir "$cgroup_prefix$node"
         echo "${limit_mebibytes}M" >"$cgroup_prefix$node/memory.limit_in_bytes"
@@ -77,8 +52,8 @@ limit_memory() {
 
 # The load generator inherits this shell's cores.
 assign_cpus() {
-    local pid coordinator_pid=${pids[$(get_status_field 1 coordinator_id)]}
-    for pid in $$ "${pids[@]}"; do taskset -apc "${OTHER_CPUS:?}" "$pid" >/dev/null; done
+    local pid coordinator_pid=${node_pids[$(get_status_field 1 coordinator_id)]}
+    for pid in $$ "${node_pids[@]}"; do taskset -apc "${OTHER_CPUS:?}" "$pid" >/dev/null; done
     taskset -apc "$COORDINATOR_CPUS" "$coordinator_pid" >/dev/null
 }
 
@@ -95,7 +70,7 @@ start_bench() {
 print_usage() {
     echo -n "$SECONDS s, MiB resident/page cache/log/rows:"
     for node in "${nodes[@]}"; do
-        echo -n " $(awk '/^VmRSS/ { print int($2 / 1024) }' "/proc/${pids[node]}/status")"
+        echo -n " $(get_resident_mebibytes "$node")"
         echo -n "/$(get_page_cache_mebibytes "$node")"
         echo -n "/$(get_mebibytes "$directory/node$node/log")/$(get_mebibytes "$directory/node$node/rows")"
     done

@@ -1,51 +1,49 @@
 # shellcheck shell=bash disable=SC2034 # The scripts that source this file use its variables.
 # Starts and stops a fresh cluster of Quorate or of the PostgreSQL peer, for the scripts that compare them.
 benchmark_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-quorate=${QUORATE:-$benchmark_directory/../bin/quorate}
+# shellcheck source=benchmarks/nodes.sh
+source "$benchmark_directory/nodes.sh"
 base_port=${BASE_PORT:-15400}
 work_directory=$(mktemp -d)
 chmod 755 "$work_directory"
-dev_pid=
+first_port=$base_port cluster_directory=$work_directory/quorate
 
 start_quorate() {
-    local ready_line
-    "$quorate" dev --data-dir "$work_directory/quorate" --sql-port "$base_port" ${MEMORY:+--memory "$MEMORY"} \
-        >"$work_directory/dev.out" &
-    dev_pid=$!
-    until ready_line=$(grep '^Ready' "$work_directory/dev.out"); do
-        kill -0 "$dev_pid"
-        sleep 0.2
-    done
-    [[ $ready_line =~ Node\ ([0-9]) ]]
-    port=$((base_port + BASH_REMATCH[1] - 1)) user=quorate
+    start_nodes --bootstrap
+    coordinator=$(get_status_field 1 coordinator_id)
+    port=$((base_port + coordinator - 1)) user=quorate
 }
 
 start_postgresql() {
+    local node postmaster_pid pid
     "$benchmark_directory/ledger/postgres-peer.sh" start "$work_directory/postgresql" "$base_port" >/dev/null
+    for node in "${nodes[@]}"; do
+        postmaster_pid=$(head -n 1 "$work_directory/postgresql/server$((node - 1))/postmaster.pid")
+        taskset -cp "$(list_cores "$node")" "$postmaster_pid" >/dev/null
+        for pid in $(pgrep -P "$postmaster_pid"); do
+            taskset -cp "$(list_cores "$node")" "$pid" &>/dev/null || true # A short-lived child may have exited.
+        done
+    done
     port=$base_port user=postgres
 }
 
 stop_servers() {
-    if [[ -n $dev_pid ]]; then
-        kill "$dev_pid" || true
-        wait "$dev_pid" || true
-        dev_pid=
-        rm -rf "$work_directory/quorate"
-    fi
+    stop_nodes
+    rm -rf "$cluster_directory"
     if [[ -d $work_directory/postgresql ]]; then
         "$benchmark_directory/ledger/postgres-peer.sh" stop "$work_directory/postgresql"
     fi
 }
 
 # start_servers quorate|postgresql: sets port, user and conninfo to those of the coordinator or the primary.
-# Unless CLIENT_NODES=coordinator, the client_ variables spread clients over Quorate's nodes. That needs libpq 16.
+# The client_ variables spread clients over Quorate's CLIENT_NODES: all, followers or coordinator. That needs libpq 16.
 start_servers() {
     "start_$1"
     conninfo="host=127.0.0.1 port=$port user=$user dbname=$user"
     client_addresses=127.0.0.1 client_ports=$port client_conninfo=$conninfo
-    if [[ $1 == quorate && ${CLIENT_NODES:-all} == all ]]; then
-        client_addresses=127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1
-        client_ports=$(seq -s, "$base_port" $((base_port + 4)))
+    if [[ $1 == quorate && ${CLIENT_NODES:-all} != coordinator ]]; then
+        client_addresses=$(list_client_hosts "$coordinator" | sed 's/:[0-9]*//g')
+        client_ports=$(list_client_hosts "$coordinator" | sed 's/[0-9.]*://g')
         client_conninfo="host=$client_addresses port=$client_ports load_balance_hosts=random user=$user dbname=$user"
     fi
     client_hosts=127.0.0.1:${client_ports//,/,127.0.0.1:}

@@ -63,6 +63,7 @@
         <includes>
           <include>schema.sql</include>
           <include>check.sql</include>
+          <include>count.sql</include>
         </includes>
       </resource>
     </resources>

@@ -33,9 +33,6 @@ final class LedgerVerifier {
           + " WHERE shipment_id = ANY (?) AND kind = 'moved'";
   private static final String SELECT_BATCHES =
       "SELECT first_shipment_id, 0 FROM batch_run WHERE first_shipment_id = ANY (?)";
-  private static final String COUNT_ROWS =
-      "SELECT (SELECT count(*) FROM shipment WHERE id > 1000000000000)"
-          + " + (SELECT sum(scan_count) FROM warehouse) + (SELECT count(*) FROM batch_run)";
 
   private final Target target;
   private final List<String> violations = Collections.synchronizedList(new ArrayList<>());
@@ -45,10 +42,10 @@ final class LedgerVerifier {
   }
 
   /** Returns the number of dispatched shipments, moves and batches that the database holds. */
-  long countStoredRows() throws SQLException {
+  long countStoredRows() throws SQLException, IOException {
     try (Connection connection = target.connect();
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(COUNT_ROWS)) {
+        ResultSet rows = statement.executeQuery(LedgerLoader.readResource("count.sql"))) {
       rows.next();
       return rows.getLong(1);
     }
@@ -76,7 +73,8 @@ final class LedgerVerifier {
   }
 
   /** Checks that nothing but the acknowledged transactions was stored since the initial count. */
-  void checkStoredRowCount(long initialCount, long acknowledgedCount) throws SQLException {
+  void checkStoredRowCount(long initialCount, long acknowledgedCount)
+      throws SQLException, IOException {
     long storedCount = countStoredRows() - initialCount;
     if (storedCount != acknowledgedCount) {
       violations.add("acknowledged " + acknowledgedCount + " transactions, stored " + storedCount);

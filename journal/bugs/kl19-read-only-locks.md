@@ -11,7 +11,7 @@ Status: open
 **Fix.** The snapshot stays there, and such a statement runs in a companion transaction on the coordinator, whose loss gives
 40001. At SERIALIZABLE, a query that also reads a table needs both the replica's snapshot and the coordinator. It runs on the replica,
 and fails at its first call for the ID or a transaction-level lock. The companion makes that call, and the query runs again with the
-result (`CompanionCalls`). Running the query on the coordinator and validating its reads was rejected: an earlier release would skip
+result (`ForwardedFunctionCalls`). Running the query on the coordinator and validating its reads was rejected: an earlier release would skip
 that validation, and a changed row would still fail it.
 
 Still open: 25006 comes after 100 different calls, once rows have been sent, or if the calls differ between runs. So it does for a

@@ -95,24 +95,24 @@ class SessionFailoverIT {
   void temporaryTableFollowsItsSessionAndIsFreedAfterIt() throws Exception {
     String countOwners = "SELECT count(DISTINCT pid) FROM quorate_temporary_storage";
     try (Connection observer = cluster.connect(followerIds.getLast());
-        Connection survivor = cluster.connect(followerIds.getFirst());
-        Connection victim = cluster.connect(coordinatorId)) {
-      execute(survivor, "CREATE TEMP TABLE scratch AS SELECT 1 AS n");
-      execute(victim, "CREATE TEMP TABLE scratch AS SELECT 100 AS n");
+        Connection followerConnection = cluster.connect(followerIds.getFirst());
+        Connection coordinatorConnection = cluster.connect(coordinatorId)) {
+      execute(followerConnection, "CREATE TEMP TABLE scratch AS SELECT 1 AS n");
+      execute(coordinatorConnection, "CREATE TEMP TABLE scratch AS SELECT 100 AS n");
       try (Connection closed = cluster.connect(followerIds.getFirst())) {
         execute(closed, "CREATE TEMP TABLE scratch AS SELECT 200 AS n");
         assertThat(queryLong(observer, countOwners)).isEqualTo(3);
       }
       cluster.kill(coordinatorId);
-      execute(survivor, "INSERT INTO scratch VALUES (2)");
+      execute(followerConnection, "INSERT INTO scratch VALUES (2)");
       cluster.start(coordinatorId);
       while (queryLong(observer, countOwners) > 1) {
         Thread.sleep(100);
       }
 
-      assertThat(queryLong(survivor, "SELECT sum(n) FROM scratch")).isEqualTo(3);
-      execute(survivor, "DISCARD TEMP");
-      assertThatThrownBy(() -> execute(survivor, "TABLE scratch"))
+      assertThat(queryLong(followerConnection, "SELECT sum(n) FROM scratch")).isEqualTo(3);
+      execute(followerConnection, "DISCARD TEMP");
+      assertThatThrownBy(() -> execute(followerConnection, "TABLE scratch"))
           .extracting("SQLState")
           .isEqualTo("42P01");
     }

@@ -37,7 +37,8 @@ public final class FrontendDecoder {
         switch (type) {
           case 'Q', 'P', 'B', 'd', 'F' -> MAX_MESSAGE_BYTES;
           case 'D', 'E', 'C', 'S', 'H', 'X', 'c', 'f' -> MAX_CONTROL_MESSAGE_BYTES;
-          default -> throw ProtocolException.violation("invalid frontend message type " + type);
+          default ->
+              throw ProtocolException.createViolation("invalid frontend message type " + type);
         };
     checkLength(length, limit);
     return 1 + length;
@@ -61,14 +62,14 @@ public final class FrontendDecoder {
     try {
       FrontendMessage message = decodeBody(type, input);
       if (input.isReadable()) {
-        throw ProtocolException.violation("invalid message format");
+        throw ProtocolException.createViolation("invalid message format");
       }
       return message;
     } catch (ProtocolException error) {
       return new FrontendMessage.Malformed(error, type);
     } catch (IndexOutOfBoundsException truncated) {
       return new FrontendMessage.Malformed(
-          ProtocolException.violation("insufficient data left in message"), type);
+          ProtocolException.createViolation("insufficient data left in message"), type);
     } finally {
       input.setIndex(end, writerIndex);
     }
@@ -89,7 +90,7 @@ public final class FrontendDecoder {
 
   static void checkLength(int length, int limit) {
     if (length < Integer.BYTES) {
-      throw ProtocolException.violation("invalid message length " + length);
+      throw ProtocolException.createViolation("invalid message length " + length);
     }
     if (length > limit) {
       throw new ProtocolException(
@@ -101,7 +102,7 @@ public final class FrontendDecoder {
   /** Copies {@code length} bytes, after checking that {@code input} has them. */
   public static byte[] readBytes(ByteBuf input, int length) {
     if (length < 0 || length > input.readableBytes()) {
-      throw ProtocolException.violation("insufficient data left in message");
+      throw ProtocolException.createViolation("insufficient data left in message");
     }
     byte[] bytes = new byte[length];
     input.readBytes(bytes);
@@ -141,7 +142,7 @@ public final class FrontendDecoder {
     return switch (code) {
       case 'S' -> Target.STATEMENT;
       case 'P' -> Target.PORTAL;
-      default -> throw ProtocolException.violation("invalid message subtype " + code);
+      default -> throw ProtocolException.createViolation("invalid message subtype " + code);
     };
   }
 

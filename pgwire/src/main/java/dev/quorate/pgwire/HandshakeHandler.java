@@ -90,7 +90,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
         case CLIENT_FIRST, CLIENT_FINAL -> readSaslMessage(context, input);
         case LOOKING_UP_USER -> {
           if (input.readableBytes() > MAX_BUFFERED_BYTES) {
-            throw ProtocolException.violation("too much data before authentication");
+            throw ProtocolException.createViolation("too much data before authentication");
           }
         }
         case CLOSING -> input.skipBytes(input.readableBytes());
@@ -98,7 +98,8 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     } catch (ProtocolException error) {
       refuseConnection(context, error);
     } catch (IndexOutOfBoundsException truncated) {
-      refuseConnection(context, ProtocolException.violation("insufficient data left in message"));
+      refuseConnection(
+          context, ProtocolException.createViolation("insufficient data left in message"));
     }
   }
 
@@ -123,7 +124,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     int code = body.readInt();
     if (code == SSL_REQUEST_CODE && !isSslRequested) {
       if (input.isReadable()) {
-        throw ProtocolException.violation("received unencrypted data after SSL request");
+        throw ProtocolException.createViolation("received unencrypted data after SSL request");
       }
       isSslRequested = true;
       context.writeAndFlush(context.alloc().buffer(1).writeByte(tls == null ? 'N' : 'S'));
@@ -163,7 +164,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
       }
     }
     if (body.isReadable()) {
-      throw ProtocolException.violation("the startup packet has data after its terminator");
+      throw ProtocolException.createViolation("the startup packet has data after its terminator");
     }
     if (minorVersion > 0 || !unknownOptions.isEmpty()) {
       ByteBuf output = context.alloc().buffer();
@@ -232,7 +233,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
   private void readSaslMessage(ChannelHandlerContext context, ByteBuf input) {
     int type = input.getUnsignedByte(input.readerIndex());
     if (type != 'p' || exchange == null) {
-      throw ProtocolException.violation("expected SASL response, got message type " + type);
+      throw ProtocolException.createViolation("expected SASL response, got message type " + type);
     }
     ByteBuf body = readBody(input, 1);
     if (body == null) {

@@ -18,7 +18,7 @@ public final class ProtocolException extends RuntimeException {
     this.sqlState = sqlState;
   }
 
-  static ProtocolException violation(String message) {
+  static ProtocolException createViolation(String message) {
     return new ProtocolException(PROTOCOL_VIOLATION, message);
   }
 

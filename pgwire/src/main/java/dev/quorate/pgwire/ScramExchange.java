@@ -51,7 +51,8 @@ final class ScramExchange {
   /** Returns the server-first message. */
   String handleClientFirst(String mechanism, String message) {
     if (!getMechanisms().contains(mechanism)) {
-      throw ProtocolException.violation("client selected an invalid SASL authentication mechanism");
+      throw ProtocolException.createViolation(
+          "client selected an invalid SASL authentication mechanism");
     }
     Matcher matcher = match(CLIENT_FIRST, message);
     String header = matcher.group(1);
@@ -101,7 +102,7 @@ final class ScramExchange {
   private static Matcher match(Pattern pattern, String message) {
     Matcher matcher = pattern.matcher(message);
     if (!matcher.matches()) {
-      throw ProtocolException.violation("malformed SCRAM message");
+      throw ProtocolException.createViolation("malformed SCRAM message");
     }
     return matcher;
   }

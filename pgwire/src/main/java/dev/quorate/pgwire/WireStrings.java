@@ -19,7 +19,7 @@ final class WireStrings {
     }
     int length = input.bytesBefore((byte) 0);
     if (length < 0) {
-      throw ProtocolException.violation("invalid string in message");
+      throw ProtocolException.createViolation("invalid string in message");
     }
     String value = input.toString(start, length, UTF_8);
     // Decoding replaces invalid sequences, so only a string with a replacement needs validation.

@@ -41,7 +41,7 @@ public record NodeStatus(
     @Nullable List<String> upgradeNotices) {
 
   /** Describes a node whose replica is not running. */
-  static NodeStatus createUnavailable(NodeConfig config, String reason) {
+  public static NodeStatus createUnavailable(NodeConfig config, String reason) {
     return new NodeStatus(
         config.nodeId(),
         "recovering",
@@ -67,7 +67,7 @@ public record NodeStatus(
   }
 
   /** Returns this status for a node that is not ready. */
-  NodeStatus withWaitingReason(String reason) {
+  public NodeStatus withWaitingReason(String reason) {
     return new NodeStatus(
         nodeId,
         role,

@@ -1,6 +1,7 @@
 /**
- * One node of a cluster. {@link dev.quorate.server.Node} starts and supervises it; the subpackages
- * are its parts.
+ * One node of a cluster. {@link dev.quorate.server.bootstrap.Node} starts and supervises it; the
+ * subpackages are its parts. This package holds the configuration and interfaces that they share,
+ * and depends on none of them.
  *
  * <p>Invariants:
  *

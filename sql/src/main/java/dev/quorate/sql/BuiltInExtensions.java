@@ -4,12 +4,12 @@ import dev.quorate.sql.builtin.AdvisoryLockFunctions;
 import dev.quorate.sql.builtin.IdempotencyKeys;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.builtin.SessionFunctions;
-import dev.quorate.sql.builtin.TemporaryStorageFunctions;
 import dev.quorate.sql.builtin.TransactionFunctions;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ObjectNames;
 import dev.quorate.sql.system.SystemCatalogs;
 import dev.quorate.sql.system.SystemObjectNames;
+import dev.quorate.sql.system.TemporaryStorageFunctions;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package dev.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;

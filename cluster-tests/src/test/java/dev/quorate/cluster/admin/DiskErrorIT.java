@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
-import dev.quorate.server.Node;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.bootstrap.Node;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

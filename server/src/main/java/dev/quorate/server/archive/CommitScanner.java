@@ -2,7 +2,7 @@ package dev.quorate.server.archive;
 
 import dev.quorate.replication.LogEvent;
 import dev.quorate.server.archive.CommitSummary.TableChanges;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;

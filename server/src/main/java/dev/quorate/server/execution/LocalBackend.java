@@ -258,10 +258,10 @@ public final class LocalBackend implements Backend {
   CompletableFuture<Reply> dispatch(Request request) {
     Transaction open = transaction;
     if (request instanceof Request.Settle settle) {
-      return settle(settle.transactionId());
+      return resolveOutcome(settle.transactionId());
     }
-    if (request instanceof Request.DrawSequenceValues draw) {
-      return drawSequenceValues(draw);
+    if (request instanceof Request.AllocateSequenceValues draw) {
+      return allocateSequenceValues(draw);
     }
     if (open == null) {
       return request == Step.ROLLBACK
@@ -318,7 +318,7 @@ public final class LocalBackend implements Backend {
     return trackStatement(open, 0, running.start(false));
   }
 
-  private CompletableFuture<Reply> drawSequenceValues(Request.DrawSequenceValues draw) {
+  private CompletableFuture<Reply> allocateSequenceValues(Request.AllocateSequenceValues draw) {
     Coordinator source = requireNonNull(coordinator, "coordinator");
     if (source.getTerm() < draw.term()) {
       return completedFuture(Reply.createLost());
@@ -326,7 +326,7 @@ public final class LocalBackend implements Backend {
     return handleOnEventLoop(
         COMPLETED
             .thenCompose(_ -> cacheSequence(source, draw.demand().sequenceId()))
-            .thenCompose(_ -> source.drawSequenceValues(draw.demand(), draw.schemaVersion())),
+            .thenCompose(_ -> source.allocateSequenceValues(draw.demand(), draw.schemaVersion())),
         (values, failure) ->
             failure == null
                 ? Reply.createComplete(new Reply.DrawnValues(values))
@@ -505,9 +505,9 @@ public final class LocalBackend implements Backend {
     return reply;
   }
 
-  private CompletableFuture<Reply> settle(long inDoubtId) {
+  private CompletableFuture<Reply> resolveOutcome(long inDoubtId) {
     return handleOnEventLoop(
-        requireNonNull(coordinator, "coordinator").settle(inDoubtId),
+        requireNonNull(coordinator, "coordinator").resolveOutcome(inDoubtId),
         (result, _) ->
             result == Outcome.COMMITTED
                 ? Reply.COMPLETE

@@ -44,8 +44,8 @@ public sealed interface Request {
    * Draws values for a local transaction, whose snapshot has {@code term} and {@code
    * schemaVersion}. It belongs to no transaction. The reply has {@link Reply.DrawnValues}.
    */
-  record DrawSequenceValues(LocalTransaction.SequenceDemand demand, long term, long schemaVersion)
-      implements Request {}
+  record AllocateSequenceValues(
+      LocalTransaction.SequenceDemand demand, long term, long schemaVersion) implements Request {}
 
   /** Analyzes a statement without running it; the reply has its {@link Reply.Analysis}. */
   record Describe(StatementSource source) implements Request {}

@@ -59,7 +59,7 @@ final class ChannelTransactionIds {
 
   private void settleBatch() {
     for (int count = 0; count < BATCH_SIZE && !ids.isEmpty(); count++) {
-      if (coordinator.settle(ids.remove()).isCompletedExceptionally()) {
+      if (coordinator.resolveOutcome(ids.remove()).isCompletedExceptionally()) {
         // The term has ended, and the next one's opening event decides all of its IDs.
         return;
       }

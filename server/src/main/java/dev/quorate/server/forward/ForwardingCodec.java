@@ -35,7 +35,7 @@ final class ForwardingCodec {
   private static final int ROLLBACK_TO_SAVEPOINT = 4;
   private static final int SETTLE = 5;
   private static final int REPLAY = 6;
-  private static final int DRAW_SEQUENCE_VALUES = 7;
+  private static final int ALLOCATE_SEQUENCE_VALUES = 7;
 
   private static final int NO_DETAIL = 0;
   private static final int DESCRIPTION = 1;
@@ -62,8 +62,8 @@ final class ForwardingCodec {
           output.writeByte(ROLLBACK_TO_SAVEPOINT).writeInt(rollback.savepoint());
       case Request.Replay replay ->
           ReplayCodec.writeReplay(output.writeByte(REPLAY), replay, state);
-      case Request.DrawSequenceValues draw ->
-          ReplayCodec.writeDraw(output.writeByte(DRAW_SEQUENCE_VALUES), draw);
+      case Request.AllocateSequenceValues draw ->
+          ReplayCodec.writeDraw(output.writeByte(ALLOCATE_SEQUENCE_VALUES), draw);
       case Request.Settle settle -> output.writeByte(SETTLE).writeLong(settle.transactionId());
     }
   }
@@ -84,7 +84,7 @@ final class ForwardingCodec {
       case COPY_DATA -> new Request.CopyData(readBytes(input));
       case ROLLBACK_TO_SAVEPOINT -> new Request.RollbackToSavepoint(input.readInt());
       case REPLAY -> ReplayCodec.readReplay(input, state);
-      case DRAW_SEQUENCE_VALUES -> ReplayCodec.readDraw(input);
+      case ALLOCATE_SEQUENCE_VALUES -> ReplayCodec.readDraw(input);
       case SETTLE -> new Request.Settle(input.readLong());
       default -> throw new CorruptedFrameException("invalid request type " + type);
     };

@@ -41,7 +41,7 @@ final class ReplayCodec {
         transactionId, answered, input.readBoolean() ? readStep(input, state) : null);
   }
 
-  static void writeDraw(ByteBuf output, Request.DrawSequenceValues draw) {
+  static void writeDraw(ByteBuf output, Request.AllocateSequenceValues draw) {
     SequenceRange range = draw.demand().range();
     output.writeLong(draw.demand().sequenceId());
     output.writeLong(range.start()).writeLong(range.increment());
@@ -49,7 +49,7 @@ final class ReplayCodec {
     output.writeInt(draw.demand().count()).writeLong(draw.term()).writeLong(draw.schemaVersion());
   }
 
-  static Request.DrawSequenceValues readDraw(ByteBuf input) {
+  static Request.AllocateSequenceValues readDraw(ByteBuf input) {
     long sequenceId = input.readLong();
     SequenceRange range =
         new SequenceRange(
@@ -58,7 +58,7 @@ final class ReplayCodec {
             input.readLong(),
             input.readLong(),
             input.readBoolean());
-    return new Request.DrawSequenceValues(
+    return new Request.AllocateSequenceValues(
         new LocalTransaction.SequenceDemand(sequenceId, range, input.readInt()),
         input.readLong(),
         input.readLong());

@@ -68,7 +68,8 @@ final class SettingsCodec {
   static List<Map<String, String>> toMaps(SessionSettings settings) {
     return List.of(
         toMap(settings.initial(), TemporaryObjects.NONE, ConstraintModes.DEFAULT),
-        toMap(settings.session(), settings.lastingTemporaryObjects(), ConstraintModes.DEFAULT),
+        toMap(
+            settings.session(), settings.sessionScopedTemporaryObjects(), ConstraintModes.DEFAULT),
         toMap(settings.current(), settings.temporaryObjects(), settings.constraintModes()));
   }
 

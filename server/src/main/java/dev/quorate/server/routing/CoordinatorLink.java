@@ -170,7 +170,7 @@ final class CoordinatorLink {
         .whenComplete((_, _) -> record.forbidReplay());
   }
 
-  CompletableFuture<Reply> drawSequenceValues(Request.DrawSequenceValues request) {
+  CompletableFuture<Reply> allocateSequenceValues(Request.AllocateSequenceValues request) {
     return attempt(createCall(Scope.SESSION, request));
   }
 
@@ -178,7 +178,7 @@ final class CoordinatorLink {
   void prefetch(Supplier<Pipeline> lookahead) {
     if (state == State.OPEN) {
       long pipelineId = transactionId;
-      getBackend().prefetch(lookahead, pipelineId, () -> settle(pipelineId, 0));
+      getBackend().prefetch(lookahead, pipelineId, () -> resolveOutcome(pipelineId, 0));
     }
   }
 
@@ -297,7 +297,7 @@ final class CoordinatorLink {
     Request request = call.step.request();
     SqlStatement statement = request.findStatement();
     return request == Step.REVEAL_ID
-        || (request instanceof Request.DrawSequenceValues draw && draw.demand().count() > 0)
+        || (request instanceof Request.AllocateSequenceValues draw && draw.demand().count() > 0)
         || (statement != null && statement.getKind() == StatementKind.WRITE);
   }
 
@@ -382,7 +382,7 @@ final class CoordinatorLink {
       return recover(call, Reply.createLost());
     }
     state = State.SETTLING;
-    return settle(transactionId, 0)
+    return resolveOutcome(transactionId, 0)
         .thenCompose(outcome -> {
           if (outcome.status() == Status.LOST) {
             return recover(call, outcome);
@@ -469,7 +469,7 @@ final class CoordinatorLink {
   }
 
   /** Returns the reply that the commit of {@code inDoubtId} would have had. */
-  private CompletableFuture<Reply> settle(long inDoubtId, int retryCount) {
+  private CompletableFuture<Reply> resolveOutcome(long inDoubtId, int retryCount) {
     if (isClosed || retryCount == MAX_RETRY_COUNT) {
       return completedFuture(createUnknownOutcome(inDoubtId));
     }
@@ -490,7 +490,7 @@ final class CoordinatorLink {
             reply.status() == Status.IN_DOUBT
                 ? routes
                     .awaitDelay(RETRY_DELAY_MILLIS)
-                    .thenCompose(_ -> settle(inDoubtId, retryCount + 1))
+                    .thenCompose(_ -> resolveOutcome(inDoubtId, retryCount + 1))
                 : completedFuture(reply))
         .exceptionally(_ -> createUnknownOutcome(inDoubtId));
   }

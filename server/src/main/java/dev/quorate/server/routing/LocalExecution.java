@@ -97,7 +97,7 @@ final class LocalExecution {
   }
 
   /** Returns whether {@code request} is to try running locally. Call it once for each request. */
-  static boolean admit(Request request, LocalExecutionMode mode) {
+  static boolean tryAdmitRequest(Request request, LocalExecutionMode mode) {
     if (mode == LocalExecutionMode.OFF) {
       return false;
     }
@@ -151,8 +151,8 @@ final class LocalExecution {
       return backend.submit(request);
     }
     SequenceDemand demand = demands.next();
-    return link.drawSequenceValues(
-            new Request.DrawSequenceValues(
+    return link.allocateSequenceValues(
+            new Request.AllocateSequenceValues(
                 demand, transaction.getSnapshotTerm(), transaction.getSchemaVersion()))
         // The coordinator's own node answers at once, which would deepen the stack.
         .thenCombine(routes.awaitDelay(0), (reply, _) -> reply)
@@ -183,7 +183,7 @@ final class LocalExecution {
     link.getRecord().assumeWrites();
   }
 
-  /** Runs a request that {@link #admit} has accepted. */
+  /** Runs a request that {@link #tryAdmitRequest} has accepted. */
   CompletableFuture<Result> run(Request request) {
     ReplayStep step = ReplayStep.of(request, session);
     if (!link.getRecord().hasRoomFor(step) || link.isOpenOnStalledNode()) {
@@ -286,7 +286,8 @@ final class LocalExecution {
                 addValues(step, values, effects)
                     .withResult(routes.digestReply(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
-              return completedFuture(decide(request, executed, reply, effects, drawnValues));
+              return completedFuture(
+                  classifyResult(request, executed, reply, effects, drawnValues));
             }
           }
           // An error may come from the snapshot's age, so only the coordinator reports one.
@@ -321,8 +322,8 @@ final class LocalExecution {
       return execute(request, step, fetchCount);
     }
     SequenceDemand demand = effects.sequenceDemands().get(demandIndex);
-    return link.drawSequenceValues(
-            new Request.DrawSequenceValues(
+    return link.allocateSequenceValues(
+            new Request.AllocateSequenceValues(
                 demand, transaction.getSnapshotTerm(), transaction.getSchemaVersion()))
         .thenCompose(reply -> {
           if (!(reply.detail() instanceof Reply.DrawnValues(long[] drawn))) {
@@ -344,7 +345,7 @@ final class LocalExecution {
    * A reply goes out at once unless it is likely to change before the commit: it reports a lock,
    * the absence of a target row, or data that depends on a row which others may be changing.
    */
-  private Result decide(
+  private Result classifyResult(
       Request.Execute request,
       ReplayStep step,
       Reply reply,

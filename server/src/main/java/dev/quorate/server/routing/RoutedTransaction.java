@@ -18,7 +18,7 @@ import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.runtime.CompanionCalls;
+import dev.quorate.sql.runtime.ForwardedFunctionCalls;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -497,9 +497,10 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> submitReadOnly(Request request) {
-    CompanionCalls calls = mayMakeCompanionCalls(request) ? new CompanionCalls() : null;
+    ForwardedFunctionCalls calls =
+        mayForwardFunctionCalls(request) ? new ForwardedFunctionCalls() : null;
     if (request != Step.CONTINUE && request != Step.STOP) {
-      session.setCompanionCalls(calls);
+      session.setForwardedFunctionCalls(calls);
       if (link.hasLostTransaction()) {
         return completedFuture(Reply.createLost());
       }
@@ -534,7 +535,7 @@ public final class RoutedTransaction {
     return state == State.STALE ? submitToStaleSnapshot(request) : replicaBackend.submit(request);
   }
 
-  private boolean mayMakeCompanionCalls(Request request) {
+  private boolean mayForwardFunctionCalls(Request request) {
     SqlStatement statement = request.findStatement();
     return statement != null
         && statement.getKind() == StatementKind.WRITE
@@ -544,14 +545,14 @@ public final class RoutedTransaction {
   }
 
   /** Runs a query at the snapshot, and again after each call that the coordinator makes for it. */
-  private CompletableFuture<Reply> submitWithCalls(Request request, CompanionCalls calls) {
+  private CompletableFuture<Reply> submitWithCalls(Request request, ForwardedFunctionCalls calls) {
     return submitToSnapshot(request)
         .thenCompose(reply -> {
-          CompanionCalls.Call call = reply.error() == null ? null : calls.getMissingCall();
+          ForwardedFunctionCalls.Call call = reply.error() == null ? null : calls.getMissingCall();
           if (call == null || session.hasIrreversibleEffect()) {
             return completedFuture(reply);
           }
-          return link.send(ReplayStep.of(CompanionRequests.createRequest(call), session))
+          return link.send(ReplayStep.of(ForwardedFunctionRequests.createRequest(call), session))
               // The coordinator's own node answers at once, which would deepen the stack.
               .thenCombine(routes.awaitDelay(0), (callReply, _) -> callReply)
               .thenCompose(callReply -> {
@@ -560,14 +561,16 @@ public final class RoutedTransaction {
                   return completedFuture(
                       callReply.error() != null ? callReply : createInterruptReply());
                 }
-                calls.addResult(call, CompanionRequests.readResult(callReply));
+                calls.addResult(call, ForwardedFunctionRequests.readResult(callReply));
                 session.setCoordinatorState(link.getTransactionId(), link.holdsSessionLocks());
                 return submitWithCalls(request, calls);
               });
         });
   }
 
-  /** A query that needs the transaction's snapshot stays here; see {@link CompanionCalls}. */
+  /**
+   * A query that needs the transaction's snapshot stays here; see {@link ForwardedFunctionCalls}.
+   */
   private boolean needsCoordinator(Request request) {
     if (request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint) {
       return !link.isUnopened();
@@ -606,7 +609,7 @@ public final class RoutedTransaction {
    */
   private boolean admitLocally(Request request) {
     return session.isSerializable()
-        && LocalExecution.admit(request, session.getSettings().getLocalExecutionMode());
+        && LocalExecution.tryAdmitRequest(request, session.getSettings().getLocalExecutionMode());
   }
 
   private CompletableFuture<Reply> handOver(ReplayStep step) {

@@ -271,7 +271,7 @@ final class TransactionBlock {
       areTemporaryObjectsInDoubt |=
           !settingsAtStart
               .temporaryObjects()
-              .equals(session.getSessionSettings().lastingTemporaryObjects());
+              .equals(session.getSessionSettings().sessionScopedTemporaryObjects());
     }
   }
 

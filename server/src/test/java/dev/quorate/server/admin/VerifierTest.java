@@ -2,8 +2,8 @@ package dev.quorate.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.server.InProcessCluster;
 import dev.quorate.server.admin.Verification.State;
+import dev.quorate.server.bootstrap.InProcessCluster;
 import dev.quorate.server.replica.DataDirectory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -54,7 +54,7 @@ class UncachedSequenceTest {
       LocalBackend backend = new LocalBackend(services, Runnable::run, null, session, coordinator);
       Transaction reader = database.begin(Isolation.READ_COMMITTED);
       Request draw =
-          new Request.DrawSequenceValues(
+          new Request.AllocateSequenceValues(
               new LocalTransaction.SequenceDemand(SEQUENCE_ID, RANGE, 1),
               coordinator.getTerm(),
               reader.runStatement(reader::getSchemaVersion));

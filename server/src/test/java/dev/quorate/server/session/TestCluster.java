@@ -24,18 +24,19 @@ import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Two SQL servers over one embedded database. Node 1 coordinates first, and node 2 forwards. */
-final class TestCluster implements AutoCloseable {
-  static final int COORDINATOR = 1;
-  static final int FOLLOWER = 2;
+public final class TestCluster implements AutoCloseable {
+  public static final int COORDINATOR = 1;
+  public static final int FOLLOWER = 2;
 
-  final EmbeddedDatabase database;
+  public final EmbeddedDatabase database;
   private final List<TestNode> nodes = new ArrayList<>();
 
-  TestCluster(Path directory) throws IOException {
+  public TestCluster(Path directory) throws IOException {
     this(directory, NodeConfig.Secrets.NONE, 100);
   }
 
-  TestCluster(Path directory, NodeConfig.Secrets secrets, int maxConnections) throws IOException {
+  public TestCluster(Path directory, NodeConfig.Secrets secrets, int maxConnections)
+      throws IOException {
     database = EmbeddedDatabase.open(directory.resolve("rows"));
     for (int nodeId = COORDINATOR; nodeId <= FOLLOWER; nodeId++) {
       nodes.add(
@@ -53,25 +54,25 @@ final class TestCluster implements AutoCloseable {
     announceCoordinator(COORDINATOR);
   }
 
-  TestNode getNode(int nodeId) {
+  public TestNode getNode(int nodeId) {
     return nodes.get(nodeId - 1);
   }
 
-  int getPort(int nodeId) {
+  public int getPort(int nodeId) {
     return getNode(nodeId).getConfig().sqlPort();
   }
 
-  Connection connect(int nodeId) throws SQLException {
+  public Connection connect(int nodeId) throws SQLException {
     return connect(nodeId, "user=quorate&sslmode=disable");
   }
 
-  Connection connect(int nodeId, String properties) throws SQLException {
+  public Connection connect(int nodeId, String properties) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + getPort(nodeId) + "/quorate?" + properties);
   }
 
   /** Tells every node that {@code coordinatorId} coordinates the database's current term. */
-  void announceCoordinator(int coordinatorId) {
+  public void announceCoordinator(int coordinatorId) {
     Coordinator coordinator = database.getCoordinator();
     for (TestNode node : nodes) {
       boolean isLocal = node.getConfig().nodeId() == coordinatorId;
@@ -81,7 +82,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  void announceElection(boolean isQuorumLost) {
+  public void announceElection(boolean isQuorumLost) {
     long term = database.getCoordinator().getTerm();
     nodes.forEach(node ->
         node.setView(
@@ -89,7 +90,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Ends the term, losing what is stalled, and lets {@code successorId} coordinate the next. */
-  void failOverTo(int successorId) {
+  public void failOverTo(int successorId) {
     announceElection(false);
     database.restartTerm();
     announceCoordinator(successorId);
@@ -101,7 +102,7 @@ final class TestCluster implements AutoCloseable {
     database.close();
   }
 
-  static int execute(Connection connection, String sql) throws SQLException {
+  public static int execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
       return statement.getUpdateCount();
@@ -109,7 +110,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Returns the first column of each row. */
-  static List<String> queryColumn(Connection connection, String sql) throws SQLException {
+  public static List<String> queryColumn(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       List<String> values = new ArrayList<>();
@@ -120,13 +121,13 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  static String queryValue(Connection connection, String sql) throws SQLException {
+  public static String queryValue(Connection connection, String sql) throws SQLException {
     List<String> values = queryColumn(connection, sql);
     assertThat(values).hasSize(1);
     return values.getFirst();
   }
 
-  static void assertSqlState(String expectedState, ThrowingCallable action) {
+  public static void assertSqlState(String expectedState, ThrowingCallable action) {
     assertThatThrownBy(action)
         .satisfies(failure -> {
           Throwable error = failure instanceof SQLException ? failure : failure.getCause();
@@ -137,13 +138,13 @@ final class TestCluster implements AutoCloseable {
         });
   }
 
-  static <T> FutureTask<T> startInBackground(Callable<T> action) {
+  public static <T> FutureTask<T> startInBackground(Callable<T> action) {
     FutureTask<T> task = new FutureTask<>(action);
     Thread.ofPlatform().daemon().start(task);
     return task;
   }
 
-  static void waitUntil(Callable<Boolean> condition) throws Exception {
+  public static void waitUntil(Callable<Boolean> condition) throws Exception {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
     while (!condition.call()) {
       assertThat(deadline - System.nanoTime()).as("time left for the condition").isPositive();

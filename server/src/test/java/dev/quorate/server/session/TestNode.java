@@ -38,7 +38,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The SQL side of a node, with real sockets, whose view of the coordinator a test sets. */
-final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable {
+public final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final NodeConfig config;
@@ -62,7 +62,7 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   private Channel forwardingListener;
   private Function<DiagnosticRequest, Object> diagnosticHandler;
 
-  TestNode(
+  public TestNode(
       int nodeId,
       Path directory,
       Database database,
@@ -81,18 +81,18 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
     return server.getEngine();
   }
 
-  void setView(CoordinatorView newView) {
+  public void setView(CoordinatorView newView) {
     view = newView;
     listener.accept(newView);
   }
 
   /** Closes the channels that this node has opened, as a network fault would. */
-  void closeForwardingChannels() {
+  public void closeForwardingChannels() {
     outgoingChannels.close().syncUninterruptibly();
   }
 
   /** Stops the event loops until {@code resumption} completes, as a process pause would. */
-  void pauseUntil(CompletableFuture<?> resumption) {
+  public void pauseUntil(CompletableFuture<?> resumption) {
     eventLoops.forEach(eventLoop -> eventLoop.execute(resumption::join));
   }
 
@@ -158,21 +158,21 @@ final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable 
   }
 
   /** Makes this node look like an older release on the channels that are opened from now on. */
-  void setSupportedVersion(ClusterVersion version) {
+  public void setSupportedVersion(ClusterVersion version) {
     supportedVersion = version;
   }
 
   /** Makes the peers look like an older release on the channels that are accepted from now on. */
-  void setSessionNodeVersion(ClusterVersion version) {
+  public void setSessionNodeVersion(ClusterVersion version) {
     sessionNodeVersion = version;
   }
 
   /** Makes this node route as it does at {@code version}. The catalog keeps the newest. */
-  void setClusterVersion(ClusterVersion version) {
+  public void setClusterVersion(ClusterVersion version) {
     clusterVersion = version;
   }
 
-  void setIsolated(boolean isIsolated) {
+  public void setIsolated(boolean isIsolated) {
     isolated = isIsolated;
   }
 

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.StringJoiner;
 
 /** A client that sends exactly the messages that a test names, and renders the replies as text. */
-final class WireClient implements AutoCloseable {
+public final class WireClient implements AutoCloseable {
   private static final int PROTOCOL_3_0 = 3 << 16;
   private static final int CANCEL_REQUEST_CODE = 80877102;
   private static final int READ_TIMEOUT_MILLIS = 30_000;
@@ -20,7 +20,7 @@ final class WireClient implements AutoCloseable {
   private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
   private byte[] cancelKey = {};
 
-  WireClient(int port) throws IOException {
+  public WireClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);
@@ -30,7 +30,7 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Queues a message. A field is a String, an Integer, a Short, a Character or raw bytes. */
-  WireClient add(char type, Object... fields) {
+  public WireClient add(char type, Object... fields) {
     pending.write(type);
     WireMessages.writeBody(pending, fields);
     return this;
@@ -49,24 +49,24 @@ final class WireClient implements AutoCloseable {
     return add('B', portalName, statementName, (short) 0, (short) 0, (short) 0);
   }
 
-  WireClient execute(String portalName, int rowLimit) {
+  public WireClient execute(String portalName, int rowLimit) {
     return add('E', portalName, rowLimit);
   }
 
   /** Queues Parse, Bind and Execute of the unnamed statement. */
-  WireClient run(String sql) {
+  public WireClient run(String sql) {
     return parse("", sql).bind("", "").execute("", 0);
   }
 
-  String sync() throws IOException {
+  public String sync() throws IOException {
     return add('S').readUntil('Z');
   }
 
-  String query(String sql) throws IOException {
+  public String query(String sql) throws IOException {
     return add('Q', sql).readUntil('Z');
   }
 
-  void flush() throws IOException {
+  public void flush() throws IOException {
     if (pending.size() > 0) {
       pending.writeTo(socket.getOutputStream());
       pending.reset();
@@ -74,7 +74,7 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Sends a CancelRequest to {@code port}, and waits until the node has closed that connection. */
-  void cancel(int port) throws IOException {
+  public void cancel(int port) throws IOException {
     try (Socket request = new Socket(InetAddress.getLoopbackAddress(), port)) {
       request.setSoTimeout(READ_TIMEOUT_MILLIS);
       int length = 2 * Integer.BYTES + cancelKey.length;
@@ -97,7 +97,7 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Sends what is queued, and renders the messages up to one of {@code lastType} or the end. */
-  String readUntil(char lastType) throws IOException {
+  public String readUntil(char lastType) throws IOException {
     flush();
     StringJoiner transcript = new StringJoiner(" ");
     for (int type = input.read(); type >= 0; type = input.read()) {

@@ -13,19 +13,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A client's connection to a simulated node, with one batch of statements in flight at a time. */
-final class ClientConnection {
+public final class ClientConnection {
   /**
    * The rows and the command tag or error of one statement, and the commit LSN when it was sent.
    */
-  record Reply(String text, int lsn) {}
+  public record Reply(String text, int lsn) {}
 
   /** The replies to a batch, and the status of ReadyForQuery or {@link #CLOSED}. */
-  record Response(List<Reply> replies, char status) {}
+  public record Response(List<Reply> replies, char status) {}
 
-  static final char CLOSED = 'X';
+  public static final char CLOSED = 'X';
 
   /** The helpers of a parallel query are real threads. */
-  static final String DISABLE_PARALLELISM = "SET max_parallel_workers_per_gather = 0";
+  public static final String DISABLE_PARALLELISM = "SET max_parallel_workers_per_gather = 0";
 
   private final SimulatedCluster cluster;
   private final SimulatedEventLoop.OrderedQueue network;
@@ -43,11 +43,11 @@ final class ClientConnection {
   private boolean hasLoggedIn;
   private boolean cancelsAtNextOutput;
 
-  ClientConnection(SimulatedCluster cluster, SimulatedNode node) {
+  public ClientConnection(SimulatedCluster cluster, SimulatedNode node) {
     this(cluster, node, Map.of());
   }
 
-  ClientConnection(
+  public ClientConnection(
       SimulatedCluster cluster, SimulatedNode node, Map<String, String> startupSettings) {
     this.cluster = cluster;
     network = cluster.loop.new OrderedQueue(200);
@@ -56,30 +56,30 @@ final class ClientConnection {
     canceler = node.server.startSession(channel, startupSettings);
   }
 
-  boolean hasLoggedIn() {
+  public boolean hasLoggedIn() {
     return hasLoggedIn;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return channel.isOpen();
   }
 
   /** Returns the fields of the last ErrorResponse. */
-  String getLastError() {
+  public String getLastError() {
     return lastError;
   }
 
-  void cancel() {
+  public void cancel() {
     canceler.run();
   }
 
   /** Requests a cancel as soon as the server writes anything. */
-  void cancelAtNextOutput() {
+  public void cancelAtNextOutput() {
     cancelsAtNextOutput = true;
   }
 
   /** Delivers {@code sql} just after the cancel of {@link #cancelAtNextOutput}, with no latency. */
-  void sendQueryAfterCancel(String sql) {
+  public void sendQueryAfterCancel(String sql) {
     cluster.loop.runUntil("the cancel is requested", () -> !cancelsAtNextOutput);
     addMessage('Q', sql);
     byte[] bytes = output.toByteArray();
@@ -87,35 +87,35 @@ final class ClientConnection {
     cluster.loop.execute(() -> channel.receive(bytes));
   }
 
-  int getKeepAliveCount() {
+  public int getKeepAliveCount() {
     return keepAliveCount;
   }
 
-  void close() {
+  public void close() {
     network.execute(channel::closeNow);
   }
 
-  CompletableFuture<Response> sendQuery(String sql) {
+  public CompletableFuture<Response> sendQuery(String sql) {
     addMessage('Q', sql);
     return flush();
   }
 
   /** Runs {@code sql} to its end, and returns the text of its last reply. */
-  String query(String sql) {
+  public String query(String sql) {
     return awaitLastReply(sendQuery(sql));
   }
 
-  String awaitLastReply(CompletableFuture<Response> pending) {
+  public String awaitLastReply(CompletableFuture<Response> pending) {
     cluster.loop.runUntil("a query is answered", pending::isDone);
     return pending.join().replies().getLast().text();
   }
 
   /** Queues Parse, unless the statement is prepared, and Bind and Execute. */
-  void addExecution(String sql, List<String> parameters, boolean isNamed) {
+  public void addExecution(String sql, List<String> parameters, boolean isNamed) {
     addExecution(sql, parameters, isNamed, 0);
   }
 
-  void addExecution(String sql, List<String> parameters, boolean isNamed, int rowLimit) {
+  public void addExecution(String sql, List<String> parameters, boolean isNamed, int rowLimit) {
     String name = isNamed ? statementNames.get(sql) : null;
     if (name == null) {
       name = isNamed ? "s" + statementCount++ : "";
@@ -134,24 +134,24 @@ final class ClientConnection {
     addMessage('E', "", rowLimit);
   }
 
-  CompletableFuture<Response> sendSync() {
+  public CompletableFuture<Response> sendSync() {
     addMessage('S');
     return flush();
   }
 
   /** The replies count toward the batch that the next {@link #sendSync} ends. */
-  void sendFlush() {
+  public void sendFlush() {
     addMessage('H');
     var _ = flush();
   }
 
-  void addMessage(char type, Object... fields) {
+  public void addMessage(char type, Object... fields) {
     output.write(type);
     WireMessages.writeBody(output, fields);
   }
 
   /** Leaves the last {@code byteCount} bytes for the next {@link #flush}. */
-  CompletableFuture<Response> flushExceptLast(int byteCount) {
+  public CompletableFuture<Response> flushExceptLast(int byteCount) {
     byte[] bytes = output.toByteArray();
     output.reset();
     output.write(bytes, 0, bytes.length - byteCount);
@@ -160,7 +160,7 @@ final class ClientConnection {
     return pending;
   }
 
-  CompletableFuture<Response> flush() {
+  public CompletableFuture<Response> flush() {
     byte[] bytes = output.toByteArray();
     output.reset();
     response = new CompletableFuture<>();

@@ -4,14 +4,14 @@ import dev.quorate.transaction.engine.Coordinator;
 import java.util.List;
 
 /** Injects faults just after frames and log events, so that they hit every step of a request. */
-final class FaultInjector {
+public final class FaultInjector {
   private final SimulatedCluster cluster;
   private final SimulatedEventLoop loop;
   private final List<String> trace;
   private boolean isEnabled = true;
   private boolean isQuorumLost;
 
-  FaultInjector(SimulatedCluster cluster, double probability, List<String> trace) {
+  public FaultInjector(SimulatedCluster cluster, double probability, List<String> trace) {
     this.cluster = cluster;
     this.trace = trace;
     loop = cluster.loop;
@@ -23,12 +23,12 @@ final class FaultInjector {
         };
   }
 
-  void stop() {
+  public void stop() {
     isEnabled = false;
   }
 
   /** Returns whether a failover is under way that leaves the cluster without a quorum. */
-  boolean isQuorumLost() {
+  public boolean isQuorumLost() {
     return isQuorumLost;
   }
 

@@ -4,20 +4,20 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** The two ends of a forwarding channel, and the bytes in transit between them. */
-final class ForwardingConnection {
+public final class ForwardingConnection {
   /** One direction. The sender's close follows its bytes. */
-  final class Stream {
+  public final class Stream {
     private final Queue<Runnable> deliveries = new ArrayDeque<>();
     private long resumeMicros;
     private boolean isCut;
 
     /** Delays what is in transit, and what follows it. */
-    void stall(long durationMicros) {
+    public void stall(long durationMicros) {
       resumeMicros = Math.max(resumeMicros, loop.readMicros() + durationMicros);
     }
 
     /** Loses what is in transit, and what follows it. */
-    void cut() {
+    public void cut() {
       isCut = true;
     }
 
@@ -38,15 +38,15 @@ final class ForwardingConnection {
   private static final int MAX_LATENCY_MICROS = 300;
   private static final int HEARTBEAT_BYTES = 9;
 
-  final Stream requests = new Stream();
-  final Stream replies = new Stream();
-  final SimulatedChannel clientEnd;
-  final SimulatedChannel serverEnd;
+  public final Stream requests = new Stream();
+  public final Stream replies = new Stream();
+  public final SimulatedChannel clientEnd;
+  public final SimulatedChannel serverEnd;
 
   private final SimulatedCluster cluster;
   private final SimulatedEventLoop loop;
 
-  ForwardingConnection(SimulatedCluster cluster) {
+  public ForwardingConnection(SimulatedCluster cluster) {
     this.cluster = cluster;
     loop = cluster.loop;
     clientEnd = createEnd(requests);

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The serial model's database. Each method returns a reply, and changes nothing on an error. */
-final class ModelState {
+public final class ModelState {
   /** A {@code code} of 0 stands for NULL. */
   record Account(int id, int balance, int code) {}
 
@@ -15,7 +15,7 @@ final class ModelState {
   record Entry(int accountId, int amount) {}
 
   /** Each write stores the marker of its transaction in {@code writer}, to be found in the log. */
-  static final String SCHEMA =
+  public static final String SCHEMA =
       """
       CREATE TABLE account (
         id int PRIMARY KEY, balance int CHECK (balance >= 0), code int UNIQUE, writer text,

@@ -9,14 +9,14 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Gives each test a simulated cluster. Nodes 1 and 2 take turns to coordinate; node 3 never does.
  */
-abstract class ScriptedClusterTest {
-  static final int FOLLOWER = 3;
-  static final long STALL_MICROS = 60_000_000;
+public abstract class ScriptedClusterTest {
+  protected static final int FOLLOWER = 3;
+  protected static final long STALL_MICROS = 60_000_000;
 
   /** Long enough for a request to reach its next wait. */
-  static final long REQUEST_MICROS = 100_000;
+  protected static final long REQUEST_MICROS = 100_000;
 
-  SimulatedCluster cluster;
+  protected SimulatedCluster cluster;
 
   @BeforeEach
   final void startCluster(@TempDir Path directory) throws IOException {
@@ -28,25 +28,25 @@ abstract class ScriptedClusterTest {
     cluster.close();
   }
 
-  final ClientConnection connect(int nodeId) {
+  protected final ClientConnection connect(int nodeId) {
     ClientConnection connection = new ClientConnection(cluster, cluster.getNode(nodeId));
     connection.query(ClientConnection.DISABLE_PARALLELISM);
     return connection;
   }
 
-  final String queryInOtherSession(String sql) {
+  protected final String queryInOtherSession(String sql) {
     return connect(2).query(sql);
   }
 
   /** Crashes the coordinator. The successor has all of its undurable events, or none. */
-  final void failOver(boolean keepsTail) {
+  protected final void failOver(boolean keepsTail) {
     cluster.depose();
     cluster.crashCoordinator();
     electSuccessor(keepsTail);
   }
 
   /** Replaces the coordinator, whose node keeps its sessions. */
-  final void electSuccessor(boolean keepsTail) {
+  protected final void electSuccessor(boolean keepsTail) {
     cluster.depose();
     cluster.elect(
         cluster.getNode(3 - cluster.getCoordinatorNode().id),

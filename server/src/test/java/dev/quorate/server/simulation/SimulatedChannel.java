@@ -15,7 +15,7 @@ import java.net.SocketAddress;
 import java.util.function.Consumer;
 
 /** An active channel whose output goes to a callback. */
-final class SimulatedChannel extends AbstractChannel {
+public final class SimulatedChannel extends AbstractChannel {
   private static final ChannelMetadata METADATA = new ChannelMetadata(false);
 
   private final ChannelConfig config =
@@ -37,7 +37,7 @@ final class SimulatedChannel extends AbstractChannel {
     }
   }
 
-  void closeNow() {
+  public void closeNow() {
     var _ = close();
   }
 

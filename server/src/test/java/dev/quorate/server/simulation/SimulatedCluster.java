@@ -17,15 +17,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Three nodes and their committed log. Node 1 coordinates first. */
-final class SimulatedCluster implements AutoCloseable {
+public final class SimulatedCluster implements AutoCloseable {
   static final int NODE_COUNT = 3;
 
-  final SimulatedEventLoop loop;
+  public final SimulatedEventLoop loop;
   final List<SimulatedNode> nodes = new ArrayList<>();
-  final List<ForwardingConnection> connections = new ArrayList<>();
+  public final List<ForwardingConnection> connections = new ArrayList<>();
 
   /** The committed events. Its size is the commit LSN. */
-  final List<LogEvent> log = new ArrayList<>();
+  public final List<LogEvent> log = new ArrayList<>();
 
   /** The version that decides the forwarding format. */
   ClusterVersion version = ClusterVersion.NEWEST;
@@ -37,7 +37,7 @@ final class SimulatedCluster implements AutoCloseable {
   private SimulatedTermLog termLog;
   private SimulatedNode coordinatorNode;
 
-  SimulatedCluster(Path directory, long seed) throws IOException {
+  public SimulatedCluster(Path directory, long seed) throws IOException {
     loop = new SimulatedEventLoop(seed);
     termLog = new SimulatedTermLog(0, this);
     for (int id = 1; id <= NODE_COUNT; id++) {
@@ -51,29 +51,29 @@ final class SimulatedCluster implements AutoCloseable {
     loop.runUntil("the cluster version is raised", commit::isDone);
   }
 
-  SimulatedNode getNode(int id) {
+  public SimulatedNode getNode(int id) {
     return nodes.get(id - 1);
   }
 
-  SimulatedNode drawNode() {
+  public SimulatedNode drawNode() {
     return nodes.get(loop.random.nextInt(NODE_COUNT));
   }
 
-  SimulatedNode getCoordinatorNode() {
+  public SimulatedNode getCoordinatorNode() {
     return coordinatorNode;
   }
 
   /** Returns the current term's coordinator, or null if it has not started or has stepped down. */
-  Coordinator getCoordinator() {
+  public Coordinator getCoordinator() {
     return coordinatorNode.getCoordinatorView().localCoordinator();
   }
 
-  SimulatedTermLog getTermLog() {
+  public SimulatedTermLog getTermLog() {
     return termLog;
   }
 
   /** Ends the current term's commits. No node knows of it yet. */
-  void depose() {
+  public void depose() {
     termLog.depose();
     if (getCoordinator() != null) {
       coordinators.add(getCoordinator());
@@ -81,14 +81,14 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Ends the term of the deposed coordinator at once, and closes its node's channels. */
-  void crashCoordinator() {
+  public void crashCoordinator() {
     coordinatorNode.channels.forEach(SimulatedChannel::closeNow);
     coordinatorNode.channels.clear();
     coordinatorNode.endTerm(termLog.getTerm(), false);
   }
 
   /** Opens the next term, which keeps {@code keptEventCount} uncommitted events of the last. */
-  void elect(SimulatedNode successor, int keptEventCount) {
+  public void elect(SimulatedNode successor, int keptEventCount) {
     termLog.commitTail(keptEventCount);
     termLog = new SimulatedTermLog(termLog.getTerm() + 1, this);
     commitEvent(termLog.getTerm(), TransactionIds.NONE, EventStatus.OPENING, new byte[0]);
@@ -97,7 +97,7 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Tells all nodes of the current term, and runs until each has a route. */
-  void announceTerm() {
+  public void announceTerm() {
     nodes.forEach(node -> node.learnTerm(termLog, coordinatorNode.id));
     loop.runUntil("all nodes have a route", () -> nodes.stream().allMatch(this::hasCurrentRoute));
   }
@@ -115,7 +115,7 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Asserts that no transaction, lock or permit remains, in any term. */
-  void assertIdle() {
+  public void assertIdle() {
     coordinators.add(getCoordinator());
     for (Coordinator coordinator : coordinators) {
       assertThat(coordinator.listLocks()).as("locks of term %d", coordinator.getTerm()).isEmpty();

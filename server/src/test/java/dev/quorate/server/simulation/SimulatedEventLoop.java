@@ -22,9 +22,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** The one thread, clock and source of randomness of a simulation. All nodes share it. */
-final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
+public final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
   /** Runs tasks in order, each after a random latency. */
-  final class OrderedQueue implements Executor {
+  public final class OrderedQueue implements Executor {
     private final long maxLatencyMicros;
     private long lastMicros;
 
@@ -39,14 +39,14 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
     }
 
     /** Makes later tasks wait for at least {@code durationMicros} from now. */
-    void stall(long durationMicros) {
+    public void stall(long durationMicros) {
       lastMicros = Math.max(lastMicros, readMicros() + durationMicros);
     }
   }
 
   private static final long TIMEOUT_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-  final Random random;
+  public final Random random;
   Thread runningWorker;
 
   private final MockTicker ticker = Ticker.newMockTicker();
@@ -78,7 +78,7 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
   }
 
   /** Runs tasks until {@code condition} holds. It fails if a task throws, or time runs out. */
-  void runUntil(String description, BooleanSupplier condition) {
+  public void runUntil(String description, BooleanSupplier condition) {
     long deadlineMicros = readMicros() + TIMEOUT_MICROS;
     runAfter(TIMEOUT_MICROS, () -> {});
     while (!condition.getAsBoolean()) {
@@ -94,7 +94,7 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
     }
   }
 
-  void runFor(long durationMicros) {
+  public void runFor(long durationMicros) {
     long endMicros = readMicros() + durationMicros;
     runAfter(durationMicros, () -> {});
     runUntil("the time has elapsed", () -> readMicros() >= endMicros);

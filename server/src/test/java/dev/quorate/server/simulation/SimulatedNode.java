@@ -31,12 +31,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A node with real sessions, forwarding and rows, whose replication is simulated. */
-final class SimulatedNode implements NodeContext, DiagnosticTransport {
+public final class SimulatedNode implements NodeContext, DiagnosticTransport {
   private static final long ROW_STORE_BYTES = 32 << 20;
 
-  final int id;
-  final EmbeddedSqlServer server;
-  final SimulatedEventLoop.OrderedQueue applyQueue;
+  public final int id;
+  public final EmbeddedSqlServer server;
+  public final SimulatedEventLoop.OrderedQueue applyQueue;
 
   /** This node's ends of client and forwarding channels. */
   final List<SimulatedChannel> channels = new ArrayList<>();
@@ -72,7 +72,7 @@ final class SimulatedNode implements NodeContext, DiagnosticTransport {
   }
 
   /** Forgets the coordinator of {@code term}, unless this node knows of a later term. */
-  void endTerm(long term, boolean isQuorumLost) {
+  public void endTerm(long term, boolean isQuorumLost) {
     if (view.term() <= term) {
       stepDown();
       setView(new CoordinatorView(term, NO_COORDINATOR, null, isQuorumLost));

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * The log of one term. Once it is deposed it commits and confirms nothing, but its coordinator does
  * not know that until it is closed.
  */
-final class SimulatedTermLog implements TermLog {
+public final class SimulatedTermLog implements TermLog {
   private record Append(
       long transactionId, EventStatus status, byte[] payload, CompletableFuture<Void> durability) {}
 
@@ -78,7 +78,7 @@ final class SimulatedTermLog implements TermLog {
   }
 
   /** Commits nothing for {@code durationMicros}, as if the quorum's disks had stalled. */
-  void stall(long durationMicros) {
+  public void stall(long durationMicros) {
     resumeMicros = loop.readMicros() + durationMicros;
   }
 
@@ -86,11 +86,11 @@ final class SimulatedTermLog implements TermLog {
     return isDeposed;
   }
 
-  void depose() {
+  public void depose() {
     isDeposed = true;
   }
 
-  int getTailLength() {
+  public int getTailLength() {
     return tail.size();
   }
 
@@ -105,7 +105,7 @@ final class SimulatedTermLog implements TermLog {
     }
   }
 
-  void close() {
+  public void close() {
     isClosed = true;
     List.copyOf(waits).forEach(SimulatedTermLog::fail);
     waits.clear();

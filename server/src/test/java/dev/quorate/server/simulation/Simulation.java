@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One seeded run: clients and faults, and then the checks. */
-final class Simulation {
+public final class Simulation {
   private static final int TRANSACTION_COUNT = 400;
   private static final double[] FAULT_PROBABILITIES = {0, 0.003, 0.01, 0.03};
   private static final long SETTLING_MICROS = 15_000_000;
@@ -27,16 +27,16 @@ final class Simulation {
   final List<TransactionRecord> history = new ArrayList<>();
 
   /** How often each path of local execution was taken, by the name and tags of its counter. */
-  final Map<String, Double> replayCounts = new TreeMap<>();
+  public final Map<String, Double> replayCounts = new TreeMap<>();
 
   private final long seed;
   private final List<String> faults = new ArrayList<>();
 
-  Simulation(long seed) {
+  public Simulation(long seed) {
     this.seed = seed;
   }
 
-  void run(Path directory) throws IOException {
+  public void run(Path directory) throws IOException {
     try (SimulatedCluster cluster =
         new SimulatedCluster(Files.createDirectories(directory), seed)) {
       SimulatedEventLoop loop = cluster.loop;
@@ -60,7 +60,7 @@ final class Simulation {
   }
 
   /** Returns the faults and the transactions. It is the same in each run of a seed. */
-  List<String> getTrace() {
+  public List<String> getTrace() {
     return Stream.concat(faults.stream(), history.stream().map(String::valueOf)).toList();
   }
 

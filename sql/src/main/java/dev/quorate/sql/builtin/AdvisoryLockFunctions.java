@@ -103,7 +103,8 @@ public final class AdvisoryLockFunctions implements Extension {
       ExecutionContext context,
       AdvisoryLocks.Request request,
       Object... arguments) {
-    String result = name.contains("_xact_") ? context.findCompanionResult(name, arguments) : null;
+    String result =
+        name.contains("_xact_") ? context.findForwardedCallResult(name, arguments) : null;
     if (result == null) {
       return variant.operation().run(getLocks(context), context, request);
     }

@@ -1,12 +1,12 @@
 package dev.quorate.sql.builtin;
 
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.table.KeySpace;
-import dev.quorate.sql.table.SideTransactions;
+import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.MemoryBudget;

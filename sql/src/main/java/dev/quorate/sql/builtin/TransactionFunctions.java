@@ -44,7 +44,7 @@ public final class TransactionFunctions implements Extension {
   }
 
   private static long revealId(ExecutionContext context, String functionName) {
-    String result = context.findCompanionResult(functionName);
+    String result = context.findForwardedCallResult(functionName);
     return result == null ? context.getTransaction().revealId() : Long.parseLong(result);
   }
 

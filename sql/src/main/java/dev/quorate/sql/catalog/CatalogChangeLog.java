@@ -2,7 +2,7 @@ package dev.quorate.sql.catalog;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;

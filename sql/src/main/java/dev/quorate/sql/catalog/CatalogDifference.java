@@ -1,7 +1,7 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.catalog.RecordDigests.Digest;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;

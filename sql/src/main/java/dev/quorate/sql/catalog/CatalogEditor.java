@@ -2,10 +2,10 @@ package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.catalog.RecordDigests.Digest;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.table.KeySpace;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;

@@ -2,9 +2,9 @@ package dev.quorate.sql.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
-import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;

@@ -1,6 +1,6 @@
 package dev.quorate.sql.catalog;
 
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.Transaction;
 import java.util.HashSet;
 

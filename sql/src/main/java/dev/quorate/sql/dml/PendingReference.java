@@ -1,9 +1,9 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.DeferredChecks.ChildRow;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
-import dev.quorate.sql.table.KeySpace;
 import dev.quorate.transaction.Key;
 import java.util.HashSet;
 import java.util.Set;

@@ -311,12 +311,16 @@ public final class ExecutionContext implements QueryContext {
     }
   }
 
-  /** Returns the result of one of the {@link CompanionCalls}, or null if the caller must run it. */
-  public @Nullable String findCompanionResult(String functionName, Object... arguments) {
-    CompanionCalls calls = transaction.isReadOnly() ? session.getCompanionCalls() : null;
+  /**
+   * Returns the result of one of the {@link ForwardedFunctionCalls}, or null if the caller must run
+   * it.
+   */
+  public @Nullable String findForwardedCallResult(String functionName, Object... arguments) {
+    ForwardedFunctionCalls calls =
+        transaction.isReadOnly() ? session.getForwardedFunctionCalls() : null;
     return calls == null
         ? null
-        : calls.findResult(new CompanionCalls.Call(functionName, List.of(arguments)));
+        : calls.findResult(new ForwardedFunctionCalls.Call(functionName, List.of(arguments)));
   }
 
   /** Throws 25001 if other statements can share the transaction. */

@@ -43,7 +43,7 @@ public final class SessionState implements TypeContext {
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
   private @Nullable Runnable effectListener;
-  private @Nullable CompanionCalls companionCalls;
+  private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
   private long coordinatorTransactionId;
   private boolean holdsCoordinatorLocks;
   private SessionSettings settings;
@@ -160,12 +160,12 @@ public final class SessionState implements TypeContext {
   }
 
   /** Precedes each statement of a read-only transaction on a replica. */
-  public void setCompanionCalls(@Nullable CompanionCalls calls) {
-    companionCalls = calls;
+  public void setForwardedFunctionCalls(@Nullable ForwardedFunctionCalls calls) {
+    forwardedFunctionCalls = calls;
   }
 
-  @Nullable CompanionCalls getCompanionCalls() {
-    return companionCalls;
+  @Nullable ForwardedFunctionCalls getForwardedFunctionCalls() {
+    return forwardedFunctionCalls;
   }
 
   /** On a replica, returns the ID that the coordinator has given the transaction, or 0. */

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param session the values that outlast the transaction
  * @param current those in force, which include SET LOCAL
  * @param temporaryObjects those in force
- * @param lastingTemporaryObjects those that outlast the transaction
+ * @param sessionScopedTemporaryObjects those that outlast the transaction
  */
 public record SessionSettings(
     Settings initial,
     Settings session,
     Settings current,
     TemporaryObjects temporaryObjects,
-    TemporaryObjects lastingTemporaryObjects,
+    TemporaryObjects sessionScopedTemporaryObjects,
     ConstraintModes constraintModes) {
   /** Returns the settings of a new session of {@code user}. Bad values throw, as in SET. */
   public static SessionSettings create(String user, Map<String, String> startupValues) {
@@ -85,8 +85,9 @@ public record SessionSettings(
   }
 
   public SessionSettings withTemporaryObjects(
-      TemporaryObjects objects, TemporaryObjects lastingObjects) {
-    return new SessionSettings(initial, session, current, objects, lastingObjects, constraintModes);
+      TemporaryObjects objects, TemporaryObjects sessionScopedObjects) {
+    return new SessionSettings(
+        initial, session, current, objects, sessionScopedObjects, constraintModes);
   }
 
   public SessionSettings discardTemporaryObjects() {
@@ -96,7 +97,7 @@ public record SessionSettings(
   /** Sets the constraint modes until the end of the transaction. */
   public SessionSettings withConstraintModes(ConstraintModes modes) {
     return new SessionSettings(
-        initial, session, current, temporaryObjects, lastingTemporaryObjects, modes);
+        initial, session, current, temporaryObjects, sessionScopedTemporaryObjects, modes);
   }
 
   /** Sets {@code transaction_deferrable} until the end of the transaction. */
@@ -135,15 +136,15 @@ public record SessionSettings(
   /** Returns the settings that follow a commit: this instance if nothing ends with it. */
   public SessionSettings dropLocalValues() {
     return current == session
-            && temporaryObjects.equals(lastingTemporaryObjects)
+            && temporaryObjects.equals(sessionScopedTemporaryObjects)
             && constraintModes.equals(ConstraintModes.DEFAULT)
         ? this
         : new SessionSettings(
             initial,
             session,
             session,
-            lastingTemporaryObjects,
-            lastingTemporaryObjects,
+            sessionScopedTemporaryObjects,
+            sessionScopedTemporaryObjects,
             ConstraintModes.DEFAULT);
   }
 
@@ -164,7 +165,7 @@ public record SessionSettings(
         newSession,
         newCurrent,
         temporaryObjects,
-        lastingTemporaryObjects,
+        sessionScopedTemporaryObjects,
         constraintModes);
   }
 

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.codec.KeyColumn;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;

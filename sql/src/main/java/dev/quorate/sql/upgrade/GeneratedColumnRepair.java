@@ -1,11 +1,11 @@
 package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.table.KeySpace;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

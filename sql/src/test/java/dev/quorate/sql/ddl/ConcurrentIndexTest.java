@@ -6,7 +6,7 @@ import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;

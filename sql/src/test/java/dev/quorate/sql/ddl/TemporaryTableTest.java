@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -6,7 +6,7 @@ import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.table.KeySpace;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;

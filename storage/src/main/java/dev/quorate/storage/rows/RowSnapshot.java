@@ -71,7 +71,7 @@ public final class RowSnapshot extends ReferenceCounted {
   public byte @Nullable [] get(byte[] key, DiskPolicy policy) {
     long hash = RowCache.hashKey(key);
     byte[] value = cache.get(hash, key, batchNumber);
-    if (value == null && !store.keyCeilings.isAboveCeiling(key, batchNumber)) {
+    if (value == null && !store.maxKeyCache.isAboveMaxKey(key, batchNumber)) {
       WideRows wideRows = store.wideRows;
       int width = wideRows.getWidth(key);
       wideRows.acquirePermits(width, policy);

@@ -27,7 +27,7 @@ public final class RowStore extends ReferenceCounted {
   private static final long MAX_BUFFER_BYTES = 32 << 20;
 
   final EmptyRanges emptyRanges;
-  final KeyCeilings keyCeilings;
+  final MaxKeyCache maxKeyCache;
   final WideRows wideRows;
   final WritePipeline pipeline;
 
@@ -52,7 +52,7 @@ public final class RowStore extends ReferenceCounted {
     FileIngester ingester =
         new FileIngester(rocksDb, options.getFileOptions(), directory.resolve("ingestion"));
     pipeline = new WritePipeline(rocksDb, ingester, bufferBytes, maxSealedBytes);
-    keyCeilings = new KeyCeilings(rocksDb, pipeline);
+    maxKeyCache = new MaxKeyCache(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
     wideRows = new WideRows(rocksDb, cacheBytes);
     this.options = options;
@@ -95,7 +95,7 @@ public final class RowStore extends ReferenceCounted {
     wideRows.update(batch);
     batch.sort();
     cache.update(batch, ++lastBatchNumber);
-    keyCeilings.update(batch, lastBatchNumber);
+    maxKeyCache.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
     emptyRanges.update(batch, lastBatchNumber);
   }

@@ -197,7 +197,7 @@ class WriteBufferTest {
   }
 
   @Test
-  void stagedWritesUpdateCeilingsEmptyRangesAndDeletedRanges() {
+  void stagedWritesUpdateMaxKeysEmptyRangesAndDeletedRanges() {
     byte[][] keys = new byte[9][];
     Arrays.setAll(keys, index -> new byte[] {1, 0, 0, 0, 1, (byte) index});
     try (RowStore store = RowStore.open(directory, 0)) {

@@ -130,7 +130,7 @@ public final class Coordinator implements AutoCloseable {
    * commit record is already appended, it can never commit. The result fails if the term ends
    * first.
    */
-  public CompletableFuture<Outcome> settle(long transactionId) {
+  public CompletableFuture<Outcome> resolveOutcome(long transactionId) {
     try {
       if (TransactionIds.getTerm(transactionId) < term) {
         // The opening event decided it, so the answer waits for no quorum and no disk write.
@@ -177,7 +177,7 @@ public final class Coordinator implements AutoCloseable {
    * result completes when they are durably reserved, and fails if a schema change may concern the
    * sequence. The sequence's rewind count follows the values unless it is 0.
    */
-  public CompletableFuture<long[]> drawSequenceValues(
+  public CompletableFuture<long[]> allocateSequenceValues(
       LocalTransaction.SequenceDemand demand, long schemaVersion) {
     checkOpen();
     if (demand.count() == 0) {
@@ -199,7 +199,7 @@ public final class Coordinator implements AutoCloseable {
     return barrier == null ? completedFuture(values) : barrier.thenApply(_ -> values);
   }
 
-  /** Returns false if {@link #drawSequenceValues} would read the disk. */
+  /** Returns false if {@link #allocateSequenceValues} would read the disk. */
   public boolean isSequenceCached(long sequenceId) {
     if (sequences.isLoaded(sequenceId)) {
       return true;
@@ -214,7 +214,7 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  /** Reads the disk, so that {@link #drawSequenceValues} need not. */
+  /** Reads the disk, so that {@link #allocateSequenceValues} need not. */
   public void cacheSequence(long sequenceId) {
     sequences.cacheState(sequenceId, DiskPolicy.ALWAYS);
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /**
- * The transaction IDs that {@link Coordinator#settle} has barred from committing. It is
+ * The transaction IDs that {@link Coordinator#resolveOutcome} has barred from committing. It is
  * thread-safe.
  *
  * <p>A fenced ID may not have been used yet. So it leaves the set only once it has expired, after

@@ -86,7 +86,8 @@ class DurabilityTest extends TransactionFixture {
   void fencesSettledTransaction() {
     Transaction late = begin();
     put(late, 1, 0);
-    assertThat(database.getCoordinator().settle(late.revealId()).join()).isEqualTo(Outcome.ABORTED);
+    assertThat(database.getCoordinator().resolveOutcome(late.revealId()).join())
+        .isEqualTo(Outcome.ABORTED);
     assertFails(Reason.TERM_ENDED, () -> late.commit().join());
 
     database.setStalled(true);
@@ -94,7 +95,7 @@ class DurabilityTest extends TransactionFixture {
     put(committing, 2, 0);
     long committingId = committing.revealId();
     committing.commit();
-    CompletableFuture<Outcome> outcome = database.getCoordinator().settle(committingId);
+    CompletableFuture<Outcome> outcome = database.getCoordinator().resolveOutcome(committingId);
     assertThat(outcome).isNotDone();
     database.setStalled(false);
     assertThat(outcome.join()).isEqualTo(Outcome.COMMITTED);
@@ -109,8 +110,8 @@ class DurabilityTest extends TransactionFixture {
     Transaction fenced = begin();
     put(fenced, 2, 0);
     long unusedId = coordinator.reserveTransactionIds(1);
-    coordinator.settle(fenced.revealId()).join();
-    coordinator.settle(unusedId).join();
+    coordinator.resolveOutcome(fenced.revealId()).join();
+    coordinator.resolveOutcome(unusedId).join();
 
     database.advanceUptime(1);
     assertThat(coordinator.fencedIds.size()).isEqualTo(2);

@@ -1,0 +1,190 @@
+package dev.quorate.server.bootstrap;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.quorate.server.CloseStack;
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.NodeConfig;
+import dev.quorate.server.NodeContext;
+import dev.quorate.server.admin.Administration;
+import dev.quorate.server.diagnostics.DiagnosticTransport;
+import dev.quorate.server.loops.LoopCounts;
+import dev.quorate.server.loops.SharedLoopGroup;
+import dev.quorate.server.peer.ChannelKind;
+import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.server.session.SqlServer;
+import dev.quorate.server.upgrade.ClusterUpgrader;
+import dev.quorate.server.upgrade.DataMigrator;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.transaction.engine.Database;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One run of a node's replica and SQL listener, from opening the storage to closing it. */
+final class NodeRuntime implements NodeContext, AutoCloseable {
+  private final NodeConfig config;
+  private final MeterRegistry registry;
+  private final CloseStack resources;
+  private final LocalReplica replica;
+  private final Administration administration;
+  private final EventLoopGroup sqlLoops;
+
+  private NodeRuntime(
+      NodeConfig config,
+      DataDirectory directory,
+      MeterRegistry registry,
+      LocalReplica replica,
+      CloseStack resources) {
+    this.config = config;
+    this.registry = registry;
+    this.replica = replica;
+    this.resources = resources;
+    administration =
+        resources.add(new Administration(config.nodeId(), directory, replica, registry));
+    sqlLoops =
+        SharedLoopGroup.start(
+            Integer.getInteger(
+                "quorate.sqlThreads",
+                LoopCounts.chooseDefault(
+                    Runtime.getRuntime().availableProcessors(), config.cluster(), config.nodeId())),
+            new DefaultThreadFactory("sql", true));
+    resources.addAction(
+        () -> sqlLoops.shutdownGracefully(0, 2_000, MILLISECONDS).syncUninterruptibly());
+  }
+
+  static NodeRuntime start(
+      NodeConfig config,
+      DataDirectory directory,
+      PrometheusMeterRegistry registry,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
+    CloseStack resources = new CloseStack();
+    try {
+      directory.clearTemporaryDirectory();
+      LocalReplica replica =
+          new LocalReplica(config, directory, registry, failureHandler, resources);
+      NodeRuntime runtime = new NodeRuntime(config, directory, registry, replica, resources);
+      SqlServer server =
+          resources.add(
+              SqlServer.start(runtime, List.of(runtime.administration.createExtension())));
+      registry.getPrometheusRegistry().register(server.getDiagnostics());
+      resources.addAction(
+          () -> registry.getPrometheusRegistry().unregister(server.getDiagnostics()));
+      ClusterUpgrader upgrader = resources.add(new ClusterUpgrader(replica, server.getEngine()));
+      DataMigrator migrator = resources.add(new DataMigrator(replica, server.getEngine()));
+      replica.start();
+      upgrader.start();
+      migrator.start();
+      return runtime;
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  LocalReplica getReplica() {
+    return replica;
+  }
+
+  void leaveCoordinatorRole() {
+    administration.leaveCoordinatorRole();
+  }
+
+  @Override
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  @Override
+  public Database getDatabase() {
+    return replica.getDatabase();
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return registry;
+  }
+
+  @Override
+  public EventLoopGroup getEventLoopGroup() {
+    return sqlLoops;
+  }
+
+  @Override
+  public CoordinatorView getCoordinatorView() {
+    return replica.getTracker().getView();
+  }
+
+  @Override
+  public DiagnosticTransport getDiagnosticTransport() {
+    return administration.getDiagnosticTransport();
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return replica.isDiskStalled();
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return replica.isIsolated();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return replica.getClusterVersion();
+  }
+
+  @Override
+  public CompletableFuture<?> getVersionBarrier() {
+    return replica.getVersionBarrier();
+  }
+
+  @Override
+  public void addCoordinatorListener(Consumer<CoordinatorView> listener) {
+    replica.getTracker().addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<Channel> openForwardingChannel(
+      int peerId, EventLoop eventLoop, Consumer<Channel> initializer) {
+    return replica
+        .getEndpoint()
+        .openChannel(
+            peerId,
+            ChannelKind.FORWARDING,
+            eventLoop,
+            (hello, channel) -> {
+              channel.attr(SUPPORTED_VERSION).set(hello.supportedVersion());
+              initializer.accept(channel);
+            });
+  }
+
+  @Override
+  public void setForwardingAcceptor(ForwardingAcceptor acceptor) {
+    replica
+        .getEndpoint()
+        .setAcceptor(
+            ChannelKind.FORWARDING,
+            sqlLoops,
+            (hello, channel) -> {
+              channel.attr(SUPPORTED_VERSION).set(hello.supportedVersion());
+              acceptor.acceptChannel(hello.senderId(), channel);
+            });
+  }
+
+  @Override
+  public void close() {
+    replica.stopProtocol();
+    resources.close();
+  }
+}

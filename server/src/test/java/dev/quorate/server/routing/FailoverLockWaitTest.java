@@ -1,0 +1,196 @@
+package dev.quorate.server.routing;
+
+import static dev.quorate.server.session.TestCluster.COORDINATOR;
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.assertSqlState;
+import static dev.quorate.server.session.TestCluster.execute;
+import static dev.quorate.server.session.TestCluster.queryValue;
+import static dev.quorate.server.session.TestCluster.startInBackground;
+import static dev.quorate.server.session.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.server.NodeConfig;
+import dev.quorate.server.session.TestCluster;
+import dev.quorate.server.session.WireClient;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The holder of a lock is slow just after a failover. */
+@Timeout(60)
+class FailoverLockWaitTest {
+  private static final int BACKLOG_CLIENT_COUNT = 1_000;
+  private static final String UPDATE = "UPDATE t SET v = v + 1 WHERE k = 1";
+
+  private final List<AutoCloseable> clients = new ArrayList<>();
+  private TestCluster cluster;
+  private Connection holder;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, NodeConfig.Secrets.NONE, 2 * BACKLOG_CLIENT_COUNT);
+    holder = connect(FOLLOWER);
+    execute(
+        holder,
+        "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT generate_series(1, 2000), 0");
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    for (AutoCloseable client : clients) {
+      client.close();
+    }
+    cluster.close();
+  }
+
+  @Test
+  void writesInTheBacklogAreRefusedWithoutEffect() throws Exception {
+    failOverUnderClients(BACKLOG_CLIENT_COUNT);
+    execute(holder, "BEGIN; SELECT pg_advisory_xact_lock(1); SELECT FROM t WHERE k = 1 FOR UPDATE");
+    Future<?> advisoryWait = startStatement(FOLLOWER, "SELECT pg_advisory_xact_lock(1)");
+    List<Future<?>> writes = new ArrayList<>();
+    for (int nodeId : List.of(COORDINATOR, FOLLOWER)) {
+      for (String sql :
+          List.of(
+              UPDATE,
+              "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO t VALUES (%d, 1); %s"
+                  .formatted(-nodeId, UPDATE),
+              "SET quorate.local_execution = always; BEGIN; " + UPDATE + "; COMMIT",
+              "UPDATE t SET v = v + 1")) {
+        writes.add(startStatement(nodeId, sql));
+      }
+    }
+
+    for (Future<?> write : writes) {
+      assertSqlState("40001", () -> write.get(10, TimeUnit.SECONDS));
+    }
+    assertThat(advisoryWait).isNotDone();
+    execute(holder, "COMMIT");
+    advisoryWait.get();
+    execute(holder, UPDATE);
+    assertThat(queryValue(holder, "SELECT sum(v) FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void concurrentIndexBuildWaitsForTheHolder() throws Exception {
+    failOverUnderClients(BACKLOG_CLIENT_COUNT);
+    execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    Future<?> build = startStatement(FOLLOWER, "CREATE INDEX CONCURRENTLY t_v ON t (v)");
+    // The build twice waits for the table's earlier writers, and only then for a row.
+    Connection other = connect(FOLLOWER);
+    String lockWaits = "SELECT count(*) FROM quorate_activity WHERE wait_event_type = 'Lock'";
+    waitUntil(() -> queryValue(other, lockWaits).equals("1"));
+    execute(other, "BEGIN; SELECT FROM t WHERE k = 2 FOR UPDATE");
+    execute(holder, "COMMIT");
+    waitUntil(() -> queryValue(holder, "SELECT count(to_regclass('t_v'))").equals("1"));
+    execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    execute(other, "COMMIT");
+
+    assertThatThrownBy(() -> build.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    execute(holder, "COMMIT");
+    build.get();
+  }
+
+  @Test
+  void writeAfterASmallFailoverWaitsForTheHolder() throws Exception {
+    failOverUnderClients(10);
+    execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    Future<?> write = startStatement(FOLLOWER, UPDATE);
+
+    assertThatThrownBy(() -> write.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    execute(holder, "COMMIT");
+    write.get();
+  }
+
+  @Test
+  @ExpectedToFail("The deadline omits the time that a request is unread in its socket")
+  void deadlineCountsFromTheArrivalInTheSocket() throws Exception {
+    failOverUnderClients(BACKLOG_CLIENT_COUNT);
+    execute(connect(COORDINATOR), "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    Connection writer = connect(COORDINATOR);
+    cluster
+        .getNode(COORDINATOR)
+        .pauseUntil(
+            new CompletableFuture<>().completeOnTimeout(true, 1_500, TimeUnit.MILLISECONDS));
+
+    assertEndsWithinThreeSeconds(startInBackground(() -> execute(writer, UPDATE)));
+  }
+
+  @Test
+  @ExpectedToFail("After a small failover, the waits for successive holders of a row add up")
+  void chainOfHoldersEndsWithinThreeSeconds() throws Exception {
+    failOverUnderClients(10);
+    for (int count = 1; count <= 3; count++) {
+      startStatement(FOLLOWER, "SELECT FROM t WHERE k = 1 FOR UPDATE; SELECT pg_sleep(1.3)");
+    }
+    waitUntil(() ->
+        queryValue(holder, "SELECT count(*) FROM quorate_activity WHERE wait_event = 'tuple'")
+            .equals("2"));
+
+    assertEndsWithinThreeSeconds(startStatement(FOLLOWER, UPDATE));
+  }
+
+  @Test
+  @ExpectedToFail("All schema changes take one lock")
+  void schemaChangeDoesNotWaitForAnUnrelatedOne() throws Exception {
+    execute(holder, "BEGIN; CREATE TABLE first_table (k int)");
+
+    assertEndsWithinThreeSeconds(startStatement(FOLLOWER, "CREATE TABLE second_table (k int)"));
+  }
+
+  private static void assertEndsWithinThreeSeconds(Future<?> write) throws Exception {
+    try {
+      write.get(3, TimeUnit.SECONDS);
+    } catch (ExecutionException refusal) {
+      assertThat(refusal).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+  }
+
+  /** Each client has a write that waits through the election. */
+  private void failOverUnderClients(int clientCount) throws Exception {
+    List<WireClient> writers = new ArrayList<>();
+    for (int index = 0; index < clientCount; index++) {
+      writers.add(new WireClient(cluster.getPort(FOLLOWER)));
+    }
+    clients.addAll(writers);
+    cluster.announceElection(false);
+    cluster.getNode(FOLLOWER).closeForwardingChannels();
+    cluster.database.restartTerm();
+    for (WireClient writer : writers) {
+      writer.add('Q', "DELETE FROM t WHERE k = 0").flush();
+    }
+    String query =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ '^DEL'";
+    waitUntil(() -> Integer.parseInt(queryValue(holder, query)) == clientCount);
+    Thread.sleep(300);
+    cluster.announceCoordinator(COORDINATOR);
+    for (WireClient writer : writers) {
+      writer.readUntil('Z');
+    }
+  }
+
+  private Future<?> startStatement(int nodeId, String sql) throws SQLException {
+    Connection connection = connect(nodeId);
+    return startInBackground(() -> execute(connection, sql));
+  }
+
+  private Connection connect(int nodeId) throws SQLException {
+    Connection connection = cluster.connect(nodeId);
+    clients.add(connection);
+    return connection;
+  }
+}

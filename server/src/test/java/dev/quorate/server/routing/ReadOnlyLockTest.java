@@ -1,0 +1,207 @@
+package dev.quorate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.simulation.ClientConnection;
+import dev.quorate.server.simulation.ScriptedClusterTest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A READ ONLY transaction that has begun on a replica can still take an ID and advisory locks. */
+class ReadOnlyLockTest extends ScriptedClusterTest {
+  private static final String BEGIN = "BEGIN READ ONLY; TABLE item";
+  private static final String LOCK = "SELECT pg_try_advisory_xact_lock(1)";
+  private static final String GRANTED = "D(t) C(SELECT 1)";
+
+  private ClientConnection session;
+
+  @BeforeEach
+  void createItem() {
+    session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT 1 AS id; CREATE SEQUENCE s");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, COMMIT", "3, COMMIT", "3, ROLLBACK"})
+  void lockLastsUntilTheEndAndKeepsTheSnapshot(int nodeId, String endSql) {
+    session = connect(nodeId);
+    session.query(BEGIN);
+    queryInOtherSession("UPDATE item SET id = 2");
+    assertThat(session.query(LOCK)).isEqualTo(GRANTED);
+    assertThat(session.query("SELECT txid_current()"))
+        .startsWith("D(")
+        .isEqualTo(session.query("SELECT txid_current()"));
+    assertThat(session.query("TABLE item")).startsWith("D(1)");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+    assertThat(session.query(endSql)).isEqualTo("C(" + endSql + ")");
+    assertThat(session.query("TABLE item")).startsWith("D(2)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void rollbackToASavepointReleasesOnlyLaterLocks() {
+    session.query(BEGIN + "; SAVEPOINT a; " + LOCK + "; SAVEPOINT b; ROLLBACK TO b");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+    session.query("ROLLBACK TO a");
+    assertThat(queryInOtherSession(LOCK)).isEqualTo(GRANTED);
+    assertThat(session.query("SELECT nextval('s')")).isEqualTo("E(25006)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TABLE item", "COMMIT"})
+  void lossOfTheLockFailsTheTransaction(String sql) {
+    assertThat(session.query(BEGIN + "; " + LOCK)).isEqualTo(GRANTED);
+    failOver(false);
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT pg_sequence_last_value('s')", "SELECT pg_advisory_unlock_all()"})
+  void transactionWithoutALockOrAnIdSurvivesAFailover(String sql) {
+    assertThat(session.query(BEGIN + "; " + sql)).endsWith("C(SELECT 1)");
+    failOver(false);
+    assertThat(session.query("TABLE item; " + sql + "; COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @Test
+  void replicaKnowsTheAssignedId() {
+    String idReply = session.query(BEGIN + "; SELECT txid_current()");
+    assertThat(session.query("SELECT txid_current_if_assigned() FROM item")).isEqualTo(idReply);
+    assertThat(session.query("COMMIT; SELECT txid_current_if_assigned() IS NULL"))
+        .startsWith("D(t)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SERIALIZABLE, SELECT pg_advisory_unlock(id) FROM item, E(25006)",
+    "SERIALIZABLE, SELECT pg_advisory_unlock_all() FROM item, E(25006)",
+    "SERIALIZABLE, TABLE unlocked, E(25006)",
+    "READ COMMITTED, TABLE unlocked, D(t)"
+  })
+  void unlockReachesTheCoordinatorOrFails(String isolation, String sql, String expectedReply) {
+    session.query("CREATE VIEW unlocked AS SELECT pg_advisory_unlock(1)");
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
+    session.query("SELECT pg_advisory_lock(1)");
+    assertThat(session.query(sql)).startsWith(expectedReply);
+  }
+
+  @Test
+  void queryOfATableCanLock() {
+    assertThat(session.query(BEGIN + "; " + LOCK + " FROM item")).isEqualTo(GRANTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void queryLocksTheRowsOfItsSnapshot(int nodeId) {
+    String claim = "SELECT id FROM item WHERE pg_try_advisory_xact_lock(-7, id) LIMIT 1";
+    ClientConnection holder = connect(2);
+    holder.query("INSERT INTO item VALUES (2), (3)");
+    holder.query("BEGIN; " + claim);
+    session = connect(nodeId);
+    session.query(BEGIN);
+    queryInOtherSession("DELETE FROM item");
+
+    assertThat(session.query(claim)).isEqualTo("D(2) C(SELECT 1)");
+    String lockAll = "SELECT pg_try_advisory_xact_lock(-7, generate_series(1, 3))";
+    assertThat(queryInOtherSession(lockAll)).startsWith("D(f) D(f) D(t)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(queryInOtherSession(lockAll)).startsWith("D(f) D(t) D(t)");
+  }
+
+  @Test
+  void queryOfATableWaitsForItsLock() {
+    ClientConnection holder = connect(2);
+    holder.query("BEGIN; " + LOCK);
+    session.query(BEGIN);
+    var pending = session.sendQuery("SELECT id, pg_advisory_xact_lock_shared(id) FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(pending).isNotDone();
+    holder.query("COMMIT");
+    assertThat(session.awaitLastReply(pending)).isEqualTo("D(1,) C(SELECT 1)");
+
+    failOver(false);
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SERIALIZABLE, END",
+    "READ COMMITTED, END",
+    "SERIALIZABLE, EXCEPTION WHEN OTHERS THEN NULL; END"
+  })
+  void doBlockCanLock(String isolation, String endSql) {
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
+    assertThat(
+            session.query("DO 'BEGIN PERFORM pg_advisory_xact_lock(id) FROM item; " + endSql + "'"))
+        .isEqualTo("C(DO)");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+    assertThat(session.query("DO 'BEGIN DELETE FROM item; END'")).isEqualTo("E(25006)");
+    cluster.assertIdle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock", "pg_advisory_lock"})
+  void readCommittedReaderSeesTheCommitOfThePreviousHolder(String functionName) {
+    ClientConnection holder = connect(1);
+    holder.query("BEGIN; " + LOCK + "; UPDATE item SET id = 2");
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL READ COMMITTED; TABLE item");
+    cluster.getTermLog().stall(10 * REQUEST_MICROS);
+    var commit = holder.sendQuery("COMMIT");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(commit).isNotDone();
+
+    session.query("SELECT " + functionName + "(1)");
+    assertThat(session.query("DO 'BEGIN PERFORM 1 / (id - 1) FROM item; END'")).isEqualTo("C(DO)");
+    assertThat(session.query("TABLE item")).startsWith("D(2)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERIALIZABLE, D(1)", "READ COMMITTED, D(2)"})
+  void tableCanBeLockedAfterAQuery(String isolation, String expectedRow) {
+    session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
+    queryInOtherSession("UPDATE item SET id = 2");
+    assertThat(session.query("LOCK item IN SHARE MODE")).isEqualTo("C(LOCK TABLE)");
+    assertThat(session.query("TABLE item")).startsWith(expectedRow);
+    ClientConnection writer = connect(2);
+    var pending = writer.sendQuery("DELETE FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(pending).isNotDone();
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(writer.awaitLastReply(pending)).isEqualTo("C(DELETE 1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TABLE item", "COMMIT"})
+  void lossOfATableLockFailsTheTransaction(String sql) {
+    assertThat(session.query(BEGIN + "; LOCK item IN SHARE MODE")).isEqualTo("C(LOCK TABLE)");
+    failOver(false);
+    assertThat(queryInOtherSession("DELETE FROM item")).isEqualTo("C(DELETE 1)");
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void queryOfATableCanTakeTheId() {
+    assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))
+        .startsWith("D(")
+        .isEqualTo(session.query("SELECT txid_current()"));
+  }
+
+  @Test
+  void queryWithTooManyLocksFailsAndKeepsNone() {
+    session.query(BEGIN);
+    assertThat(
+            session.query("SELECT pg_advisory_xact_lock(n) FROM item, generate_series(1, 101) n"))
+        .isEqualTo("E(25006)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryOfATableCanTakeASessionLock() {
+    assertThat(session.query(BEGIN + "; SELECT pg_try_advisory_lock(id) FROM item"))
+        .isEqualTo(GRANTED);
+  }
+}

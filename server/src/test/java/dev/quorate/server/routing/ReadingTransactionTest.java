@@ -1,0 +1,177 @@
+package dev.quorate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.simulation.ClientConnection;
+import dev.quorate.server.simulation.ScriptedClusterTest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A transaction that is not declared READ ONLY, and has only read so far. */
+class ReadingTransactionTest extends ScriptedClusterTest {
+  private static final String SUM = "SELECT sum(balance) FROM account";
+  private static final String UPDATE = "UPDATE account SET balance = 2 WHERE id = 1";
+
+  private ClientConnection session;
+
+  @BeforeEach
+  void createTable() {
+    session = connect(FOLLOWER);
+    session.query(
+        """
+        CREATE TABLE account (id serial PRIMARY KEY, balance int);
+        INSERT INTO account (balance) SELECT 1 FROM generate_series(1, 1000)
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SUM, "TABLE account"})
+  void longReadKeepsItsSnapshotThroughAFailover(String query) {
+    String result = session.query("BEGIN; " + query);
+    queryInOtherSession(UPDATE);
+    failOver(true);
+
+    assertThat(session.query(query)).isEqualTo(result);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @Test
+  @ExpectedToFail("A result of over 256 KB moves the transaction to the coordinator")
+  void streamedReadKeepsItsSnapshotThroughAFailover() {
+    session.query("BEGIN; SELECT repeat('x', 1000) FROM account");
+    failOver(true);
+
+    assertThat(session.query(SUM)).startsWith("D(1000)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, C(COMMIT)", UPDATE + ", E(40001)"})
+  void writeAfterALongReadValidatesIt(String concurrentSql, String expectedReply) {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(concurrentSql);
+
+    assertThat(session.query("UPDATE account SET balance = 0 WHERE id = 2; COMMIT"))
+        .isEqualTo(expectedReply);
+  }
+
+  @Test
+  void writeWithATimeoutRepeatsNoLongRead() {
+    session.query("SET statement_timeout = '1min'; BEGIN; " + SUM + "; " + SUM);
+    var replayedSteps =
+        cluster.getCoordinatorNode().server.getExecutionServices().replayCounters().executedSteps();
+    double earlierCount = replayedSteps.count();
+
+    assertThat(session.query(UPDATE + "; COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(replayedSteps.count()).isEqualTo(earlierCount);
+  }
+
+  @Test
+  void staleSnapshotReadsTheExactPositionOfASequence() {
+    String query = "SELECT last_value, is_called FROM counter";
+    session.query("CREATE SEQUENCE counter");
+    session.query("BEGIN; SELECT balance FROM account WHERE id = 1");
+    queryInOtherSession(UPDATE);
+
+    assertThat(session.query(query)).startsWith("D(1,f)");
+    queryInOtherSession("SELECT nextval('counter'), nextval('counter')");
+    assertThat(session.query(query)).startsWith("D(2,t)");
+    assertThat(session.query("SELECT nextval('counter')")).startsWith("D(3)");
+    assertThat(session.query(query)).startsWith("D(3,t)");
+    assertThat(session.query(UPDATE)).isEqualTo("E(40001)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT txid_current()",
+        "SELECT nextval('account_id_seq')",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "DO $$ BEGIN PERFORM 1 FROM account; END $$"
+      })
+  void statementThatWritesNoRowsKeepsAStaleSnapshot(String sql) {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    assertThat(session.query(sql + "; " + SUM)).startsWith("D(1000)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, C(COMMIT)", "INSERT INTO account (balance) VALUES (0), E(40001)"})
+  void secondAdvisoryLockKeepsAStaleSnapshot(String lastSql, String expectedReply) {
+    session.query("BEGIN; " + SUM + "; SELECT pg_advisory_xact_lock(1)");
+    queryInOtherSession(UPDATE);
+
+    assertThat(session.query("SELECT pg_advisory_xact_lock(2); " + SUM)).startsWith("D(1000)");
+    assertThat(queryInOtherSession("SELECT pg_try_advisory_xact_lock(2)")).startsWith("D(f)");
+    assertThat(session.query(lastSql + "; COMMIT")).isEqualTo(expectedReply);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, C(COMMIT)",
+    "SELECT pg_advisory_xact_lock(1), E(40001)",
+    "TABLE advisory_lock, E(40001)",
+    "TABLE row_lock, E(40001)",
+    "TABLE transaction_id, E(40001)",
+    "TABLE idempotency_key, E(40001)",
+    "DELETE FROM account WHERE id = 2, E(40001)"
+  })
+  void lostCommitSucceedsOnlyWithoutWritesAndLocks(String sql, String expectedReply) {
+    session.query(
+        """
+        CREATE VIEW advisory_lock AS SELECT pg_try_advisory_xact_lock(1);
+        CREATE VIEW row_lock AS SELECT id FROM account WHERE id = 2 FOR UPDATE;
+        CREATE VIEW transaction_id AS SELECT txid_current();
+        CREATE VIEW idempotency_key AS SELECT quorate_set_idempotency_key('key') IS NULL;
+        SET quorate.local_execution = off
+        """);
+    assertThat(session.query("BEGIN; " + sql + "; " + SUM)).startsWith("D(");
+    queryInOtherSession(UPDATE);
+    failOver(true);
+
+    assertThat(session.query("COMMIT")).isEqualTo(expectedReply);
+    cluster.assertIdle();
+  }
+
+  @Test
+  void queryOfATableCanLockAfterAStaleRead() {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    assertThat(session.query("SELECT pg_try_advisory_xact_lock(id) FROM account WHERE id = 2"))
+        .startsWith("D(t)");
+    assertThat(queryInOtherSession("SELECT pg_try_advisory_xact_lock(2)")).startsWith("D(f)");
+    assertThat(session.query(SUM)).startsWith("D(1000)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryOfATableCanDrawAfterAStaleRead() {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    assertThat(session.query("SELECT nextval('account_id_seq') FROM account WHERE id = 2"))
+        .startsWith("D(1001)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UPDATE,
+        "SELECT quorate_set_idempotency_key('key')",
+        "SELECT quorate_set_idempotency_key('key') FROM account WHERE id = 2",
+        "SELECT pg_advisory_xact_lock(id) FROM account WHERE id = 2 FOR UPDATE",
+        "DO $$ BEGIN " + UPDATE + "; EXCEPTION WHEN OTHERS THEN NULL; END $$"
+      })
+  void writeFailsOnAStaleSnapshot(String sql) {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    session.query("SELECT pg_sleep(0)");
+    assertThat(session.query(sql)).isEqualTo("E(40001)");
+  }
+}

@@ -1,0 +1,49 @@
+package dev.quorate.server.routing;
+
+import static dev.quorate.server.session.TestCluster.COORDINATOR;
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static dev.quorate.server.session.TestCluster.execute;
+import static dev.quorate.server.session.TestCluster.startInBackground;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.session.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class WholeTableWriteTest {
+  /** It makes each attempt long enough for an insert to commit meanwhile. */
+  private static final String SLOW_CONDITION = " WHERE id <> 1 OR pg_sleep(0.05)::text = ''";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE item SET weight = 1", "DELETE FROM item"})
+  void autocommitWriteSucceedsBesideSteadyInserts(String sql, @TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        Connection inserter = cluster.connect(COORDINATOR);
+        Connection writer = cluster.connect(FOLLOWER)) {
+      execute(writer, "CREATE TABLE item (id serial PRIMARY KEY, weight int)");
+      execute(writer, "INSERT INTO item DEFAULT VALUES");
+      AtomicBoolean isStopped = new AtomicBoolean();
+      Future<?> inserts =
+          startInBackground(() -> {
+            while (!isStopped.get()) {
+              execute(inserter, "INSERT INTO item DEFAULT VALUES");
+            }
+            return null;
+          });
+      try {
+        assertThat(execute(writer, sql + SLOW_CONDITION)).isPositive();
+      } finally {
+        isStopped.set(true);
+        inserts.get();
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.quorate.sql.codec;
+
+import dev.quorate.transaction.ExpiringKeys;
+import java.nio.ByteBuffer;
+
+/** The regions of the key space. Every key starts with its region's byte and a 4-byte ID. */
+public enum KeySpace {
+  /** Rows and index entries, by storage ID. */
+  DATA(1),
+  /** Catalog objects, by OID. */
+  CATALOG(2),
+  /** Comments, by the OID of their object. */
+  COMMENT(3),
+  /** Storage IDs that a build is filling and no catalog refers to yet. */
+  PENDING_STORAGE(4),
+  /** Keys that are only ever locked. */
+  ADVISORY_LOCK(5),
+  IDEMPOTENCY(ExpiringKeys.MARKER),
+  /** The storage IDs of temporary objects, by the process ID of their session. */
+  TEMPORARY_STORAGE(7),
+  /** The recent schema changes, by their index in a ring. */
+  CATALOG_CHANGE(8);
+
+  public static final int PREFIX_LENGTH = 5;
+
+  private final byte marker;
+
+  KeySpace(int marker) {
+    this.marker = (byte) marker;
+  }
+
+  /** Returns the prefix of the keys of {@code id}. Those of {@code id + 1} follow them. */
+  public byte[] getPrefix(int id) {
+    return ByteBuffer.allocate(PREFIX_LENGTH).put(marker).putInt(id).array();
+  }
+
+  /** Returns the exclusive end of this region. */
+  public byte[] getEnd() {
+    return getPrefix(-1);
+  }
+
+  public boolean contains(byte[] key) {
+    return key[0] == marker;
+  }
+
+  public static int getId(byte[] key) {
+    return ByteBuffer.wrap(key).getInt(1);
+  }
+}

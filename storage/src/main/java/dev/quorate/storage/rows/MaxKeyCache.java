@@ -1,0 +1,104 @@
+package dev.quorate.storage.rows;
+
+import static dev.quorate.storage.rows.Keys.TABLE_PREFIX_BYTES;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+
+/**
+ * An upper bound on the keys of each table and index that is being written. Most inserts have a key
+ * above it, so their uniqueness check needs no lookup. See journal/throughput.md.
+ */
+final class MaxKeyCache {
+  /** Bounds the writer's search for a table's last key. Past it, the table gets no maximum key. */
+  private static final int MAX_SKIPPED_KEY_COUNT = 10_000;
+
+  private static final int MAX_ENTRY_COUNT = 65_536;
+
+  /** No snapshot from {@code batchNumber} on has a key of the table above {@code key}. */
+  private record MaxKey(long batchNumber, byte @Nullable [] key) {}
+
+  private final RocksDB rocksDb;
+  private final WritePipeline pipeline;
+  private final Map<Long, MaxKey> maxKeysByPrefix = new ConcurrentHashMap<>();
+
+  MaxKeyCache(RocksDB rocksDb, WritePipeline pipeline) {
+    this.pipeline = pipeline;
+    this.rocksDb = rocksDb;
+  }
+
+  /** Returns true only if the snapshot at {@code batchNumber} lacks {@code key}. */
+  boolean isAboveMaxKey(byte[] key, long batchNumber) {
+    MaxKey maxKey =
+        key.length < TABLE_PREFIX_BYTES ? null : maxKeysByPrefix.get(Keys.getTablePrefix(key));
+    return maxKey != null && maxKey.batchNumber() <= batchNumber && isAbove(key, maxKey);
+  }
+
+  /** Raises the maximum keys to cover {@code batch}, which is sorted, before it becomes visible. */
+  void update(RowBatch batch, long batchNumber) {
+    if (batch.hasRangeDeletion() || maxKeysByPrefix.size() > MAX_ENTRY_COUNT) {
+      // Dropped tables would otherwise keep their entries.
+      maxKeysByPrefix.clear();
+    }
+    batch.forEachLastPutOfTable(key -> {
+      long prefix = Keys.getTablePrefix(key);
+      MaxKey maxKey = maxKeysByPrefix.computeIfAbsent(prefix, _ -> readMaxKey(prefix, batchNumber));
+      if (isAbove(key, maxKey)) {
+        maxKeysByPrefix.put(prefix, new MaxKey(maxKey.batchNumber(), key));
+      }
+    });
+  }
+
+  private MaxKey readMaxKey(long prefix, long batchNumber) {
+    byte[] start = Keys.encodeTablePrefix(prefix);
+    byte[] end = Keys.encodeTablePrefix(prefix + 1);
+    if (Arrays.compareUnsigned(start, end) > 0) {
+      return new MaxKey(batchNumber, null);
+    }
+    // The buffer is read first, so that a key that drains meanwhile is found in RocksDB.
+    SortedRun[] runs = pipeline.getRuns();
+    RunCursor buffered = new RunCursor(runs, start, end, true);
+    try (Slice lowerBound = new Slice(start);
+        Slice upperBound = new Slice(end);
+        ReadOptions options =
+            new ReadOptions()
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound)
+                .setMaxSkippableInternalKeys(MAX_SKIPPED_KEY_COUNT);
+        RocksIterator iterator = rocksDb.newIterator(options)) {
+      // RocksDB searches backward past the lower bound, through every dropped table before it.
+      if (!isEmpty(iterator)) {
+        iterator.seekToLast();
+        iterator.status();
+      }
+      byte[] storedKey = iterator.isValid() ? iterator.key() : start;
+      boolean isBufferedHigher = buffered.hasEntry() && buffered.compareTo(runs, storedKey) < 0;
+      return new MaxKey(batchNumber, isBufferedHigher ? buffered.getKey(runs) : storedKey);
+    } catch (RocksDBException e) {
+      // The search met too many tombstones, or damage that a reader of those keys will report.
+      return new MaxKey(batchNumber, null);
+    }
+  }
+
+  private static boolean isEmpty(RocksIterator iterator) {
+    iterator.seekToFirst();
+    try {
+      iterator.status();
+      return !iterator.isValid();
+    } catch (RocksDBException _) {
+      // The table starts with many tombstones, as a queue does.
+      return false;
+    }
+  }
+
+  private static boolean isAbove(byte[] key, MaxKey maxKey) {
+    return maxKey.key() != null && Arrays.compareUnsigned(key, maxKey.key()) > 0;
+  }
+}

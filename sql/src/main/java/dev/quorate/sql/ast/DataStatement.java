@@ -16,10 +16,12 @@ public sealed interface DataStatement extends Statement
   record TargetColumn(String name, List<Expr> subscripts, Position position) {}
 
   /**
-   * {@code column = value}. The parser splits {@code (a, b) = (x, y)} into single assignments, so
-   * there are several {@code columns} only when {@code value} is an {@link Expr.ScalarSubquery}.
+   * {@code column = value}, or {@code (columns) = value}.
+   *
+   * @param assignsFields whether {@code value} is an {@link Expr.Row} with a field for each column.
+   *     Otherwise there are several {@code columns} only for an {@link Expr.ScalarSubquery}.
    */
-  record Assignment(List<TargetColumn> columns, Expr value) {}
+  record Assignment(List<TargetColumn> columns, Expr value, boolean assignsFields) {}
 
   enum Overriding {
     NONE,

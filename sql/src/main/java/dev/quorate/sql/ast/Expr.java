@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Expr {
   Position position();
 
+  /** Returns whether this is {@code t.*} or {@code (row).*}, which a list expands to its columns. */
+  default boolean expandsInList() {
+    return this instanceof Star || (this instanceof FieldSelect select && select.field() == null);
+  }
+
   enum LiteralKind {
     /** Digits with an optional minus sign, of any magnitude. */
     INTEGER,

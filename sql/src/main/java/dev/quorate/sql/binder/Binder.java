@@ -150,13 +150,33 @@ public final class Binder {
 
   /** Binds a value that is stored in {@code target}. */
   public Scalar bindAssignment(Expr expr, Scope scope, Clause clause, Column target) {
-    Scalar value = new ExpressionBinder(scope, clause).bind(expr);
+    return bindAssignment(AssignedValue.of(expr), scope, clause, target);
+  }
+
+  public Scalar bindAssignment(AssignedValue assigned, Scope scope, Clause clause, Column target) {
+    Expr expr = assigned.source();
+    Scalar value = assigned.expansion() != null ? assigned.expansion() : new ExpressionBinder(scope, clause).bind(expr);
     String description = clause == Clause.DEFAULT ? "default expression" : "expression";
     try {
       return compile(statement.coercions.coerceAssignment(value, target, description), clause);
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
     }
+  }
+
+  /** Returns one value for each element of {@code row}, or for each of its columns if a star. */
+  public List<AssignedValue> expandStars(List<Expr> row, Scope scope, Clause clause) {
+    List<AssignedValue> values = new ArrayList<>(row.size());
+    for (Expr element : row) {
+      if (element.expandsInList()) {
+        for (BoundColumn column : new ExpressionBinder(scope, clause).bindColumns(element)) {
+          values.add(new AssignedValue(element, column.value()));
+        }
+      } else {
+        values.add(AssignedValue.of(element));
+      }
+    }
+    return values;
   }
 
   /**

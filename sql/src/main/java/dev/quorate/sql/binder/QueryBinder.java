@@ -1,5 +1,7 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.error.SqlException;
@@ -73,12 +75,32 @@ final class QueryBinder {
         LogicalNode.createProject(query.node(), slots, values), columns, query.lockable());
   }
 
+  /** In a view of cluster version 3, {@code t.*} is the whole row. The upgrade adds a cast. */
+  private static boolean expandsInValues(Expr element, StatementState statement) {
+    if (!element.expandsInList()) {
+      return false;
+    }
+    Catalog catalog = statement.context.getCatalog();
+    if (statement.definesView) {
+      catalog.requireClusterVersion(ClusterVersion.V4, "\"*\" in the VALUES list of a view");
+    }
+    return !statement.literals.isInStoredText() || catalog.getClusterVersion().isAtLeast(ClusterVersion.V4);
+  }
+
   private static BoundQuery bindValues(Query.Values values, Scope outer) {
     ExpressionBinder expressions = new ExpressionBinder(outer.createChild(), Clause.VALUES);
     List<List<Scalar>> rows = new ArrayList<>();
     for (List<Expr> row : values.rows()) {
-      rows.add(expressions.bindAll(row));
-      if (row.size() != rows.getFirst().size()) {
+      List<Scalar> bound = new ArrayList<>(row.size());
+      for (Expr element : row) {
+        if (expandsInValues(element, outer.statement)) {
+          bound.addAll(BoundColumn.getValues(expressions.bindColumns(element)));
+        } else {
+          bound.add(expressions.bind(element));
+        }
+      }
+      rows.add(bound);
+      if (bound.size() != rows.getFirst().size()) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
       }
     }

@@ -134,7 +134,8 @@ public final class ViewDeparser {
           new Expr.ColumnRef(requalify(column, column.names()), column.position());
       case Expr.Star star -> new Expr.Star(requalify(star, star.qualifier()), star.position());
       case Expr.Row row ->
-          new Expr.Row(row.fields().stream().flatMap(this::expandStar).toList(), row.position());
+          new Expr.Row(expandStars(row.fields()), row.position());
+      case Query.Values values -> new Query.Values(values.rows().stream().map(this::expandStars).toList());
       case Query.Select select ->
           replaceItems(
               select,
@@ -151,6 +152,10 @@ public final class ViewDeparser {
   private List<String> requalify(Expr reference, List<String> writtenParts) {
     Name name = names.findReference(reference);
     return name == null ? writtenParts : getParts(name);
+  }
+
+  private List<Expr> expandStars(List<Expr> row) {
+    return row.stream().flatMap(this::expandStar).toList();
   }
 
   private Stream<Expr> expandStar(Expr expression) {

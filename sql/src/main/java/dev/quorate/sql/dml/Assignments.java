@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.ast.DataStatement.Assignment;
 import dev.quorate.sql.ast.DataStatement.TargetColumn;
 import dev.quorate.sql.ast.Expr;
@@ -60,41 +61,56 @@ final class Assignments {
   }
 
   private void add(Assignment assignment) {
-    Table table = expressions.getTable();
-    List<Column> columns =
-        assignment.columns().stream()
-            .map(target -> table.columns().get(resolveColumn(table, target)))
-            .toList();
-    if (!(assignment.value() instanceof Expr.Default)) {
-      columns.forEach(Assignments::requireAssignable);
+    List<TargetColumn> targets = assignment.columns();
+    if (assignment.assignsFields()) {
+      addFields(targets, (Expr.Row) assignment.value());
+    } else if (targets.size() > 1) {
+      addSubquery(targets, (Expr.ScalarSubquery) assignment.value());
+    } else {
+      addValue(targets.getFirst(), AssignedValue.of(assignment.value()));
     }
-    TargetColumn first = assignment.columns().getFirst();
-    int position = resolveColumn(table, first);
-    if (columns.size() > 1) {
-      // Assignments are evaluated in the order of the table's columns.
-      List<Integer> positions =
-          assignment.columns().stream().map(target -> resolveColumn(table, target)).toList();
-      List<Scalar> values =
-          binder.bindRowAssignment(
-              ((Expr.ScalarSubquery) assignment.value()).query(),
-              scope,
-              columns,
-              positions.indexOf(Collections.min(positions)));
-      for (int index = 0; index < values.size(); index++) {
-        TargetColumn target = assignment.columns().get(index);
-        if (!target.subscripts().isEmpty()) {
-          throw SqlException.unsupported("assigning a subquery's column to an array element");
-        }
-        put(resolveColumn(table, target), values.get(index));
+  }
+
+  private void addFields(List<TargetColumn> targets, Expr.Row row) {
+    List<AssignedValue> values = binder.expandStars(row.fields(), scope, Clause.UPDATE);
+    if (values.size() != targets.size()) {
+      throw row.position().attachTo(new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values"));
+    }
+    for (int index = 0; index < values.size(); index++) {
+      addValue(targets.get(index), values.get(index));
+    }
+  }
+
+  private void addSubquery(List<TargetColumn> targets, Expr.ScalarSubquery subquery) {
+    Table table = expressions.getTable();
+    List<Integer> positions = targets.stream().map(target -> resolveColumn(table, target)).toList();
+    List<Column> columns = positions.stream().map(table.columns()::get).toList();
+    columns.forEach(Assignments::requireAssignable);
+
+    // Assignments are evaluated in the order of the table's columns.
+    List<Scalar> values =
+        binder.bindRowAssignment(subquery.query(), scope, columns, positions.indexOf(Collections.min(positions)));
+    for (int index = 0; index < values.size(); index++) {
+      if (!targets.get(index).subscripts().isEmpty()) {
+        throw SqlException.unsupported("assigning a subquery's column to an array element");
       }
-    } else if (!first.subscripts().isEmpty()) {
-      valuesByPosition.put(position, bindElement(position, first, assignment.value()));
-    } else if (assignment.value() instanceof Expr.Default) {
+      put(positions.get(index), values.get(index));
+    }
+  }
+
+  private void addValue(TargetColumn target, AssignedValue value) {
+    int position = resolveColumn(expressions.getTable(), target);
+    Column column = expressions.getTable().columns().get(position);
+    if (!value.isDefault()) {
+      requireAssignable(column);
+    }
+
+    if (!target.subscripts().isEmpty()) {
+      valuesByPosition.put(position, bindElement(position, target, value));
+    } else if (value.isDefault()) {
       put(position, expressions.compileDefault(position));
     } else {
-      put(
-          position,
-          binder.bindAssignment(assignment.value(), scope, Clause.UPDATE, columns.getFirst()));
+      put(position, binder.bindAssignment(value, scope, Clause.UPDATE, column));
     }
   }
 
@@ -108,7 +124,7 @@ final class Assignments {
     }
   }
 
-  private Scalar bindElement(int position, TargetColumn target, Expr value) {
+  private Scalar bindElement(int position, TargetColumn target, AssignedValue value) {
     Column column = expressions.getTable().columns().get(position);
     List<Scalar> operands = new ArrayList<>();
     operands.add(

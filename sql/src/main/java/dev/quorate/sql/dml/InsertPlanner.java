@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
@@ -99,9 +100,10 @@ final class InsertPlanner {
     } else if (query.body() instanceof Query.Values values
         && query.equals(Query.of(values))
         && !expandsSet(values)) {
-      for (List<Expr> row : values.rows()) {
-        if (row.size() != values.rows().getFirst().size()) {
-          throw row.getFirst()
+      for (List<Expr> written : values.rows()) {
+        List<AssignedValue> row = binder.expandStars(written, scope, Clause.VALUES);
+        if (!rows.isEmpty() && row.size() != rows.getFirst().length) {
+          throw written.getFirst()
               .position()
               .attachTo(
                   new SqlException(
@@ -176,7 +178,7 @@ final class InsertPlanner {
     Query query = insert.source();
     return query == null
         ? completeRow(new Scalar[defaults.length])
-        : bindRow(((Query.Values) query.body()).rows().getFirst());
+        : bindRow(binder.expandStars(((Query.Values) query.body()).rows().getFirst(), scope, Clause.VALUES));
   }
 
   /** Returns whether {@code values} is one row that calls a set-returning function. */
@@ -205,12 +207,12 @@ final class InsertPlanner {
         new Query.Select(false, List.of(), items, List.of(), null, List.of(), null, List.of()));
   }
 
-  private Scalar[] bindRow(List<Expr> values) {
+  private Scalar[] bindRow(List<AssignedValue> values) {
     checkValueCount(values.size());
     Scalar[] row = new Scalar[defaults.length];
     for (int index = 0; index < values.size(); index++) {
       int position = targetPositions.get(index);
-      if (!(values.get(index) instanceof Expr.Default)) {
+      if (!values.get(index).isDefault()) {
         setValue(
             row,
             position,

@@ -203,7 +203,7 @@ final class DmlParser {
       tokens.expect("=");
       Expr value = ExpressionParser.parseExpression(tokens);
       if (!isMultiple || value instanceof Expr.ScalarSubquery) {
-        assignments.add(new Assignment(columns, value));
+        assignments.add(new Assignment(columns, value, false));
       } else {
         splitAssignment(columns, value, assignments);
       }
@@ -221,6 +221,11 @@ final class DmlParser {
                   SqlState.FEATURE_NOT_SUPPORTED,
                   "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression"));
     }
+    if (fields.stream().anyMatch(Expr::expandsInList)) {
+      // Only the binder knows the number of fields.
+      assignments.add(new Assignment(columns, value, true));
+      return;
+    }
     if (fields.size() != columns.size()) {
       throw value
           .position()
@@ -229,7 +234,7 @@ final class DmlParser {
                   SqlState.SYNTAX_ERROR, "number of columns does not match number of values"));
     }
     for (int i = 0; i < fields.size(); i++) {
-      assignments.add(new Assignment(List.of(columns.get(i)), fields.get(i)));
+      assignments.add(new Assignment(List.of(columns.get(i)), fields.get(i), false));
     }
   }
 

@@ -417,7 +417,7 @@ public final class Binder {
     List<BoundColumn> untracked =
         source.columns().stream().map(item -> BoundColumn.of(item.name(), item.value())).toList();
     Scope scope =
-        createScope().withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
+        Scope.createRoot(statement, statement.context.forStoredExpressions().createResolver()).withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
     return Simplifier.simplify(
         statement.literals.bindStoredText(
             () -> new ExpressionBinder(scope, Clause.INDEX).bind(parseStoredExpression(text))));

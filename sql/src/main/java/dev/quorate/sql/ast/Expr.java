@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Expr {
   Position position();
 
-  /** Returns whether this is {@code t.*} or {@code (row).*}, which a list expands to its columns. */
+  /**
+   * Returns whether this is {@code t.*} or {@code (row).*}, which a list expands to its columns.
+   */
   default boolean expandsInList() {
     return this instanceof Star || (this instanceof FieldSelect select && select.field() == null);
   }

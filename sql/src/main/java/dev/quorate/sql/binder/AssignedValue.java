@@ -1,8 +1,9 @@
 package dev.quorate.sql.binder;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.expression.Scalar;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One value of a VALUES row or of SET, before it is cast to the type of its column.
  *

@@ -155,7 +155,10 @@ public final class Binder {
 
   public Scalar bindAssignment(AssignedValue assigned, Scope scope, Clause clause, Column target) {
     Expr expr = assigned.source();
-    Scalar value = assigned.expansion() != null ? assigned.expansion() : new ExpressionBinder(scope, clause).bind(expr);
+    Scalar value =
+        assigned.expansion() != null
+            ? assigned.expansion()
+            : new ExpressionBinder(scope, clause).bind(expr);
     String description = clause == Clause.DEFAULT ? "default expression" : "expression";
     try {
       return compile(statement.coercions.coerceAssignment(value, target, description), clause);
@@ -417,7 +420,8 @@ public final class Binder {
     List<BoundColumn> untracked =
         source.columns().stream().map(item -> BoundColumn.of(item.name(), item.value())).toList();
     Scope scope =
-        Scope.createRoot(statement, statement.context.forStoredExpressions().createResolver()).withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
+        Scope.createRoot(statement, statement.context.forStoredExpressions().createResolver())
+            .withSources(List.of(Source.of(current.name(), untracked, Lockable.NONE)));
     return Simplifier.simplify(
         statement.literals.bindStoredText(
             () -> new ExpressionBinder(scope, Clause.INDEX).bind(parseStoredExpression(text))));

@@ -1,9 +1,9 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
@@ -84,7 +84,8 @@ final class QueryBinder {
     if (statement.definesView) {
       catalog.requireClusterVersion(ClusterVersion.V4, "\"*\" in the VALUES list of a view");
     }
-    return !statement.literals.isInStoredText() || catalog.getClusterVersion().isAtLeast(ClusterVersion.V4);
+    return !statement.literals.isInStoredText()
+        || catalog.getClusterVersion().isAtLeast(ClusterVersion.V4);
   }
 
   private static BoundQuery bindValues(Query.Values values, Scope outer) {

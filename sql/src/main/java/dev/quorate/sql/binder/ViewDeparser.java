@@ -133,9 +133,9 @@ public final class ViewDeparser {
       case Expr.ColumnRef column ->
           new Expr.ColumnRef(requalify(column, column.names()), column.position());
       case Expr.Star star -> new Expr.Star(requalify(star, star.qualifier()), star.position());
-      case Expr.Row row ->
-          new Expr.Row(expandStars(row.fields()), row.position());
-      case Query.Values values -> new Query.Values(values.rows().stream().map(this::expandStars).toList());
+      case Expr.Row row -> new Expr.Row(expandStars(row.fields()), row.position());
+      case Query.Values values ->
+          new Query.Values(values.rows().stream().map(this::expandStars).toList());
       case Query.Select select ->
           replaceItems(
               select,

@@ -337,7 +337,7 @@ final class ColumnTypeChange {
 
   private static void recheckForeignKey(
       DdlContext context, Table child, Constraint.ForeignKey foreignKey, boolean hasNewValues) {
-    var _ = new ForeignKeyMapping(context.getCatalog(), child, foreignKey);
+    ForeignKeyMapping.checkTypes(context.getCatalog(), child, foreignKey);
     if (hasNewValues) {
       DeferredChecks.discardChecks(
           context.createExecutionContext().getSession(), child, foreignKey);

@@ -273,7 +273,7 @@ final class ConstraintDdl {
             toTiming(definition.deferral()),
             false);
     checkGeneratedColumns(table, foreignKey);
-    var _ = new ForeignKeyMapping(context.getCatalog(), table, foreignKey);
+    ForeignKeyMapping.checkTypes(context.getCatalog(), table, foreignKey);
     addAndValidate(context, table, foreignKey, definition.notValid());
   }
 

@@ -1,9 +1,9 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.ast.DataStatement.Assignment;
 import dev.quorate.sql.ast.DataStatement.TargetColumn;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
@@ -74,7 +74,10 @@ final class Assignments {
   private void addFields(List<TargetColumn> targets, Expr.Row row) {
     List<AssignedValue> values = binder.expandStars(row.fields(), scope, Clause.UPDATE);
     if (values.size() != targets.size()) {
-      throw row.position().attachTo(new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values"));
+      throw row.position()
+          .attachTo(
+              new SqlException(
+                  SqlState.SYNTAX_ERROR, "number of columns does not match number of values"));
     }
     for (int index = 0; index < values.size(); index++) {
       addValue(targets.get(index), values.get(index));
@@ -89,7 +92,8 @@ final class Assignments {
 
     // Assignments are evaluated in the order of the table's columns.
     List<Scalar> values =
-        binder.bindRowAssignment(subquery.query(), scope, columns, positions.indexOf(Collections.min(positions)));
+        binder.bindRowAssignment(
+            subquery.query(), scope, columns, positions.indexOf(Collections.min(positions)));
     for (int index = 0; index < values.size(); index++) {
       if (!targets.get(index).subscripts().isEmpty()) {
         throw SqlException.unsupported("assigning a subquery's column to an array element");

@@ -96,6 +96,28 @@ public final class ForeignKeyMapping {
             : null;
   }
 
+  /**
+   * Throws 42804 or 0A000 unless the types of a new or changed {@code constraint} can be compared.
+   * A key of an earlier release can also have a cast that looks up a name, as from text to
+   * regclass.
+   */
+  public static void checkTypes(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
+    ForeignKeyMapping mapping = new ForeignKeyMapping(catalog, child, constraint);
+    for (int index = 0; index < mapping.childPositions.length; index++) {
+      Column childColumn = child.columns().get(mapping.childPositions[index]);
+      Column parentColumn = mapping.parent.columns().get(mapping.parentPositions[index]);
+      if (looksUpName(childColumn.type(), parentColumn.type())) {
+        throw mapping.createTypeMismatchError(childColumn, parentColumn);
+      }
+    }
+  }
+
+  private static boolean looksUpName(DataType source, DataType target) {
+    return (source.isArray() && target.isArray())
+        ? looksUpName(source.getElementType(), target.getElementType())
+        : (source.getRepresentation() == Representation.STRING && Types.isOidAlias(target));
+  }
+
   /** Returns what {@code childRow} references, or null if one of its columns is null. */
   public @Nullable Reference fromChildRow(ExecutionContext context, Object[] childRow) {
     Object[] values = new Object[childPositions.length];
@@ -267,19 +289,23 @@ public final class ForeignKeyMapping {
             "a foreign key from type %s to type %s"
                 .formatted(source.getDisplayName(), target.getDisplayName()));
       }
-      throw new SqlException(
-              SqlState.DATATYPE_MISMATCH,
-              "foreign key constraint \"" + constraint.name() + "\" cannot be implemented")
-          .with(
-              SqlException.Field.DETAIL,
-              "Key columns \"%s\" and \"%s\" are of incompatible types: %s and %s."
-                  .formatted(
-                      childColumn.name(),
-                      parentColumn.name(),
-                      source.getDisplayName(),
-                      target.getDisplayName()));
+      throw createTypeMismatchError(childColumn, parentColumn);
     }
     return cast;
+  }
+
+  private SqlException createTypeMismatchError(Column childColumn, Column parentColumn) {
+    return new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "foreign key constraint \"" + constraint.name() + "\" cannot be implemented")
+        .with(
+            SqlException.Field.DETAIL,
+            "Key columns \"%s\" and \"%s\" are of incompatible types: %s and %s."
+                .formatted(
+                    childColumn.name(),
+                    parentColumn.name(),
+                    childColumn.type().getDisplayName(),
+                    parentColumn.type().getDisplayName()));
   }
 
   private static boolean haveSameOperatorFamily(DataType source, DataType target) {

@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
@@ -8,6 +7,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
@@ -103,7 +103,8 @@ final class InsertPlanner {
       for (List<Expr> written : values.rows()) {
         List<AssignedValue> row = binder.expandStars(written, scope, Clause.VALUES);
         if (!rows.isEmpty() && row.size() != rows.getFirst().length) {
-          throw written.getFirst()
+          throw written
+              .getFirst()
               .position()
               .attachTo(
                   new SqlException(
@@ -178,7 +179,9 @@ final class InsertPlanner {
     Query query = insert.source();
     return query == null
         ? completeRow(new Scalar[defaults.length])
-        : bindRow(binder.expandStars(((Query.Values) query.body()).rows().getFirst(), scope, Clause.VALUES));
+        : bindRow(
+            binder.expandStars(
+                ((Query.Values) query.body()).rows().getFirst(), scope, Clause.VALUES));
   }
 
   /** Returns whether {@code values} is one row that calls a set-returning function. */

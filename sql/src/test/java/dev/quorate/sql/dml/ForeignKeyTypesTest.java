@@ -35,8 +35,7 @@ class ForeignKeyTypesTest extends DatabaseTest {
     "varchar[], text[], {a}, {b}",
     "date[], timestamp[], {2020-01-01}, {2020-01-02}",
     "text, \"char\", a, ab",
-    "\"char\", name, a, b",
-    "text, regclass, pg_class, pg_type"
+    "\"char\", name, a, b"
   })
   void enforcesAKeyThatOnlyPostgresqlRefuses(
       String childType, String parentType, String presentKey, String absentKey) {

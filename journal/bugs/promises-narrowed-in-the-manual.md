@@ -19,7 +19,7 @@ their own pages. So were these costs of fixes, in which one promise yields to an
 | 08007 from the wrapper for `setval` and administration functions; 40001 instead of a rerun after an advisory unlock | One outcome: the statement may already have had its effect |
 | Limits on [the catalog](large-catalog-prevents-restart.md), [a transaction's log](open-transaction-fills-every-disk.md), [paused portals](paused-portal-limit.md), [passwords](password-normalization-blocks-all-ddl.md), [file descriptors](file-limit-halts-node.md), [`quorate_locks`](lock-view-exhausts-heap.md) and [a backup's old rows](kl4-long-reads-keep-obsolete-files.md) | No client takes a node down |
 | [A `READ ONLY` transaction that has taken an ID or a lock gets 40001 in a failover](kl19-read-only-locks.md) | Mutual exclusion: the lock ends with its coordinator |
-| [Flyway needs two settings](../../docs/clients.md#flyway) | Serializable by default, and no idle transaction holds the log |
+| [Flyway needed two settings](try-lock-misses-previous-holder.md) | Serializable by default, and no idle transaction holds the log |
 | A cancel of a savepoint command has no effect, or fails the next statement | All or nothing: drivers ignore those commands' errors |
 | [Some earlier definitions must be rewritten](../../CHANGELOG.md#upgrading) | PostgreSQL's results and errors |
 

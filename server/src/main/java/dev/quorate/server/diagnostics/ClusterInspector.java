@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -26,8 +25,6 @@ import java.util.concurrent.TimeoutException;
 final class ClusterInspector {
   /** A paused or unreachable node delays a view by this long. */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
-  private static final Executor SENDERS = Thread.ofPlatform().name("diagnostics").daemon()::start;
 
   enum SignalResult {
     SENT,
@@ -101,6 +98,18 @@ final class ClusterInspector {
     return queryNodes(context, List.of(coordinatorId), request, type, "the waits on coordinator ");
   }
 
+  /** Asks the coordinator for its backends. It neither blocks nor lists them on this thread. */
+  CompletableFuture<BackendActivity[]> listBackends() {
+    int coordinatorId = node.getCoordinatorView().coordinatorId();
+    if (coordinatorId == CoordinatorView.NO_COORDINATOR) {
+      return CompletableFuture.completedFuture(new BackendActivity[0]);
+    }
+    return CompletableFuture.completedFuture(new DiagnosticRequest.ListBackends())
+        .thenComposeAsync(
+            request -> send(coordinatorId, request, BackendActivity[].class),
+            node.getDiagnosticTransport().getBlockingExecutor());
+  }
+
   /** Throws if {@code nodeId} does not answer. */
   <T> T queryNode(ExecutionContext context, int nodeId, DiagnosticRequest request, Class<T> type) {
     context.requireBlocking();
@@ -148,7 +157,8 @@ final class ClusterInspector {
           new IllegalStateException("the cluster version is below 2"));
     }
     return CompletableFuture.supplyAsync(
-            () -> node.getDiagnosticTransport().sendToNode(nodeId, request, type), SENDERS)
+            () -> node.getDiagnosticTransport().sendToNode(nodeId, request, type),
+            node.getDiagnosticTransport().getBlockingExecutor())
         .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.server.diagnostics;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Carries {@link DiagnosticRequest}s between nodes. It is thread-safe. */
@@ -13,4 +14,9 @@ public interface DiagnosticTransport {
 
   /** Blocks until {@code nodeId} has answered, and throws if it cannot. */
   <T> T sendToNode(int nodeId, DiagnosticRequest request, Class<T> resultType);
+
+  /** Returns an executor whose tasks may call the blocking methods. */
+  default Executor getBlockingExecutor() {
+    return Thread.ofPlatform().name("diagnostics").daemon()::start;
+  }
 }

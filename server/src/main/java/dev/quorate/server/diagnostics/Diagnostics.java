@@ -32,6 +32,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
   private final BackendRegistry backends;
   private final ClusterInspector inspector;
   private final RequestWaits requestWaits;
+  private final BlockingSessions blockingSessions;
 
   public Diagnostics(NodeContext node, SessionDirectory sessions) {
     List<EventExecutor> eventLoops = new ArrayList<>();
@@ -48,6 +49,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
             .register(node.getMeterRegistry());
     backends = new BackendRegistry(nanos -> lockWaits.record(nanos, TimeUnit.NANOSECONDS));
     inspector = new ClusterInspector(node, statements, sessions, backends);
+    blockingSessions = new BlockingSessions(inspector);
     requestWaits = new RequestWaits(node.getMeterRegistry());
     node.getDiagnosticTransport().setHandler(inspector::handleRequest);
   }
@@ -58,6 +60,10 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
 
   public BackendRegistry getBackends() {
     return backends;
+  }
+
+  public BlockingSessions getBlockingSessions() {
+    return blockingSessions;
   }
 
   public StatementRecorder getRecorder(EventExecutor eventLoop) {

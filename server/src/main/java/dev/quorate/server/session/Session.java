@@ -56,6 +56,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private final Router router;
   private final Channel channel;
   private final SessionTimer timer;
+  private final ClientTimeoutPolicy clientTimeouts;
   private final ConnectionMemory memory =
       new ConnectionMemory(reason -> requestTermination(Errors.toSqlException(reason)));
   private final MessageHandler messages;
@@ -103,6 +104,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     portals = new Portals(services.memory());
     statements = new PreparedStatements(services.memory());
     timer = new SessionTimer(eventLoop, services.keepAlives(), this);
+    clientTimeouts =
+        new ClientTimeoutPolicy(
+            state, eventLoop, timer, services.diagnostics().getBlockingSessions(), this::terminate);
     input =
         new ClientInput(channel, timer, memory, error -> terminate(Errors.toSqlException(error)));
     output = new ClientOutput(channel, state, timer, memory);
@@ -259,17 +263,14 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** The timeout applies whenever the session holds something for its client. */
   @Override
-  public long getClientTimeoutMillis() {
-    boolean isLimited = block.isOpen() || output.isStalled() || memory.holdsInput();
-    return isLimited ? state.getSettings().getIdleInTransactionTimeoutMillis() : 0;
+  public long chooseClientTimeoutMillis() {
+    boolean isStalled = output.isStalled() || memory.holdsInput() || (isBusy && block.isOpen());
+    return isStalled || block.isOpen() ? clientTimeouts.chooseTimeoutMillis(isStalled) : 0;
   }
 
   @Override
   public void handleClientTimeout() {
-    terminate(
-        new SqlException(
-            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
-            "terminating connection due to idle-in-transaction timeout"));
+    clientTimeouts.handleTimeout();
   }
 
   @Override
@@ -313,6 +314,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       return;
     }
     timer.endClientWait();
+    clientTimeouts.endIdlePeriod();
     isBusy = true;
     busyStartNanos = System.nanoTime();
     runSteps();

@@ -13,7 +13,7 @@ final class SessionTimer {
   /** The timeouts in force, and what to do when each is reached. */
   interface Listener {
     /** Returns how long the session may wait for its client now, or 0 for no limit. */
-    long getClientTimeoutMillis();
+    long chooseClientTimeoutMillis();
 
     void handleClientTimeout();
 
@@ -70,7 +70,7 @@ final class SessionTimer {
 
   void startClientWait() {
     isWaitingForClient = true;
-    long timeoutMillis = listener.getClientTimeoutMillis();
+    long timeoutMillis = listener.chooseClientTimeoutMillis();
     clientDeadline =
         timeoutMillis == 0 ? NEVER : readClock() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     scheduleTask();

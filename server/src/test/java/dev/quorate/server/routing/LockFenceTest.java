@@ -173,6 +173,21 @@ class LockFenceTest extends ScriptedClusterTest {
     assertThat(session.awaitLastReply(read)).contains("D(1) C(SELECT 1)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"off", "always"})
+  void successfulTryLockSeesTheCommitOfThePreviousHolder(String mode) {
+    ClientConnection holder = connect(1);
+    ClientConnection session = connect(FOLLOWER);
+    createTables(holder);
+    session.query("SET quorate.local_execution = " + mode);
+    holder.query("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO event VALUES (1)");
+    assertThat(session.query("BEGIN; SELECT pg_try_advisory_xact_lock(1)")).startsWith("D(f)");
+    holder.query("COMMIT");
+
+    assertThat(session.query("SELECT pg_try_advisory_xact_lock(1)")).startsWith("D(t)");
+    assertThat(session.query("TABLE event")).isEqualTo("D(1) C(SELECT 1)");
+  }
+
   @Test
   void rollbackOfAnUncontendedWriteDoesNotWaitForTheCommit() {
     ClientConnection holder = connect(1);

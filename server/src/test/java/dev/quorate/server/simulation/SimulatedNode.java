@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -50,6 +51,8 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
 
   /** The log of the term that this node has won, until it steps down. */
   private SimulatedTermLog ownLog;
+
+  private Function<DiagnosticRequest, Object> diagnosticHandler;
 
   SimulatedNode(int id, Path directory, SimulatedCluster cluster) throws IOException {
     this.id = id;
@@ -209,7 +212,7 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
 
   @Override
   public void setHandler(Function<DiagnosticRequest, Object> handler) {
-    // No simulated statement reads a diagnostic view.
+    diagnosticHandler = handler;
   }
 
   @Override
@@ -219,7 +222,12 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
 
   @Override
   public <T> T sendToNode(int nodeId, DiagnosticRequest request, Class<T> resultType) {
-    throw new UnsupportedOperationException();
+    return resultType.cast(cluster.getNode(nodeId).diagnosticHandler.apply(request));
+  }
+
+  @Override
+  public Executor getBlockingExecutor() {
+    return loop;
   }
 
   @Override

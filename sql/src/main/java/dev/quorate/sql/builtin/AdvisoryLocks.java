@@ -100,10 +100,8 @@ public final class AdvisoryLocks implements SessionState.Resource {
     if (!acquire(transaction, request, isWaiting)) {
       return false;
     }
-    if (isWaiting) {
-      // The caller is about to read what the previous holder wrote.
-      transaction.refreshSnapshotUnlessStaleReader();
-    }
+    // The caller is about to read what the previous holder wrote.
+    transaction.refreshSnapshotUnlessStaleReader();
     transaction.dependOnEarlierCommits();
     if (transactionKeys.add(request.key())) {
       context.getSession().addUndoAction(() -> transactionKeys.remove(request.key()));

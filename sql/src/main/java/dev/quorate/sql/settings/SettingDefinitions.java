@@ -117,8 +117,7 @@ public final class SettingDefinitions {
     define("statement_timeout", "0", "integer", SettingValues::normalizeDuration);
     define("lock_timeout", "0", "integer", SettingValues::normalizeDuration);
     define("log_min_duration_statement", "-1", "integer", SettingValues::normalizeThreshold);
-    define(
-        "idle_in_transaction_session_timeout", "1min", "integer", SettingValues::normalizeDuration);
+    define("idle_in_transaction_session_timeout", "0", "integer", SettingValues::normalizeDuration);
     define(
         "default_transaction_isolation",
         "serializable",

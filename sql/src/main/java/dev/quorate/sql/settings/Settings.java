@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Settings {
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
 
   private static final String DEFERRABLE = "transaction_deferrable";
+  private static final String IDLE_TIMEOUT = "idle_in_transaction_session_timeout";
 
   // These exist only while a portal runs. No statement can set a name with a capital, and an older
   // release returns one with a dot unchanged.
@@ -65,7 +67,7 @@ public final class Settings {
   private final long statementTimeoutMillis;
   private final long lockTimeoutMillis;
   private final LocalExecutionMode localExecutionMode;
-  private final long idleInTransactionTimeoutMillis;
+  private final OptionalLong idleInTransactionTimeoutMillis;
   private final String defaultIsolationName;
   private final boolean defaultReadOnly;
   private final boolean skipsForeignKeys;
@@ -99,7 +101,10 @@ public final class Settings {
     lockTimeoutMillis = getMillis("lock_timeout");
     localExecutionMode =
         LocalExecutionMode.valueOf(get("quorate.local_execution").toUpperCase(Locale.ROOT));
-    idleInTransactionTimeoutMillis = getMillis("idle_in_transaction_session_timeout");
+    idleInTransactionTimeoutMillis =
+        values.containsKey(IDLE_TIMEOUT)
+            ? OptionalLong.of(getMillis(IDLE_TIMEOUT))
+            : OptionalLong.empty();
     defaultIsolationName = get("default_transaction_isolation");
     defaultReadOnly = get("default_transaction_read_only").equals("on");
     skipsForeignKeys = get("session_replication_role").equals("replica");
@@ -194,7 +199,8 @@ public final class Settings {
     return SettingValues.parseThresholdMillis(name, get(name));
   }
 
-  public long getIdleInTransactionTimeoutMillis() {
+  /** Returns {@code idle_in_transaction_session_timeout} if it was set, even to 0. */
+  public OptionalLong getIdleInTransactionTimeoutMillis() {
     return idleInTransactionTimeoutMillis;
   }
 
@@ -323,8 +329,17 @@ public final class Settings {
       case "role" ->
           changed.withValues(
               changed.values, changed.roleOids.withCurrentUser(source.roleOids.currentUser()));
+      // Without a value, the timeout differs from any that can be set.
+      case IDLE_TIMEOUT ->
+          source.values.containsKey(IDLE_TIMEOUT) ? changed : withoutValue(IDLE_TIMEOUT);
       default -> changed;
     };
+  }
+
+  private Settings withoutValue(String name) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.remove(name);
+    return withValues(changed, roleOids);
   }
 
   /** Returns these settings with the OID of each role that they held only by name. */

@@ -5,14 +5,12 @@ import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
-import dev.quorate.sql.ddl.LiteralMigration;
-import dev.quorate.sql.ddl.NullIfMigration;
+import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
@@ -29,7 +27,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.runtime.StatementStoppedException;
-import dev.quorate.sql.runtime.VerifiedIndexes;
+import dev.quorate.sql.runtime.UnindexedRowScans;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
@@ -92,7 +90,7 @@ public final class SqlEngine {
             temporaryDirectory,
             transactionFactory,
             context -> readNewestCatalog(context, readerFactory),
-            new VerifiedIndexes());
+            new UnindexedRowScans());
     catalogStore = new CatalogStore(relations);
     classifier = new StatementClassifier(writingFunctionNames, environment.functions());
   }
@@ -123,24 +121,22 @@ public final class SqlEngine {
     return catalogStore.getCatalog(transaction);
   }
 
-  /** Stores {@link ClusterVersion#NEWEST}, in a statement of its own. The caller commits. */
+  /** Raises the cluster version to {@link ClusterVersion#NEWEST}. */
   public void raiseClusterVersion(Transaction transaction) {
     raiseClusterVersion(transaction, ClusterVersion.NEWEST);
   }
 
-  void raiseClusterVersion(Transaction transaction, ClusterVersion version) {
+  /**
+   * Stores {@code version}, if the catalog's is lower, in a statement of its own. The caller
+   * commits.
+   */
+  public void raiseClusterVersion(Transaction transaction, ClusterVersion version) {
     transaction.runStatement(() -> {
-      SessionState session = MigrationTransactions.createSession();
-      CatalogEditor editor = catalogStore.startEditing(transaction, session);
-      if (editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
-        LiteralMigration.run(editor, createContext(session, transaction));
-      }
-      if (version.isAtLeast(ClusterVersion.V3)
-          && !editor.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-        NullIfMigration.migrateCatalog(editor, createContext(session, transaction));
-      }
-      Migration.raiseClusterVersion(editor, version);
-      editor.publish();
+      CatalogUpgrade.run(
+          createContext(MigrationTransactions.createSession(), transaction),
+          catalogStore,
+          version,
+          editor -> Migration.raiseClusterVersion(editor, version));
       return null;
     });
   }
@@ -152,8 +148,8 @@ public final class SqlEngine {
         new MigrationTransactions(environment, catalogStore, readers, writers), log);
   }
 
-  public VerifiedIndexes getVerifiedIndexes() {
-    return environment.verifiedIndexes();
+  public UnindexedRowScans getUnindexedRowScans() {
+    return environment.unindexedRowScans();
   }
 
   /** Returns a context in which to resolve names, and to parse and format values. */

@@ -43,14 +43,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A view of an earlier release can have the clause, which locks nothing",
-      withExceptions = AssertionError.class)
-  void valuesRefusesALockingClause() {
-    assertThat(session.getSqlState("VALUES (1) FOR UPDATE")).isEqualTo("0A000");
-  }
-
-  @Test
   @ExpectedToFail("A foreign key needs an implicit cast to its parent's type")
   void foreignKeyCanReferToANarrowerType() {
     session.execute("CREATE TABLE parent (id date PRIMARY KEY)");
@@ -73,51 +65,6 @@ class KnownDifferencesTest extends DatabaseTest {
     other.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
 
     assertThat(other.getSqlState("INSERT INTO child VALUES (1)")).isEqualTo("00000");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A view of an earlier release can group by the left column",
-      withExceptions = AssertionError.class)
-  void viewMergesToTheColumnWithoutACast() {
-    session.execute(
-        """
-        CREATE VIEW weight AS
-          SELECT kg FROM (VALUES (2)) a (kg) JOIN (VALUES (2.00)) b (kg) USING (kg)
-        """);
-
-    assertThat(session.query("TABLE weight")).containsExactly("2.00");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Generated columns of cluster version 3 have stored this result",
-      withExceptions = AssertionError.class)
-  void nullEqualsNoElementOfNestedEmptyArrays() {
-    assertThat(session.query("SELECT NULL::int = ANY (ARRAY[a]) FROM (VALUES ('{}'::int[])) v (a)"))
-        .containsExactly("f");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The dump of such a view of an earlier release must restore",
-      withExceptions = AssertionError.class)
-  void viewCannotGroupByTheUsingColumnWithACast() {
-    session.execute("CREATE TABLE a (id int); CREATE TABLE b (id bigint)");
-
-    assertThat(
-            session.getSqlState(
-                "CREATE VIEW v AS SELECT id FROM a JOIN b USING (id) GROUP BY a.id"))
-        .isEqualTo("42803");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Generated columns of cluster version 3 have stored the later offset",
-      withExceptions = AssertionError.class)
-  void timeInASkippedHourHasTheEarlierOffset() {
-    assertThat(session.query("SELECT '2024-03-10 02:30 America/New_York'::timetz"))
-        .containsExactly("02:30:00-05");
   }
 
   /** The invalid value shows, without timing, whether the call precedes the lock wait. */

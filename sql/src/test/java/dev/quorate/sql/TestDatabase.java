@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
@@ -17,6 +18,7 @@ import java.util.List;
 public final class TestDatabase implements AutoCloseable {
   private final EmbeddedDatabase storage;
   private final Path directory;
+  private final List<Extension> extensions = new ArrayList<>();
   private SqlEngine engine;
   private SqlEngine idleEngine;
   private Runnable sideTransactionListener = () -> {};
@@ -43,7 +45,7 @@ public final class TestDatabase implements AutoCloseable {
     raiseClusterVersion(ClusterVersion.NEWEST);
   }
 
-  private void raiseClusterVersion(ClusterVersion version) {
+  public void raiseClusterVersion(ClusterVersion version) {
     Transaction transaction = storage.begin(Isolation.READ_COMMITTED);
     engine.raiseClusterVersion(transaction, version);
     transaction.commit().join();
@@ -52,12 +54,13 @@ public final class TestDatabase implements AutoCloseable {
   /** Runs the migration as a new coordinator would, and returns the lines that it logged. */
   public List<String> migrate() {
     List<String> lines = new ArrayList<>();
+    engine.getUnindexedRowScans().reset();
     engine
         .createMigration(
             () -> storage.getDatabase().beginReadOnly(Isolation.SERIALIZABLE),
             this::beginSideTransaction,
             lines::add)
-        .run(engine.getVerifiedIndexes().reset());
+        .run();
     return lines;
   }
 
@@ -101,6 +104,12 @@ public final class TestDatabase implements AutoCloseable {
     engine = createEngine();
   }
 
+  /** Replaces the engine by one that also has {@code extension}. */
+  public void addExtension(Extension extension) {
+    extensions.add(extension);
+    engine = createEngine();
+  }
+
   /** Alternates between two engines, each of which must then read the other's schema changes. */
   public void switchEngine() {
     SqlEngine previous = engine;
@@ -118,7 +127,7 @@ public final class TestDatabase implements AutoCloseable {
         directory.resolve("temporary"),
         this::beginSideTransaction,
         () -> storage.beginReadOnly(Isolation.SERIALIZABLE),
-        List.of());
+        extensions);
   }
 
   private Transaction beginSideTransaction() {

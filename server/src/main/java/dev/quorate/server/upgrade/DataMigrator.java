@@ -12,7 +12,7 @@ import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +30,10 @@ public final class DataMigrator implements AutoCloseable {
   /** Applies while nothing remains. A new term ends the wait. */
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMinutes(1);
 
-  /** A term in which this node coordinates, with its set from {@link VerifiedIndexes#reset}. */
-  private record Term(Coordinator coordinator, Set<Integer> verifiedStorageIds) {}
-
   private final LocalReplica replica;
   private final SqlEngine engine;
   private final Thread thread = Thread.ofPlatform().name("migrator").daemon().unstarted(this::run);
-  private volatile @Nullable Term currentTerm;
+  private volatile @Nullable Coordinator currentCoordinator;
   private volatile boolean closed;
 
   /** Create it before the replica starts, so that it sees every term. */
@@ -53,13 +50,11 @@ public final class DataMigrator implements AutoCloseable {
 
   private void trackTerm(CoordinatorView view) {
     Coordinator coordinator = view.localCoordinator();
-    Term previous = currentTerm;
-    if (previous == null || !previous.coordinator().equals(coordinator)) {
-      Set<Integer> verifiedStorageIds = engine.getVerifiedIndexes().reset();
-      currentTerm = coordinator == null ? null : new Term(coordinator, verifiedStorageIds);
-      // Older members must stop using the indexes that this term's writers may change.
-      LockSupport.unpark(thread);
+    if (!Objects.equals(currentCoordinator, coordinator)) {
+      engine.getUnindexedRowScans().reset();
+      currentCoordinator = coordinator;
     }
+    LockSupport.unpark(thread);
   }
 
   private void run() {
@@ -71,9 +66,11 @@ public final class DataMigrator implements AutoCloseable {
           notices.forEach(LOGGER::warn);
           replica.setUpgradeNotices(notices);
         }
-        Term term = currentTerm;
-        if (term != null && (!notices.isEmpty() || Migration.hasOtherTimeZoneData(catalog))) {
-          migrate(term);
+        Coordinator coordinator = currentCoordinator;
+        if (coordinator != null
+            && catalog.getClusterVersion().isAtLeast(ClusterVersion.OLDEST_SERVED)
+            && (!notices.isEmpty() || Migration.hasOtherTimeZoneData(catalog))) {
+          migrate(coordinator);
         } else if (notices.isEmpty() && catalog.getClusterVersion() == ClusterVersion.NEWEST) {
           LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
           continue;
@@ -89,21 +86,20 @@ public final class DataMigrator implements AutoCloseable {
     }
   }
 
-  private void migrate(Term term) {
+  private void migrate(Coordinator coordinator) {
     engine
         .createMigration(
-            () -> beginReading(term),
-            () -> term.coordinator().begin(Isolation.READ_COMMITTED),
+            () -> beginReading(coordinator),
+            () -> coordinator.begin(Isolation.READ_COMMITTED),
             LOGGER::warn)
-        .run(term.verifiedStorageIds());
+        .run();
   }
 
   /** A scan can take hours, so it ends with the term. */
-  private Transaction beginReading(Term term) {
+  private Transaction beginReading(Coordinator coordinator) {
     Transaction reader = replica.getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
     reader.setThrottle(() -> {
-      Term current = currentTerm;
-      if (closed || current == null || !current.coordinator().equals(term.coordinator())) {
+      if (closed || !coordinator.equals(currentCoordinator)) {
         throw new TransactionException(
             TransactionException.Reason.TERM_ENDED, "this node is no longer the coordinator");
       }

@@ -5,7 +5,6 @@ import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Operator;
@@ -262,21 +261,11 @@ final class CteBinding {
     if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
       throw SqlException.unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
     }
-    if (referenceLevel.hasAggregates()
-        || (!scope.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3)
-            && aggregatesWorkTable(step.node(), workTableSlot))) {
+    if (referenceLevel.hasAggregates()) {
       throw createRecursionError("must not be aggregated");
     }
     return operations.combineRecursively(
         definition.name(), union, anchor.withColumns(columns), step, workTableSlot);
-  }
-
-  /** The rule before cluster version 3. It also refuses EXCEPT and INTERSECT, which count rows. */
-  private static boolean aggregatesWorkTable(LogicalNode node, Slot workTable) {
-    if (node instanceof LogicalNode.Aggregate aggregate && !aggregate.calls().isEmpty()) {
-      return node.getFreeSlots().get(workTable.index());
-    }
-    return node.getInputs().stream().anyMatch(input -> aggregatesWorkTable(input, workTable));
   }
 
   private SqlException createRecursionError(String requirement) {

@@ -399,14 +399,10 @@ final class ExpressionBinder {
         && equality.left() instanceof Call cast
         && !cast.type().is(value.type())) {
       ExecutionContext context = scope.statement.context;
-      // A new definition would keep the type of the cast through the upgrade.
-      if (!context.getBindingVersion().isAtLeast(ClusterVersion.V3)) {
-        throw SqlException.unsupported("NULLIF of different date and time types");
-      }
       if (context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
         return Constructs.createNullIfBeforeCast(cast, equality.right());
       }
-      // Stored definitions, and the members of earlier releases, still expect the cast's type.
+      // The upgrade writes the cast into the stored definition, which expects its type.
       castType = cast.type();
     }
     scope.statement.nullIfCasts.recordCall(expr, castType);

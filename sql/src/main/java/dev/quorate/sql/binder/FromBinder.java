@@ -368,17 +368,18 @@ final class FromBinder {
     return conditions;
   }
 
-  /**
-   * PostgreSQL's inner join merges to the side that needs no cast, which shows in the types whose
-   * equal values can differ. A stored GROUP BY or DISTINCT may be valid only with the left side.
-   */
+  /** PostgreSQL's inner join merges to the side that needs no cast. */
   private boolean prefersRightColumn(DataType left, DataType right, DataType common) {
-    return (common.is(Types.NUMERIC) || common.is(Types.BPCHAR) || common.is(Types.INTERVAL))
-        && right.is(common)
-        && right.getTypmod() < 0
-        && !(left.is(common) && left.getTypmod() < 0)
-        && !statement.definesView
-        && !statement.literals.isInStoredText();
+    // Version 3 does so only outside views, and for the types whose equal values can differ.
+    if (statement.context.usesVersion3Results()
+        && (statement.definesView
+            || statement.literals.isInStoredText()
+            || !(common.is(Types.NUMERIC)
+                || common.is(Types.BPCHAR)
+                || common.is(Types.INTERVAL)))) {
+      return false;
+    }
+    return right.is(common) && right.getTypmod() < 0 && !(left.is(common) && left.getTypmod() < 0);
   }
 
   private BoundColumn removeColumn(List<BoundColumn> columns, String name, String side) {

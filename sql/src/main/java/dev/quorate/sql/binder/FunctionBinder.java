@@ -3,7 +3,6 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.AggregateCall;
@@ -261,10 +260,8 @@ final class FunctionBinder {
     Scope owner = findOwner(call.getInputs());
     checkAggregate(call, owner);
     Slot result = owner.level.reusableAggregates.get(call);
-    // From cluster version 3, a sort key denotes the output that it equals.
-    boolean sharesOutput =
-        owner.clause == Clause.ORDER_BY
-            && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3);
+    // A sort key denotes the output that it equals.
+    boolean sharesOutput = owner.clause == Clause.ORDER_BY;
     if (result == null
         || (!sharesOutput && call.getInputs().stream().anyMatch(Scalars::isVolatile))) {
       result = statement.slots.allocate(routine.resultType(), call.toString());

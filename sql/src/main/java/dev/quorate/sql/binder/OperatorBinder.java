@@ -1,7 +1,6 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Subplan;
@@ -17,6 +16,7 @@ import dev.quorate.sql.expression.NullTest;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.Comparison;
@@ -105,7 +105,6 @@ final class OperatorBinder {
       // A comparison with the NULL literal needs no equality operator. IS NULL differs for a row.
       Scalar operand = isNullLiteral(expr.left()) ? right.getFirst() : left.getFirst();
       if ((isNullLiteral(expr.left()) || isNullLiteral(expr.right()))
-          && scope.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3)
           && !operand.type().is(Types.RECORD)
           && !operand.type().is(Types.UNKNOWN)) {
         return new NullTest(operand, !expr.negated());
@@ -212,6 +211,14 @@ final class OperatorBinder {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "could not find array type for data type " + rightType.getDisplayName());
+    }
+    // Version 3 takes a nested array for a nonempty one.
+    if (scope.statement.context.usesVersion3Results()
+        && Simplifier.simplify(operand) instanceof Constant constant
+        && constant.value() == null
+        && elementType.is(rightType)
+        && Constructs.isNestedArray(Simplifier.simplify(array))) {
+      return new Constant(Types.BOOL, null);
     }
     return new ArrayCompare(
         Collations.createRoutine(operator, List.of(operand, array)),

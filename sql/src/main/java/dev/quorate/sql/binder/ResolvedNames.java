@@ -34,6 +34,7 @@ final class ResolvedNames {
 
   final NullIfCasts nullIfCasts;
 
+  private final @Nullable MergedColumnReferences mergedColumns;
   private final Query query;
   private final List<BoundColumn> outputs;
   private final Map<Integer, Source> relations = new HashMap<>();
@@ -46,6 +47,14 @@ final class ResolvedNames {
    * Binds {@code view} without checking privileges, and without binding the views that it reads.
    */
   ResolvedNames(ViewDefinition view, ExecutionContext context) {
+    this(view, context, null);
+  }
+
+  ResolvedNames(
+      ViewDefinition view,
+      ExecutionContext context,
+      @Nullable MergedColumnReferences mergedColumns) {
+    this.mergedColumns = mergedColumns;
     query = Parser.parseQuery(view.query());
     ExecutionContext stored = context.forStoredExpressions();
     NameResolver resolver =
@@ -116,6 +125,9 @@ final class ResolvedNames {
   }
 
   void recordExpression(Expr expression, boolean expandsStar, Scope scope) {
+    if (mergedColumns != null) {
+      mergedColumns.recordExpression(expression, expandsStar, scope);
+    }
     int offset = expression.position().offset();
     switch (expression) {
       case Expr.Star star when expandsStar -> recordExpansion(star, scope);

@@ -4,7 +4,6 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.SortKey;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -107,11 +106,9 @@ final class SelectBinder {
 
   /** Applies ORDER BY and LIMIT to the result of VALUES or of a set operation. */
   static BoundQuery applyClauses(Query query, BoundQuery input, Scope outer) {
-    // PostgreSQL prints sort keys with this name, which earlier releases cannot bind.
-    boolean isNamed =
-        query.body() instanceof Query.Values
-            && outer.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V3);
-    Source source = Source.of(isNamed ? "*VALUES*" : null, input.columns(), input.lockable());
+    // PostgreSQL prints sort keys with this name.
+    boolean isValues = query.body() instanceof Query.Values;
+    Source source = Source.of(isValues ? "*VALUES*" : null, input.columns(), input.lockable());
     SelectBinder binder =
         new SelectBinder(query, outer.createChild().withSources(List.of(source)), input.node());
     binder.outputs = input.columns();
@@ -124,11 +121,13 @@ final class SelectBinder {
     }
     binder.materializeOrder();
     binder.plan.addSort(binder.order);
-    // Without OF, the clause is ignored, since a view of an earlier release can have it.
-    boolean locksValuesByName =
-        query.body() instanceof Query.Values
-            && query.locking().stream().anyMatch(clause -> !clause.tables().isEmpty());
-    return binder.finishQuery(locksValuesByName ? Lockable.VALUES : input.lockable());
+    // Version 3 ignores the clause without OF, so its views can have it.
+    boolean locksValues =
+        isValues
+            && query.locking().stream()
+                .anyMatch(clause ->
+                    !clause.tables().isEmpty() || !outer.statement.context.usesVersion3Results());
+    return binder.finishQuery(locksValues ? Lockable.VALUES : input.lockable());
   }
 
   static List<BoundColumn> bindItems(List<SelectItem> items, Scope scope) {

@@ -94,9 +94,9 @@ final class StatementState {
     this.literals = new LiteralInputs(context);
     FunctionRegistry allFunctions = context.getEnvironment().functions();
     this.functions =
-        context.getBindingVersion() == ClusterVersion.V1
-            ? allFunctions.withoutVersion2Overloads()
-            : allFunctions;
+        context.getBindingVersion().isAtLeast(ClusterVersion.V4)
+            ? allFunctions
+            : allFunctions.getVersion3Subset();
     this.modificationPlanner = modificationPlanner;
     declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
   }

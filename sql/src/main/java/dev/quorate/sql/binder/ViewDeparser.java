@@ -290,7 +290,7 @@ public final class ViewDeparser {
         new Query.Select(false, List.of(), items, List.of(from), null, List.of(), null, List.of()));
   }
 
-  private static Query.Select replaceItems(Query.Select select, List<SelectItem> items) {
+  static Query.Select replaceItems(Query.Select select, List<SelectItem> items) {
     return new Query.Select(
         select.distinct(),
         select.distinctOn(),

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Every use of a key first locks it under epoch 0, where nothing is stored, and only then reads
  * the epoch. So no earlier holder has written under a later epoch.
  *
- * <p>At {@link ClusterVersion#V1} a key is stored without its role and in a legacy epoch, where a
- * coordinator of an older release looks for it. Such a key counts for every role until it expires.
+ * <p>{@link ClusterVersion#V1} stored a key without its role and in a legacy epoch. Such a key
+ * counts for every role until it expires.
  */
 public final class IdempotencyKeys implements Extension {
   private static final int LOCK_EPOCH = 0;
@@ -76,15 +76,8 @@ public final class IdempotencyKeys implements Extension {
     context.requireWritable("quorate_set_idempotency_key()");
     Transaction transaction = context.getTransaction();
     Key key = encodeKey(context, text);
-    boolean isShared = !context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V2);
-    if (isShared) {
-      transaction.getForUpdate(
-          toStoredKey(LOCK_EPOCH, key.shared()), LockMode.UPDATE, ColumnMasks.NONE);
-    }
     Long ownerId = waitForOwner(transaction, key, LockMode.UPDATE);
-    int epoch =
-        (isShared ? ExpiringKeys.LEGACY : ExpiringKeys.DAILY)
-            .getCurrentEpoch(transaction.getUptimeHours());
+    int epoch = ExpiringKeys.DAILY.getCurrentEpoch(transaction.getUptimeHours());
     long transactionId = transaction.revealId();
     if (ownerId != null && ownerId != transactionId) {
       throw new SqlException(
@@ -94,7 +87,7 @@ public final class IdempotencyKeys implements Extension {
           .with(SqlException.Field.CONSTRAINT, "quorate_idempotency_key");
     }
     transaction.put(
-        toStoredKey(epoch, isShared ? key.shared() : key.ofRole()),
+        toStoredKey(epoch, key.ofRole()),
         ByteBuffer.allocate(Long.BYTES).putLong(transactionId).array(),
         ColumnMasks.ALL);
     return transactionId;

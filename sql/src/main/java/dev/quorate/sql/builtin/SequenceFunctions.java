@@ -1,7 +1,6 @@
 package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -141,14 +140,10 @@ public final class SequenceFunctions implements Extension {
               .formatted(value, sequence.name(), range.minimum(), range.maximum()));
     }
     context.startUnrepeatableEffect();
-    // A node of an earlier release would take a rewind count for a drawn value.
-    boolean countsRewinds = context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3);
     context
         .getTransaction()
         .setSequenceState(
-            sequence.storageId(),
-            new SequenceState(value, isCalled),
-            countsRewinds ? range.increment() : 0);
+            sequence.storageId(), new SequenceState(value, isCalled), range.increment());
     if (isCalled) {
       recordValue(context.getSession(), sequence, value, false);
     }

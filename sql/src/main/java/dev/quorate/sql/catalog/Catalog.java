@@ -141,42 +141,40 @@ public final class Catalog {
 
   /** Returns whether this node's time zone rules give other entries than {@code index} has. */
   public boolean hasOtherTimeZoneRules(Index index) {
-    return getClusterVersion().isAtLeast(ClusterVersion.V3)
-        && getTimeZoneData().differsFor(index, TimeZoneData.LOCAL);
+    return getTimeZoneData().differsFor(index, TimeZoneData.LOCAL);
   }
 
   /** Returns whether those rules can change a generated column or a check of {@code table}. */
   public boolean hasOtherTimeZoneRules(Table table) {
-    return getClusterVersion().isAtLeast(ClusterVersion.V3)
-        && getTimeZoneData().differsFor(table, TimeZoneData.LOCAL);
+    return getTimeZoneData().differsFor(table, TimeZoneData.LOCAL);
   }
 
   /** Returns whether those rules can change the result of the stored {@code expression}. */
   public boolean hasOtherTimeZoneRules(String expression) {
-    return getClusterVersion().isAtLeast(ClusterVersion.V3)
-        && getTimeZoneData().differsFor(expression, TimeZoneData.LOCAL);
+    return getTimeZoneData().differsFor(expression, TimeZoneData.LOCAL);
   }
 
   /** Returns how far this node can rely on {@code index}. */
   public IndexState getIndexState(Index index) {
-    IndexState state = getMigrationState(index);
+    IndexState state = getUpgradeState().getIndexState(index);
     if (state != IndexState.TRUSTED || !index.valid()) {
       return state;
     }
-    // No migration sees a temporary index, so its entries may be from any time zone data.
+    // No migration sees a temporary index, so its entries may be from any time zone data, or from
+    // an earlier cluster version.
     boolean mayDiffer =
         index.isTemporary()
             ? TimeZoneData.UNKNOWN.differsFor(index, TimeZoneData.LOCAL)
+                || (index.storageId() < getUpgradeState().firstStorageId()
+                    && !PortableExpressions.isPortable(this, index))
             : hasOtherTimeZoneRules(index);
     return mayDiffer ? IndexState.UNVERIFIED : state;
   }
 
-  /** Below version 3, a member with other function results may write any index. */
-  public IndexState getMigrationState(Index index) {
-    return getClusterVersion().isAtLeast(ClusterVersion.V3)
-            || PortableExpressions.isPortable(this, index)
-        ? getUpgradeState().getIndexState(index)
-        : IndexState.UNVERIFIED;
+  /** Returns whether the entries of {@code index} can be stale at a later cluster version. */
+  public boolean needsRepairAfterUpgrade(Index index) {
+    return getUpgradeState().getIndexState(index) == IndexState.UNVERIFIED
+        || !PortableExpressions.isPortable(this, index);
   }
 
   /** Refuses {@code feature} while a member may be unable to read what it would write. */

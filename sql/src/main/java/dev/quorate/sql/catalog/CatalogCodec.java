@@ -16,27 +16,20 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.TypeCategory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes catalog records as a format version, a kind and JSON. The JSON has the names of the
  * records' components, so renaming a component changes the format.
  */
 final class CatalogCodec {
+  /** Versions 1 to 3 have one layout; a higher one only made earlier releases refuse the record. */
   private static final int FORMAT_VERSION = 1;
-
-  /**
-   * Adds network types, {@link Index#deferral} and {@link DefaultPrivileges}. Only a record that
-   * needs it has this version, so that during a rolling upgrade older nodes read all others.
-   */
-  private static final int EXTENDED_FORMAT_VERSION = 2;
 
   /** That of {@link UpgradeState}, so that releases without a cluster version read no catalog. */
   private static final int VERSIONED_FORMAT_VERSION = 3;
@@ -92,10 +85,7 @@ final class CatalogCodec {
     if (record instanceof TimeZoneData) {
       output.writeBytes(TIME_ZONE_HEADER);
     } else {
-      output.write(
-          record instanceof UpgradeState || findVersionedFeature(record) != null
-              ? VERSIONED_FORMAT_VERSION
-              : findExtendedFeature(record) == null ? FORMAT_VERSION : EXTENDED_FORMAT_VERSION);
+      output.write(record instanceof UpgradeState ? VERSIONED_FORMAT_VERSION : FORMAT_VERSION);
       output.write(KINDS.indexOf(record.getClass()));
     }
     try {
@@ -104,41 +94,6 @@ final class CatalogCodec {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
-  }
-
-  /** Returns the feature of {@code record} that needs {@link ClusterVersion#V2}, if it has one. */
-  static @Nullable String findVersionedFeature(Object record) {
-    if (record instanceof SettingDefaults) {
-      return "a setting for a role or the database";
-    }
-    Acl acl = record instanceof CatalogObject object ? Acl.findFor(object) : null;
-    if (acl != null && !acl.rowSecurity().isEmpty()) {
-      return "row-level security";
-    }
-    return acl == null || acl.revokedFromOwner().isEmpty() ? null : "REVOKE from an owner";
-  }
-
-  /** Returns the feature of {@code record} that release 0.1.0 cannot decode, if it has one. */
-  static @Nullable String findExtendedFeature(Object record) {
-    return switch (record) {
-      case DefaultPrivileges _ -> "a default privilege";
-      case Relation relation
-          when relation.columns().stream().anyMatch(CatalogCodec::hasNetworkType) ->
-          "a network address type";
-      case Index index when index.deferral() != null -> "a deferrable unique constraint";
-      case Table table ->
-          table.indexes().stream()
-              .map(CatalogCodec::findExtendedFeature)
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElse(null);
-      default -> null;
-    };
-  }
-
-  private static boolean hasNetworkType(Column column) {
-    DataType type = column.type();
-    return (type.isArray() ? type.getElementType() : type).getCategory() == TypeCategory.NETWORK;
   }
 
   static Class<?> getKind(byte[] encoded) {

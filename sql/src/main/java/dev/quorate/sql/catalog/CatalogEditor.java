@@ -6,7 +6,6 @@ import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.type.Collation;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -166,7 +165,6 @@ public final class CatalogEditor {
   public void put(CatalogObject object) {
     boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     boolean changesType = object instanceof EnumType && catalog.findType(object.oid()) != null;
-    requireReadableByAllMembers(object);
     store(object.oid(), object, isTemporary);
     if (changesType) {
       edit(false, Catalog::withRefreshedColumnTypes);
@@ -204,10 +202,7 @@ public final class CatalogEditor {
     if (hasPermanentChanges) {
       CatalogReads.markChanges(transaction, published, permanent, changedOids);
       changedOids.addAll(commentedOids);
-      stamp =
-          permanent.getClusterVersion().isAtLeast(ClusterVersion.V2)
-              ? CatalogChangeLog.append(transaction, stamp, changedOids)
-              : CatalogChangeLog.createUnloggedStamp();
+      stamp = CatalogChangeLog.append(transaction, stamp, changedOids);
       changedOids.clear();
       commentedOids.clear();
       transaction.put(
@@ -220,33 +215,6 @@ public final class CatalogEditor {
     if (hasTemporaryChanges) {
       publishTemporaryObjects();
       hasTemporaryChanges = false;
-    }
-  }
-
-  /**
-   * At {@link ClusterVersion#V1} a member may run 0.1.0, unless the catalog already has an object
-   * that it could not read.
-   */
-  private void requireReadableByAllMembers(CatalogObject object) {
-    if (object instanceof Table table
-        && table.columns().stream().anyMatch(column -> column.type().hasDeclaredCollation())) {
-      permanent.requireClusterVersion(ClusterVersion.V2, "a column with the collation \"C\"");
-    }
-    if (object instanceof Relation relation
-        && relation.columns().stream()
-            .anyMatch(column -> column.type().getCollation() == Collation.UNICODE)) {
-      permanent.requireClusterVersion(ClusterVersion.V3, "a name column with a collation");
-    }
-    String versionedFeature = CatalogCodec.findVersionedFeature(object);
-    if (versionedFeature != null) {
-      permanent.requireClusterVersion(ClusterVersion.V2, versionedFeature);
-    }
-    String feature = CatalogCodec.findExtendedFeature(object);
-    if (feature != null
-        && permanent.getClusterVersion() == ClusterVersion.V1
-        && permanent.list(CatalogObject.class).stream()
-            .allMatch(stored -> CatalogCodec.findExtendedFeature(stored) == null)) {
-      permanent.requireClusterVersion(ClusterVersion.V2, feature);
     }
   }
 

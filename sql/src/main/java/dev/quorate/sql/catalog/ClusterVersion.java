@@ -14,6 +14,9 @@ public enum ClusterVersion {
 
   public static final ClusterVersion NEWEST = V4;
 
+  /** Peers must support this version, and older data is raised to it before any session starts. */
+  public static final ClusterVersion OLDEST_SERVED = V3;
+
   /** Returns the number that is stored, sent to peers and shown to operators. */
   public int getNumber() {
     return ordinal() + 1;

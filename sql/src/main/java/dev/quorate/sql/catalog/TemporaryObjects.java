@@ -94,8 +94,6 @@ public final class TemporaryObjects {
    */
   static TemporaryObjects collect(
       Catalog catalog, Map<Integer, OnCommit> onCommit, Set<Integer> excludedOids) {
-    // Without claims, a DROP needs no CASCADE, so it must not remove a default silently.
-    boolean hasClaims = catalog.getClusterVersion().isAtLeast(ClusterVersion.V3);
     List<byte[]> records = new ArrayList<>();
     Map<Integer, OnCommit> keptActions = new HashMap<>();
     for (Relation relation : catalog.listTemporaryRelations()) {
@@ -107,7 +105,7 @@ public final class TemporaryObjects {
         continue;
       }
       records.add(
-          hasClaims && relation instanceof Table table
+          relation instanceof Table table
               ? DefaultReferences.encodeTable(table, catalog)
               : CatalogCodec.encode(relation));
       for (int oid : listOids(relation)) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,15 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param unverifiedStorageIds the {@link IndexState#UNVERIFIED} indexes
  * @param defectsByStorageId why each {@link IndexState#DEFECTIVE} index is so
  * @param unverifiedTableOids the tables whose generated columns are yet to be recomputed
+ * @param firstStorageId no temporary index with a lower ID was built at this version; 0 before
+ *     {@link ClusterVersion#V4}
  */
 public record UpgradeState(
     int clusterVersion,
     Set<Integer> unverifiedStorageIds,
     Map<Integer, String> defectsByStorageId,
-    Set<Integer> unverifiedTableOids)
+    Set<Integer> unverifiedTableOids,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int firstStorageId)
     implements CatalogObject {
   static final int OID = 6;
-  static final UpgradeState UNVERSIONED = new UpgradeState(1, Set.of(), Map.of(), Set.of());
+  static final UpgradeState UNVERSIONED = new UpgradeState(1, Set.of(), Map.of(), Set.of(), 0);
 
   /** Records the end of the repair of an index; {@code defect} is null if it is now trusted. */
   public UpgradeState withRepairedIndex(int storageId, @Nullable String defect) {
@@ -32,7 +36,11 @@ public record UpgradeState(
       defects.put(storageId, defect);
     }
     return new UpgradeState(
-        clusterVersion, copyWithout(unverifiedStorageIds, storageId), defects, unverifiedTableOids);
+        clusterVersion,
+        copyWithout(unverifiedStorageIds, storageId),
+        defects,
+        unverifiedTableOids,
+        firstStorageId);
   }
 
   public UpgradeState withUnverifiedIndex(int storageId) {
@@ -40,13 +48,15 @@ public record UpgradeState(
     storageIds.add(storageId);
     Map<Integer, String> defects = new HashMap<>(defectsByStorageId);
     defects.remove(storageId);
-    return new UpgradeState(clusterVersion, storageIds, defects, unverifiedTableOids);
+    return new UpgradeState(
+        clusterVersion, storageIds, defects, unverifiedTableOids, firstStorageId);
   }
 
   public UpgradeState withUnverifiedTable(int tableOid) {
     Set<Integer> tableOids = new HashSet<>(unverifiedTableOids);
     tableOids.add(tableOid);
-    return new UpgradeState(clusterVersion, unverifiedStorageIds, defectsByStorageId, tableOids);
+    return new UpgradeState(
+        clusterVersion, unverifiedStorageIds, defectsByStorageId, tableOids, firstStorageId);
   }
 
   public UpgradeState withRepairedTable(int tableOid) {
@@ -54,10 +64,13 @@ public record UpgradeState(
         clusterVersion,
         unverifiedStorageIds,
         defectsByStorageId,
-        copyWithout(unverifiedTableOids, tableOid));
+        copyWithout(unverifiedTableOids, tableOid),
+        firstStorageId);
   }
 
-  /** Returns the state that the releases of this cluster version agree on. */
+  /**
+   * Returns the stored state of {@code index}, which this node's time zone data does not affect.
+   */
   public IndexState getIndexState(Index index) {
     if (clusterVersion == 1
         ? !index.getExpressions().isEmpty()

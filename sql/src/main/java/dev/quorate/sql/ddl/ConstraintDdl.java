@@ -2,7 +2,6 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.TableConstraint;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
@@ -269,7 +268,7 @@ final class ConstraintDdl {
             definition.matchFull(),
             Constraint.Action.valueOf(definition.onUpdate().name()),
             Constraint.Action.valueOf(definition.onDelete().name()),
-            resolveOnDeleteColumns(context, table, definition),
+            resolveOnDeleteColumns(table, definition),
             toTiming(definition.deferral()),
             false);
     checkGeneratedColumns(table, foreignKey);
@@ -278,13 +277,10 @@ final class ConstraintDdl {
   }
 
   private static @Nullable List<Integer> resolveOnDeleteColumns(
-      DdlContext context, Table table, TableConstraint.ForeignKey definition) {
+      Table table, TableConstraint.ForeignKey definition) {
     if (definition.onDeleteColumns().isEmpty()) {
       return null;
     }
-    context
-        .getCatalog()
-        .requireClusterVersion(ClusterVersion.V3, "an ON DELETE action with a column list");
     Set<Integer> positions = new LinkedHashSet<>();
     for (String name : definition.onDeleteColumns()) {
       positions.add(resolveKeyColumn(table, name, "referenced in foreign key constraint"));

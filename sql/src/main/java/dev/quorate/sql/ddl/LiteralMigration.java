@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -20,17 +21,15 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Resolves the time literals that earlier releases stored as they were written, so that a dump
- * restores their meaning under any time zone.
- *
- * <p>The author's time zone is unknown, so a literal without an offset is UTC, the default. A word
- * such as {@code 'now'} was read by each use, and rows may rely on that. It becomes {@code
- * 'now'::text::timestamptz}, which says so in PostgreSQL's terms.
+ * The releases of cluster version 1 stored time literals as they were written, and each use read
+ * them with its own time zone and clock. Such a literal becomes {@code '...'::text::timestamptz},
+ * which says so in PostgreSQL's terms.
  */
-public final class LiteralMigration {
+final class LiteralMigration {
   private final ExecutionContext context;
 
   private LiteralMigration(ExecutionContext context) {
@@ -38,7 +37,7 @@ public final class LiteralMigration {
   }
 
   /** Rewrites the defaults, checks and views. Earlier releases refused such literals elsewhere. */
-  public static void run(CatalogEditor editor, ExecutionContext context) {
+  static void run(CatalogEditor editor, ExecutionContext context) {
     Catalog catalog = editor.getCatalog();
     LiteralMigration migration =
         new LiteralMigration(context.withCatalog(catalog).forStoredExpressions());
@@ -81,47 +80,109 @@ public final class LiteralMigration {
       Table table, String text, BiFunction<TableExpressions, Expr, Scalar> compiler) {
     return migrateText(
         text,
-        () -> {
-          Expr expression = Parser.parseExpression(text);
-          TableExpressions expressions = new TableExpressions(context, table);
-          var _ = compiler.apply(expressions, expression);
-          return SqlPrinter.print(
-              replaceLiterals(expression, expressions.findContextualLiterals(expression)));
-        });
+        () ->
+            SqlPrinter.print(
+                replaceLiterals(
+                    Parser.parseExpression(text),
+                    (Expr expression) -> {
+                      TableExpressions expressions = new TableExpressions(context, table);
+                      var _ = compiler.apply(expressions, expression);
+                      return expressions.findContextualLiterals(expression);
+                    })));
   }
 
   private String migrateView(ViewDefinition view) {
     return migrateText(
         view.query(),
-        () -> {
-          Query query = Parser.parseQuery(view.query());
-          Binder binder =
-              DmlPlanner.createBinder(context, context.createResolver().forView(view), List.of());
-          binder.planStatement(query);
-          return SqlPrinter.print(replaceLiterals(query, binder.findContextualLiterals(query)));
-        });
+        () ->
+            SqlPrinter.print(
+                replaceLiterals(
+                    Parser.parseQuery(view.query()),
+                    (Query query) -> {
+                      Binder binder =
+                          DmlPlanner.createBinder(
+                              context,
+                              context
+                                  .createResolver()
+                                  .forView(
+                                      view.withAcl(
+                                          view.acl().withOwner(Catalog.BOOTSTRAP_ROLE_OID))),
+                              List.of());
+                      binder.planStatement(query);
+                      return binder.findContextualLiterals(query);
+                    })));
   }
 
   private static String migrateText(String text, Supplier<String> migration) {
     try {
       return text.contains("'") ? migration.get() : text;
     } catch (SqlException invalidDefinition) {
-      // Its uses report the error. If it becomes valid again, the binder reads it as UTC too.
+      // Its uses report the error. If it becomes valid again, the binder reads it as UTC.
       return text;
     }
   }
 
-  private <T> T replaceLiterals(T tree, List<TypedLiteral> literals) {
+  /** {@code literalFinder} binds a tree, and returns its typed literals. */
+  private <T> T replaceLiterals(T tree, Function<T, List<TypedLiteral>> literalFinder) {
+    T split = splitComparisons(tree, literalFinder.apply(tree));
     return StoredLiterals.replace(
+        split,
+        literalFinder.apply(split).stream()
+            .filter(typed -> typed.dependsOnSession(context))
+            .toList(),
+        typed ->
+            typed.types().size() > 1
+                ? typed.literal()
+                : new Expr.Cast(typed.literal(), Parser.parseTypeName("text"), Position.NONE));
+  }
+
+  /** A literal that BETWEEN or IN compares with several types needs a copy for each cast. */
+  private <T> T splitComparisons(T tree, List<TypedLiteral> literals) {
+    List<Expr.Literal> sharedLiterals =
+        literals.stream()
+            .filter(typed -> typed.types().size() > 1 && typed.dependsOnSession(context))
+            .map(TypedLiteral::literal)
+            .toList();
+    return Trees.rewrite(
         tree,
-        literals.stream().filter(typed -> typed.dependsOnSession(context)).toList(),
-        typed -> {
-          if (!typed.followsClock()) {
-            return StoredLiterals.resolveLiteral(typed, context);
-          }
-          return typed.types().size() > 1
-              ? typed.literal()
-              : new Expr.Cast(typed.literal(), Parser.parseTypeName("text"), Position.NONE);
-        });
+        node ->
+            switch (node) {
+              case Expr.Between test
+                  when test.operand() instanceof Expr.Literal literal
+                      && sharedLiterals.contains(literal) -> {
+                Expr ascending = createRangeTest(literal, test.lower(), test.upper());
+                yield createDisjunction(
+                    test.symmetric()
+                        ? List.of(ascending, createRangeTest(literal, test.upper(), test.lower()))
+                        : List.of(ascending),
+                    test.negated());
+              }
+              case Expr.InList test
+                  when test.operand() instanceof Expr.Literal literal
+                      && sharedLiterals.contains(literal) ->
+                  createDisjunction(
+                      test.values().stream()
+                          .map(value -> createComparison("=", literal, value))
+                          .toList(),
+                      test.negated());
+              default -> node;
+            });
+  }
+
+  private static Expr createRangeTest(Expr.Literal literal, Expr lower, Expr upper) {
+    return new Expr.And(
+        List.of(createComparison(">=", literal, lower), createComparison("<=", literal, upper)),
+        Position.NONE);
+  }
+
+  /** The binder identifies a literal by the instance of its text, so each copy is parsed again. */
+  private static Expr createComparison(String operator, Expr.Literal literal, Expr value) {
+    return new Expr.Binary(
+        operator, Parser.parseExpression(SqlPrinter.print(literal)), value, Position.NONE);
+  }
+
+  private static Expr createDisjunction(List<Expr> tests, boolean isNegated) {
+    Expr disjunction = tests.size() == 1 ? tests.getFirst() : new Expr.Or(tests, Position.NONE);
+    return isNegated ? new Expr.Not(disjunction, Position.NONE) : disjunction;
   }
 }

@@ -19,11 +19,11 @@ import java.util.function.UnaryOperator;
  * Before cluster version 3, NULLIF of different date and time types has their common type, and from
  * then on that of its first argument. A cast of that argument keeps a stored definition's meaning.
  */
-public final class NullIfMigration {
+final class NullIfMigration {
   private NullIfMigration() {}
 
   /** Rewrites the tables and views, in the transaction that goes on to store version 3. */
-  public static void migrateCatalog(CatalogEditor editor, ExecutionContext context) {
+  static void migrateCatalog(CatalogEditor editor, ExecutionContext context) {
     Catalog catalog = editor.getCatalog();
     for (Relation relation : catalog.list(Relation.class)) {
       Relation migrated = migrateRelation(relation, context.withCatalog(catalog));
@@ -34,7 +34,7 @@ public final class NullIfMigration {
   }
 
   /** Returns {@code relation} itself if it needs no cast. */
-  static Relation migrateRelation(Relation relation, ExecutionContext context) {
+  private static Relation migrateRelation(Relation relation, ExecutionContext context) {
     if (!StoredExpressions.mayNameAny(relation, List.of("NULLIF"))) {
       return relation;
     }
@@ -65,7 +65,7 @@ public final class NullIfMigration {
         : migrated;
   }
 
-  private static <T> T rewriteIfValid(T definition, UnaryOperator<T> rewriter) {
+  static <T> T rewriteIfValid(T definition, UnaryOperator<T> rewriter) {
     try {
       return rewriter.apply(definition);
     } catch (SqlException _) {

@@ -3,7 +3,6 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.TemporaryStorage;
@@ -31,9 +30,6 @@ final class TemporaryDependencies {
   /** Claims what the session's temporary tables use, and nothing else. */
   static void updateClaims(ExecutionContext execution) {
     Catalog catalog = execution.getCatalog();
-    if (!catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-      return;
-    }
     Map<Integer, Use> usesByOid = new TreeMap<>();
     for (Relation relation : catalog.listTemporaryRelations()) {
       List<String> texts = StoredExpressions.listTexts(relation);

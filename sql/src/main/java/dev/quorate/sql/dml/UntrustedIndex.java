@@ -58,8 +58,7 @@ final class UntrustedIndex {
     }
     if (state == IndexState.DEFECTIVE) {
       candidates.addAll(readNewestData(context, side -> listDuplicateEntries(side, key)));
-    } else if (state == IndexState.UNVERIFIED
-        && !context.getEnvironment().verifiedIndexes().contains(writer.getIndex())) {
+    } else if (state == IndexState.UNVERIFIED) {
       List<byte[]> unindexed = getUnindexedRows(context).findLocators(key);
       candidates.addAll(
           unindexed != null
@@ -81,7 +80,11 @@ final class UntrustedIndex {
   /** Scans the table, unless another statement of this term has done so or is doing so. */
   UnindexedRows getUnindexedRows(ExecutionContext context) {
     // The scan's snapshot is taken after this, so it is never from a term before that of the map.
-    var scans = context.getEnvironment().verifiedIndexes().getUnindexedRows();
+    var scans =
+        context
+            .getEnvironment()
+            .unindexedRowScans()
+            .getScans(context.getCatalog().getClusterVersion());
     int storageId = writer.getIndex().storageId();
     while (true) {
       CompletableFuture<UnindexedRows> scan = scans.get(storageId);

@@ -30,14 +30,26 @@ public final class Constructs {
         (_, values) -> isNested ? ArrayValue.stack(values) : ArrayValue.of(values.clone()));
   }
 
-  /** Returns the number of elements of a constant array or of {@code ARRAY[...]}, or else -1. */
+  /**
+   * Returns the number of elements of a constant array or a flat {@code ARRAY[...]}, or else -1.
+   */
   public static int getArrayLength(Scalar array) {
     if (array instanceof Constant constant && constant.value() instanceof ArrayValue value) {
       return value.elements().length;
     }
-    return array instanceof Call call && call.getRoutine().name().equals(ARRAY_NAME)
+    return array instanceof Call call
+            && call.getRoutine().name().equals(ARRAY_NAME)
+            && !isNestedArray(call)
         ? call.getChildren().size()
         : -1;
+  }
+
+  /** Returns whether {@code array} is {@code ARRAY[...]} of arrays, which may all be empty. */
+  public static boolean isNestedArray(Scalar array) {
+    return array instanceof Call call
+        && call.getRoutine().name().equals(ARRAY_NAME)
+        && !call.getChildren().isEmpty()
+        && call.getChildren().getFirst().type().isArray();
   }
 
   /** Returns the elements of {@code array} in ascending order, with nulls last. */

@@ -3,13 +3,11 @@ package dev.quorate.sql.function;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Resources;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of functions and operators. */
@@ -35,14 +33,10 @@ public final class FunctionRegistry {
 
   private static final FunctionRegistry C_VARIANTS = createVariants(Collation.C);
 
-  /** The overloads that release 0.1.0 lacks, although it has their names and argument counts. */
-  private static final Set<String> VERSION_2_OVERLOADS =
-      Resources.readWords(FunctionRegistry.class, "version-2-overloads.txt");
-
   private final List<FunctionDefinition> definitions;
   private final Map<String, List<FunctionDefinition>> overloadsByName = new HashMap<>();
   private final Map<Integer, Signature> signaturesByOid = new HashMap<>();
-  private volatile @Nullable FunctionRegistry version1Overloads;
+  private volatile @Nullable FunctionRegistry version3Subset;
 
   private FunctionRegistry(List<FunctionDefinition> definitions) {
     this.definitions = List.copyOf(definitions);
@@ -92,19 +86,16 @@ public final class FunctionRegistry {
     return builder.build();
   }
 
-  /**
-   * Returns a registry in which a call that release 0.1.0 knows by name resolves as it does there.
-   */
-  public FunctionRegistry withoutVersion2Overloads() {
-    FunctionRegistry registry = version1Overloads;
+  /** Returns the overloads that the releases of cluster version 3 have. */
+  public FunctionRegistry getVersion3Subset() {
+    FunctionRegistry registry = version3Subset;
     if (registry == null) {
       registry =
           new FunctionRegistry(
               definitions.stream()
-                  .filter(definition ->
-                      !VERSION_2_OVERLOADS.contains(definition.signature().formatIdentity()))
+                  .filter(definition -> FunctionOids.existsInVersion3(definition.signature()))
                   .toList());
-      version1Overloads = registry;
+      version3Subset = registry;
     }
     return registry;
   }

@@ -22,4 +22,4 @@ public record EngineEnvironment(
     Path temporaryDirectory,
     Supplier<Transaction> transactionFactory,
     Function<ExecutionContext, Catalog> newestCatalogReader,
-    VerifiedIndexes verifiedIndexes) {}
+    UnindexedRowScans unindexedRowScans) {}

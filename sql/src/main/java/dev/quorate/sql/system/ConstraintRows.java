@@ -3,6 +3,7 @@ package dev.quorate.sql.system;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import java.util.List;
 import java.util.Objects;
@@ -111,12 +112,11 @@ final class ConstraintRows {
     };
   }
 
-  /** An index that awaits its migration counts as valid, because pg_dump omits an invalid one. */
+  /**
+   * A valid index that awaits its migration still counts as valid, because pg_dump omits an invalid
+   * one.
+   */
   private static boolean isValid(Catalog catalog, Index index) {
-    return switch (catalog.getIndexState(index)) {
-      case TRUSTED -> index.valid();
-      case UNVERIFIED -> true;
-      case DEFECTIVE -> false;
-    };
+    return index.valid() && catalog.getIndexState(index) != IndexState.DEFECTIVE;
   }
 }

@@ -94,14 +94,17 @@ final class DateTimeParser {
     if (zone instanceof ZoneOffset offset) {
       return ZonedTimes.create(localTime, offset.getTotalSeconds());
     }
-    // A named zone needs a date to have an offset. In a skipped hour PostgreSQL takes the earlier
-    // offset, but released indexes and generated columns have stored the later one.
-    return zone == null && dateNumberCount == 0
-        ? ZonedTimes.fromLocalTime(localTime, context)
-        : ZonedTimes.create(
-            localTime,
-            TimeZones.getOffsetSeconds(
-                getTimestamp(), zone != null ? zone : context.getTimeZone()));
+    // A named zone needs a date to have an offset.
+    if (zone == null && dateNumberCount == 0) {
+      return ZonedTimes.fromLocalTime(localTime, context);
+    }
+    ZoneId namedZone = zone != null ? zone : context.getTimeZone();
+    // In a skipped hour, version 3 takes the later offset and PostgreSQL the earlier one.
+    return ZonedTimes.create(
+        localTime,
+        context.usesVersion3Results()
+            ? TimeZones.getOffsetSeconds(getTimestamp(), namedZone)
+            : TimeZones.getLocalOffsetSeconds(getLocalTimestamp(), namedZone));
   }
 
   long getLocalTimestamp() {

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinator's work for {@link ClusterVersion#NEWEST}. One thread at a time uses it. */
+/** The coordinator's repair of stored results. One thread at a time uses it. */
 public final class Migration {
   private final MigrationTransactions transactions;
   private final Consumer<String> log;
@@ -38,24 +38,18 @@ public final class Migration {
     this.log = log;
   }
 
-  /** Stores {@code version}, with everything that an earlier release computed as unverified. */
+  /**
+   * Stores {@code version}, with every result that can differ from that of the present version as
+   * unverified.
+   */
   public static void raiseClusterVersion(CatalogEditor editor, ClusterVersion version) {
     Catalog catalog = editor.getCatalog();
-    if (catalog.getClusterVersion().isAtLeast(version)) {
-      return;
-    }
-    List<Index> indexes =
+    Set<Integer> storageIds =
         catalog.list(Table.class).stream()
             .flatMap(table -> table.indexes().stream())
-            .filter(index ->
-                catalog.getMigrationState(index) == IndexState.UNVERIFIED
-                    || (index.valid() && !PortableExpressions.isPortable(catalog, index)))
-            .toList();
-    // The index state now keeps queries away, and the repair completes an invalid index.
-    indexes.stream()
-        .filter(index -> !index.valid())
-        .forEach(index -> setValid(editor, index, true));
-    Set<Integer> storageIds = indexes.stream().map(Index::storageId).collect(Collectors.toSet());
+            .filter(catalog::needsRepairAfterUpgrade)
+            .map(Index::storageId)
+            .collect(Collectors.toSet());
     Map<Integer, String> defects = new HashMap<>(catalog.getUpgradeState().defectsByStorageId());
     defects.keySet().removeAll(storageIds);
     editor.put(
@@ -66,16 +60,16 @@ public final class Migration {
             catalog.list(Table.class).stream()
                 .filter(table -> GeneratedColumns.existIn(table) || mayViolateChecks(table))
                 .map(Table::oid)
-                .collect(Collectors.toSet())));
-    if (version.isAtLeast(ClusterVersion.V3)) {
-      editor.put(TimeZoneData.LOCAL);
-    }
+                .collect(Collectors.toSet()),
+            catalog.getClusterVersion().isAtLeast(ClusterVersion.OLDEST_SERVED)
+                ? editor.allocateId()
+                : 0));
+    editor.put(TimeZoneData.LOCAL);
   }
 
   /** Returns whether this node, as coordinator, has to replace the stored time zone data. */
   public static boolean hasOtherTimeZoneData(Catalog catalog) {
-    return catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)
-        && !catalog.getTimeZoneData().version().equals(TimeZoneData.LOCAL.version());
+    return !catalog.getTimeZoneData().version().equals(TimeZoneData.LOCAL.version());
   }
 
   /** Queries never use an invalid index, and its writers expect stale entries. */
@@ -130,75 +124,27 @@ public final class Migration {
 
   /** Returns the number of indexes and tables that the coordinator is now migrating. */
   public static int countPendingObjects(Catalog catalog) {
-    return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)
-        ? 0
-        : listIndexes(catalog, IndexState.UNVERIFIED).size() + listUnverifiedTables(catalog).size();
+    return listIndexes(catalog, IndexState.UNVERIFIED).size()
+        + listUnverifiedTables(catalog).size();
   }
 
-  /**
-   * Does all the work that the cluster version allows.
-   *
-   * @param verifiedStorageIds the set of this term from {@link VerifiedIndexes#reset}
-   */
-  public void run(Set<Integer> verifiedStorageIds) {
+  /** Repairs every unverified index and table. */
+  public void run() {
     Catalog catalog = transactions.read(ExecutionContext::getCatalog);
-    boolean isEveryMemberUpgraded = catalog.getClusterVersion().isAtLeast(ClusterVersion.V3);
     if (hasOtherTimeZoneData(catalog)) {
       transactions.editCatalog(Migration::storeLocalTimeZoneData);
       catalog = transactions.read(ExecutionContext::getCatalog);
     }
-    if (!listExposedIndexes(catalog).isEmpty()) {
-      transactions.editCatalog(Migration::hideExposedIndexes);
-      catalog = transactions.read(ExecutionContext::getCatalog);
-    }
-    listIndexes(catalog, IndexState.UNVERIFIED).stream()
-        .filter(index -> index.isUnique() && !verifiedStorageIds.contains(index.storageId()))
-        .forEach(this::findUnindexedRows);
-    for (Index index : listIndexes(catalog, IndexState.UNVERIFIED)) {
-      if (isEveryMemberUpgraded) {
-        repairIndex(index);
-      } else if (index.valid() && !verifiedStorageIds.contains(index.storageId())) {
-        verifyIndex(index, verifiedStorageIds);
-      }
-    }
-    if (isEveryMemberUpgraded) {
-      listUnverifiedTables(catalog).forEach(this::repairTable);
-    }
-  }
-
-  /**
-   * Returns the indexes that older members trust, although this coordinator may write other entries
-   * than they look for. Release 0.1.0 could ignore a unique one only by failing its upserts.
-   */
-  private static List<Index> listExposedIndexes(Catalog catalog) {
-    if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-      return List.of();
-    }
-    return listIndexes(catalog, IndexState.UNVERIFIED).stream()
-        .filter(index ->
-            isUsedByOlderMembers(catalog, index) && !PortableExpressions.isPortable(catalog, index))
-        .filter(index -> catalog.getClusterVersion() != ClusterVersion.V1 || !index.isUnique())
-        .toList();
-  }
-
-  private static boolean isUsedByOlderMembers(Catalog catalog, Index index) {
-    return index.valid()
-        && !catalog.getUpgradeState().unverifiedStorageIds().contains(index.storageId());
-  }
-
-  private static void hideExposedIndexes(CatalogEditor editor) {
-    for (Index index : listExposedIndexes(editor.getCatalog())) {
-      if (editor.getCatalog().getClusterVersion() == ClusterVersion.V1) {
-        setValid(editor, index, false);
-      } else {
-        editor.put(editor.getCatalog().getUpgradeState().withUnverifiedIndex(index.storageId()));
-      }
-    }
+    ClusterVersion version = catalog.getClusterVersion();
+    List<Index> indexes = listIndexes(catalog, IndexState.UNVERIFIED);
+    indexes.stream().filter(Index::isUnique).forEach(this::findUnindexedRows);
+    indexes.forEach(index -> repairIndex(index, version));
+    listUnverifiedTables(catalog).forEach(table -> repairTable(table, version));
   }
 
   /** A writer could do this, but a statement timeout might keep every one from finishing. */
   private void findUnindexedRows(Index index) {
-    // The verification or the repair meets the same problem, and reports it.
+    // The repair meets the same problem, and reports it.
     var _ =
         readIndex(
             index,
@@ -210,41 +156,34 @@ public final class Migration {
             });
   }
 
-  /**
-   * Older members still use the entries, so none is changed. An index that differs is marked
-   * invalid, which makes their queries ignore it too.
-   */
-  private void verifyIndex(Index index, Set<Integer> verifiedStorageIds) {
-    String mismatch =
-        readIndex(
-            index,
-            (snapshot, current) ->
-                new TableVerifier(
-                        snapshot, snapshot.getCatalog().get(Table.class, index.tableOid()))
-                    .findMismatch(current));
-    if (mismatch == null) {
-      verifiedStorageIds.add(index.storageId());
-      return;
-    }
-    transactions.editCatalog(editor -> {
-      Index current = findCurrent(editor.getCatalog(), index);
-      if (current != null
-          && !editor.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-        setValid(editor, current, false);
-        log.accept(TableVerifier.describeProblem(editor.getCatalog(), current, mismatch));
-      }
-    });
-  }
-
-  private void repairIndex(Index index) {
+  private void repairIndex(Index index, ClusterVersion version) {
+    transactions.awaitTableWriters(index.tableOid());
     String defect =
         readIndex(
             index, (snapshot, current) -> new IndexRepair(transactions, snapshot, current).run());
+    recordRepair(
+        version,
+        editor -> {
+          Catalog catalog = editor.getCatalog();
+          editor.put(catalog.getUpgradeState().withRepairedIndex(index.storageId(), defect));
+          Index current = findCurrent(catalog, index);
+          // The index is now complete. Earlier releases also marked one invalid to hide it from
+          // 0.1.0.
+          if (defect == null && current != null && !current.valid()) {
+            editor.put(
+                catalog.get(Table.class, index.tableOid()).withIndex(current.withValid(true)));
+          }
+        });
+    transactions.getUnindexedRowScans().getScans(version).remove(index.storageId());
+  }
+
+  /** A repair that began at {@code version} must be repeated if that has been raised since. */
+  private void recordRepair(ClusterVersion version, Consumer<CatalogEditor> change) {
     transactions.editCatalog(editor -> {
-      Catalog catalog = editor.getCatalog();
-      editor.put(catalog.getUpgradeState().withRepairedIndex(index.storageId(), defect));
+      if (editor.getCatalog().getClusterVersion() == version) {
+        change.accept(editor);
+      }
     });
-    transactions.getVerifiedIndexes().getUnindexedRows().remove(index.storageId());
   }
 
   /** Returns the problem that {@code check} finds, or null if the index was dropped or rebuilt. */
@@ -263,7 +202,8 @@ public final class Migration {
     }
   }
 
-  private void repairTable(Table table) {
+  private void repairTable(Table table, ClusterVersion version) {
+    transactions.awaitTableWriters(table.oid());
     if (GeneratedColumns.existIn(table)) {
       new GeneratedColumnRepair(transactions, table).run(log);
     }
@@ -274,10 +214,12 @@ public final class Migration {
               ? Set.of()
               : new TableVerifier(snapshot, current).findViolatedChecks();
         });
-    transactions.editCatalog(editor -> {
-      violated.forEach(check -> markNotValid(editor, table.oid(), check));
-      editor.put(editor.getCatalog().getUpgradeState().withRepairedTable(table.oid()));
-    });
+    recordRepair(
+        version,
+        editor -> {
+          violated.forEach(check -> markNotValid(editor, table.oid(), check));
+          editor.put(editor.getCatalog().getUpgradeState().withRepairedTable(table.oid()));
+        });
   }
 
   /** A dump then adds the check after the rows, which it would otherwise refuse. */
@@ -299,16 +241,11 @@ public final class Migration {
     return current != null && current.storageId() == index.storageId() ? current : null;
   }
 
-  private static void setValid(CatalogEditor editor, Index index, boolean valid) {
-    editor.put(
-        editor.getCatalog().get(Table.class, index.tableOid()).withIndex(index.withValid(valid)));
-  }
-
   /** Unique indexes come first, because they slow down writers until they are verified. */
   private static List<Index> listIndexes(Catalog catalog, IndexState state) {
     return catalog.list(Table.class).stream()
         .flatMap(table -> table.indexes().stream())
-        .filter(index -> catalog.getMigrationState(index) == state)
+        .filter(index -> catalog.getUpgradeState().getIndexState(index) == state)
         .sorted(Comparator.comparing(index -> !index.isUnique()))
         .toList();
   }

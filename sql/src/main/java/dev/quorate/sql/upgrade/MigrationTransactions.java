@@ -8,7 +8,7 @@ import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
-import dev.quorate.sql.runtime.VerifiedIndexes;
+import dev.quorate.sql.runtime.UnindexedRowScans;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
@@ -55,8 +55,8 @@ public final class MigrationTransactions {
     this.writers = writers;
   }
 
-  VerifiedIndexes getVerifiedIndexes() {
-    return environment.verifiedIndexes();
+  UnindexedRowScans getUnindexedRowScans() {
+    return environment.unindexedRowScans();
   }
 
   /** Runs {@code query} on a snapshot that has every commit that this object has waited for. */
@@ -77,6 +77,21 @@ public final class MigrationTransactions {
           transaction.lockTable(tableOid, TableLockMode.WRITE);
           return change.apply(createContext(transaction));
         });
+  }
+
+  /**
+   * Waits for the open transactions that may have written results of an earlier cluster version.
+   */
+  void awaitTableWriters(int tableOid) {
+    write(
+        false,
+        transaction -> {
+          // No other transaction queues behind this wait.
+          transaction.setLockTimeout(0);
+          transaction.awaitTableWriters(tableOid);
+          return true;
+        });
+    awaitCommits();
   }
 
   /** Waits until all changes are durable, by committing a transaction that logs its end. */

@@ -3,7 +3,6 @@ package dev.quorate.sql.upgrade;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
@@ -76,9 +75,7 @@ public final class TableVerifier {
       if (problem == null && context.getCatalog().hasOtherTimeZoneRules(index)) {
         problem = OTHER_TIME_ZONE_RULES;
       }
-      if (problem == null
-          && (index.valid()
-              || context.getCatalog().getIndexState(index) == IndexState.UNVERIFIED)) {
+      if (problem == null && index.valid()) {
         problem = findMismatch(index);
       }
       if (problem != null) {

@@ -7,6 +7,12 @@ import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.ExpiringKeys;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdempotencyKeysTest extends DatabaseTest {
   private static final String CLAIM = "SELECT quorate_set_idempotency_key('order-1')";
@@ -51,29 +56,23 @@ class IdempotencyKeysTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A key of cluster version 1 is stored without its role",
-      withExceptions = AssertionError.class)
-  void keyFromBeforeTheUpgradeIsHiddenFromOtherRoles(@TempDir Path oldDirectory) {
-    try (TestDatabase old = new TestDatabase(oldDirectory, ClusterVersion.V1);
-        TestSession client = old.connect()) {
-      client.execute("CREATE ROLE shop;" + CLAIM);
-      old.raiseClusterVersion();
-      client.execute("SET ROLE shop");
-      assertThat(client.query(STATUS)).containsExactly("not committed");
-    }
-  }
-
-  @Test
   void keyFromBeforeTheUpgradeCountsForEveryRole(@TempDir Path oldDirectory) {
     try (TestDatabase old = new TestDatabase(oldDirectory, ClusterVersion.V1);
         TestSession first = old.connect();
         TestSession second = old.connect()) {
       first.execute("CREATE ROLE shop");
-      first.execute("BEGIN;" + CLAIM);
+      Transaction writer = old.getStorage().begin(Isolation.READ_COMMITTED);
+      writer.runStatement(() -> {
+        byte[] prefix =
+            ExpiringKeys.getPrefix(ExpiringKeys.LEGACY.getCurrentEpoch(writer.getUptimeHours()));
+        writer.put(
+            TableLayout.concatenate(prefix, "order-1".getBytes(StandardCharsets.UTF_8)),
+            new byte[Long.BYTES],
+            ColumnMasks.ALL);
+        return null;
+      });
+      writer.commit().join();
       old.raiseClusterVersion();
-      assertThat(second.query(STATUS)).containsExactly("in progress");
-      first.execute("COMMIT");
 
       assertThat(second.getSqlState(CLAIM)).isEqualTo("23505");
       second.execute("SET ROLE shop");

@@ -17,9 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier release is simulated by removing the text casts that kept the literals unresolved. */
 class LiteralMigrationTest {
@@ -42,7 +39,7 @@ class LiteralMigrationTest {
         CREATE VIEW denied AS SELECT starts_at > '2026-06-01'::text::timestamptz FROM booking;
         ALTER VIEW denied OWNER TO guest
         """);
-    List.of("booking", "opening", "denied").forEach(this::removeTextCasts);
+    List.of("booking", "opening", "denied").forEach(name -> removeText(name, "::text"));
     database.failOver();
   }
 
@@ -52,27 +49,25 @@ class LiteralMigrationTest {
     database.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void literalIsUtcInEverySessionAndNowFollowsTheClock(boolean isMigrated) {
-    if (isMigrated) {
-      database.raiseClusterVersion();
-    }
+  @Test
+  void literalFollowsTheTimeZoneAndTheClockOfEachUse() {
+    database.raiseClusterVersion();
+    String insert = "INSERT INTO booking VALUES ('2026-05-31 20:00+00')";
+    assertThat(session.getSqlState(insert)).isEqualTo("23514");
     session.execute("SET timezone = 'Asia/Tokyo'");
-    assertThat(session.getSqlState("INSERT INTO booking VALUES ('2026-05-31 20:00+00')"))
-        .isEqualTo("23514");
+    session.execute(insert);
     assertThat(session.query("SELECT * FROM opening"))
-        .containsExactly("2026-06-01 09:00:00+09|09:00:00+00");
+        .containsExactly("2026-06-01 00:00:00+09|09:00:00+09");
     for (int day = 0; day < 2; day++) {
       database.setClockOffset(Duration.ofDays(day));
       assertThat(
               session.query(
                   "INSERT INTO booking DEFAULT VALUES RETURNING starts_at, created_at = now()"))
-          .containsExactly("2026-06-02 09:00:00+09|t");
+          .containsExactly("2026-06-02 00:00:00+09|t");
     }
-    session.execute(
-        "GRANT SELECT ON booking TO guest; INSERT INTO booking VALUES ('2026-06-01 00:00+00')");
-    assertThat(session.query("SELECT * FROM denied ORDER BY 1")).containsExactly("f", "t", "t");
+    session.execute("GRANT SELECT ON booking TO guest; INSERT INTO booking VALUES ('2026-06-01')");
+    assertThat(session.query("SELECT * FROM denied ORDER BY 1"))
+        .containsExactly("f", "t", "t", "t");
   }
 
   @Test
@@ -80,33 +75,37 @@ class LiteralMigrationTest {
     database.raiseClusterVersion();
 
     assertThat(session.query("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum"))
-        .containsExactly("'2026-06-02 00:00:00+00'::timestamptz", "'now'::text::timestamptz");
+        .containsExactly("'2026-06-02'::text::timestamptz", "'now'::text::timestamptz");
     assertThat(
             session.query(
                 "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'"))
         .singleElement()
         .asString()
-        .contains("'2026-06-01 00:00:00+00'");
+        .contains("'2026-06-01'::text");
     assertThat(session.query("SELECT pg_get_viewdef('opening')"))
         .singleElement()
         .asString()
-        .contains("'2026-06-01 00:00:00+00'", "'09:00:00+00'");
+        .contains("'2026-06-01'::text", "'09:00'::text");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Release 0.1.0 did not store the time zone of a definition's author",
-      withExceptions = AssertionError.class)
-  void literalKeepsTheTimeZoneOfItsAuthor() {
+  void literalOfSeveralTypesFollowsTheTimeZone() {
     session.execute(
-        "SET timezone = 'Asia/Tokyo'; CREATE VIEW closing AS SELECT '2026-06-01'::text::timestamptz");
-    removeTextCasts("closing");
+        """
+        CREATE TABLE period (day date, moment timestamptz);
+        INSERT INTO period VALUES ('2026-01-01', '2026-05-31 15:00+00');
+        CREATE VIEW covered AS SELECT '2026-06-01 00:00+03' BETWEEN day AND moment AS is_inside,
+          '2026-06-01 00:00+03' NOT IN (day, moment) AS is_other FROM period
+        """);
+    removeText("covered", "+03");
     database.failOver();
     database.raiseClusterVersion();
-    assertThat(session.query("TABLE closing")).containsExactly("2026-06-01 00:00:00+09");
+    assertThat(session.query("TABLE covered")).containsExactly("f|t");
+    session.execute("SET timezone = 'Asia/Tokyo'");
+    assertThat(session.query("TABLE covered")).containsExactly("t|f");
   }
 
-  private void removeTextCasts(String relationName) {
+  private void removeText(String relationName, String text) {
     int oid =
         Integer.parseInt(session.query("SELECT '" + relationName + "'::regclass::oid").getFirst());
     byte[] key = KeySpace.CATALOG.getPrefix(oid);
@@ -115,9 +114,9 @@ class LiteralMigrationTest {
       transaction.lockSchema();
       String record =
           new String(transaction.get(key, ColumnMasks.ALL), StandardCharsets.ISO_8859_1);
-      assertThat(record).contains("::text");
+      assertThat(record).contains(text);
       transaction.put(
-          key, record.replace("::text", "").getBytes(StandardCharsets.ISO_8859_1), ColumnMasks.ALL);
+          key, record.replace(text, "").getBytes(StandardCharsets.ISO_8859_1), ColumnMasks.ALL);
       transaction.markSchemaChanged();
       return null;
     });

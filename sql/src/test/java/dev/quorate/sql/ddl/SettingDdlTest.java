@@ -3,18 +3,14 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
-import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.settings.LoginSettings;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The effect of stored settings on logins. {@code role-settings.sql} has the statements' rules. */
 class SettingDdlTest extends DatabaseTest {
@@ -70,17 +66,6 @@ class SettingDdlTest extends DatabaseTest {
   void refusesValuesThatWouldFillASession() {
     assertThat(session.getSqlState("ALTER ROLE ALL SET my.text = '" + "x".repeat(70_000) + "'"))
         .isEqualTo("54000");
-  }
-
-  @Test
-  void needsClusterVersionTwo(@TempDir Path oldDirectory) {
-    try (TestDatabase old = new TestDatabase(oldDirectory, ClusterVersion.V1);
-        TestSession admin = old.connect()) {
-      String statement = "ALTER DATABASE quorate SET work_mem = '1MB'";
-      assertThat(admin.getSqlState(statement)).isEqualTo("0A000");
-      old.raiseClusterVersion();
-      assertThat(admin.getSqlState(statement)).isEqualTo("00000");
-    }
   }
 
   private List<String> queryAfterLogin(Map<String, String> startupValues, String sql) {

@@ -3,18 +3,13 @@ package dev.quorate.sql.dml;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
-import dev.quorate.sql.TestDatabase;
-import dev.quorate.sql.TestSession;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,16 +70,6 @@ class OnDeleteColumnsTest extends DatabaseTest {
                 "SELECT confdelsetcols, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'"))
         .containsExactly(
             "{2}|FOREIGN KEY (tenant, writer) REFERENCES author(tenant, id) ON DELETE SET NULL (writer)");
-  }
-
-  @Test
-  void listIsRefusedWhileAnOlderNodeMayReadTheCatalog(@TempDir Path directory) {
-    try (TestDatabase older = new TestDatabase(directory, ClusterVersion.V2);
-        TestSession client = older.connect()) {
-      client.execute(CREATE_TABLES);
-
-      assertThat(client.getSqlState(ADD_KEY + "ON DELETE SET NULL (author)")).isEqualTo("0A000");
-    }
   }
 
   @Test

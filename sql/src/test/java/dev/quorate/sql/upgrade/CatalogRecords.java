@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** Reads and edits the stored catalog, to simulate what another release wrote. */
 final class CatalogRecords {
@@ -19,6 +22,23 @@ final class CatalogRecords {
     Catalog catalog = reader.runStatement(() -> database.getEngine().getCatalog(reader));
     var _ = reader.rollback();
     return catalog;
+  }
+
+  /** Returns what the verifier reports for {@code tableName} in the public schema. */
+  static List<String> findProblems(TestDatabase database, String tableName) {
+    Transaction reader = database.getStorage().getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
+    try {
+      return reader.runStatement(() -> {
+        ExecutionContext context =
+            database.getEngine().createContext(MigrationTransactions.createSession(), reader);
+        return new TableVerifier(
+                context,
+                (Table) context.getCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, tableName))
+            .findProblems();
+      });
+    } finally {
+      var _ = reader.rollback();
+    }
   }
 
   /** Edits the record of the object {@code oid}, and fails over so that no cache hides it. */

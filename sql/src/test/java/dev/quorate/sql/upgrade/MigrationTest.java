@@ -2,6 +2,7 @@ package dev.quorate.sql.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
@@ -38,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @EnumSource(
     value = ClusterVersion.class,
-    names = {"V1", "V2"})
+    names = {"V1", "V2", "V3"})
 class MigrationTest {
   private static final String LOOKUP =
       "SELECT id FROM person WHERE lower(name) = 'ann' ORDER BY id";
@@ -77,7 +78,6 @@ class MigrationTest {
   void queriesIgnoreAnIndexUntilItIsRepaired(String definition) {
     createStaleIndex(definition);
     assertThat(findProblems()).singleElement().asString().contains("public.stale", "differ");
-    assertThat(session.query(LOOKUP)).containsExactly("1");
     database.raiseClusterVersion();
     assertThat(session.query(LOOKUP)).containsExactly("1");
     assertThat(usesIndex()).isFalse();
@@ -89,17 +89,10 @@ class MigrationTest {
     assertThat(listNotices()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void enforcesUniquenessBeforeTheRepair(boolean isVersionRaised) {
+  @Test
+  void enforcesUniquenessBeforeTheRepair() {
     createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
-    if (isVersionRaised) {
-      database.raiseClusterVersion();
-    } else {
-      assertThat(database.migrate()).singleElement().asString().contains("public.stale");
-      assertThat(getTable(read(ExecutionContext::getCatalog)).indexes().getLast().valid())
-          .isFalse();
-    }
+    database.raiseClusterVersion();
     assertThat(session.getSqlState("INSERT INTO person VALUES (3, 'ANN')")).isEqualTo("23505");
     assertThat(session.getSqlState("UPDATE person SET name = 'ANN' WHERE id = 2"))
         .isEqualTo("23505");
@@ -119,20 +112,6 @@ class MigrationTest {
     assertThat(findProblems()).isEmpty();
     assertThat(usesIndex()).isTrue();
     assertThat(session.query(LOOKUP)).containsExactly("5");
-  }
-
-  @Test
-  void verifiedIndexNeedsNoScanUntilTheTermEnds() {
-    session.execute("CREATE UNIQUE INDEX ON person (lower(name))");
-    assertThat(database.migrate()).isEmpty();
-    AtomicInteger scanCount = new AtomicInteger();
-    database.setSideTransactionListener(scanCount::incrementAndGet);
-    session.execute("INSERT INTO person VALUES (3, 'Eve')");
-    assertThat(session.getSqlState("INSERT INTO person VALUES (4, 'ANN')")).isEqualTo("23505");
-    assertThat(scanCount).hasValue(0);
-    database.getEngine().getVerifiedIndexes().reset();
-    session.execute("INSERT INTO person VALUES (4, 'Joe')");
-    assertThat(scanCount).hasPositiveValue();
   }
 
   @ParameterizedTest
@@ -264,6 +243,7 @@ class MigrationTest {
   /** GREATEST has the type that earlier releases gave to NULLIF, and here the same values. */
   @Test
   void generatedNullIfKeepsItsTypeThroughAnUpgrade() {
+    assumeFalse(initialVersion.isAtLeast(ClusterVersion.V3));
     session.execute(
         """
         ALTER TABLE person ADD born date DEFAULT '2000-01-02';
@@ -298,6 +278,7 @@ class MigrationTest {
         "SELECT greatest(day, moment) || (SELECT greatest(day, moment)::text FROM (VALUES (2, 1)) v (day, moment)) FROM event"
       })
   void nullIfOfAViewKeepsItsTypeThroughAnUpgrade(String query) {
+    assumeFalse(initialVersion.isAtLeast(ClusterVersion.V3));
     session.execute(
         "CREATE VIEW event (day, moment) AS SELECT date '2000-01-02', timestamp '1970-01-01'");
     session.execute("CREATE VIEW report AS " + query);
@@ -311,22 +292,16 @@ class MigrationTest {
   }
 
   @Test
-  void viewThatGroupsByTheLeftColumnOfUsingCanBeRestored() {
-    session.execute(
-        """
-        CREATE VIEW weight AS
-          SELECT kg FROM (VALUES (2)) a (kg) JOIN (VALUES (2.00)) b (kg) USING (kg) GROUP BY a.kg
-        """);
-    assertThat(session.query("SELECT kg = 2 FROM weight")).containsExactly("t");
-  }
-
-  @Test
-  void checkOfATimeInASkippedHourKeepsItsReleasedResult() {
-    session.execute("CREATE TABLE shift (start text CHECK (start::timetz = '02:30-04'))");
-
+  void failedBuildStaysInvalidThroughAnUpgrade() {
+    String query = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'failed'::regclass";
     assertThat(
-            session.getSqlState("INSERT INTO shift VALUES ('2024-03-10 02:30 America/New_York')"))
-        .isEqualTo("00000");
+            session.getSqlState(
+                "CREATE UNIQUE INDEX CONCURRENTLY failed ON person (left(name, 1))"))
+        .isEqualTo("23505");
+    database.raiseClusterVersion();
+    assertThat(session.query(query)).containsExactly("f");
+    database.migrate();
+    assertThat(session.query(query)).containsExactly("f");
   }
 
   @Test
@@ -363,6 +338,7 @@ class MigrationTest {
   @Test
   void writersOfAStaleIndexShareOneScanInEachTerm() {
     createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    database.raiseClusterVersion();
     AtomicInteger scanCount = new AtomicInteger();
     database.setSideTransactionListener(scanCount::incrementAndGet);
     session.execute("INSERT INTO person SELECT id, 'Q' || id FROM generate_series(1000, 1099) id");
@@ -382,6 +358,7 @@ class MigrationTest {
     session.execute(
         "INSERT INTO person SELECT id, repeat('Q', 1000) || id FROM generate_series(1000, 18000) id");
     createStaleIndex("CREATE UNIQUE INDEX stale ON person (btrim(name))");
+    database.raiseClusterVersion();
     AtomicInteger scanCount = new AtomicInteger();
     database.setSideTransactionListener(scanCount::incrementAndGet);
     session.execute(
@@ -427,8 +404,7 @@ class MigrationTest {
   }
 
   private List<String> findProblems() {
-    return read(
-        context -> new TableVerifier(context, getTable(context.getCatalog())).findProblems());
+    return CatalogRecords.findProblems(database, "person");
   }
 
   private List<String> listNotices() {

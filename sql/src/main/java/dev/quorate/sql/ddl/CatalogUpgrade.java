@@ -1,0 +1,40 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.catalog.CatalogEditor;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.function.Consumer;
+
+/**
+ * Rewrites what a later cluster version would misread, in the transaction that stores that version.
+ */
+public final class CatalogUpgrade {
+  private CatalogUpgrade() {}
+
+  /** Runs each step up to {@code version}, which {@code versionWriter} stores. */
+  public static void run(
+      ExecutionContext execution,
+      CatalogStore store,
+      ClusterVersion version,
+      Consumer<CatalogEditor> versionWriter) {
+    DdlContext context = new DdlContext(execution, execution.getTransaction(), store, false);
+    ClusterVersion oldVersion = context.getCatalog().getClusterVersion();
+    if (oldVersion.isAtLeast(version)) {
+      return;
+    }
+    if (oldVersion == ClusterVersion.V1) {
+      LiteralMigration.run(context.editor, execution);
+    }
+    if (!oldVersion.isAtLeast(ClusterVersion.V3) && version.isAtLeast(ClusterVersion.V3)) {
+      NullIfMigration.migrateCatalog(context.editor, execution);
+      FunctionOidMigration.run(context);
+    }
+    ExecutionContext before = context.createExecutionContext();
+    versionWriter.accept(context.editor);
+    if (!oldVersion.isAtLeast(ClusterVersion.V4) && version.isAtLeast(ClusterVersion.V4)) {
+      ViewMigration.run(context, before);
+    }
+    context.editor.publish();
+  }
+}

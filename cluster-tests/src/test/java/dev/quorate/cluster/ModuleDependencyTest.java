@@ -8,6 +8,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 
 /** Maven forbids only cycles; these rules also forbid the use of most transitive dependencies. */
 class ModuleDependencyTest {
@@ -56,9 +59,15 @@ class ModuleDependencyTest {
         .check(CLASSES);
   }
 
+  /** Each package is a slice, including the module's root package and nested packages. */
+  @ParameterizedTest
+  @ValueSource(strings = {"transaction", "sql", "server"})
+  void packagesHaveNoCycles(String module) {
+    slices().matching("dev.quorate.(**)").should().beFreeOfCycles().check(CLASSES.that(resideInAPackage("dev.quorate." + module + "..")));
+  }
+
   @Test
-  void transactionPackagesHaveNoCycles() {
-    slices().matching("dev.quorate.transaction.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void transactionApiDoesNotUseItsImplementation() {
     noClasses()
         .that()
         .resideInAPackage("dev.quorate.transaction")

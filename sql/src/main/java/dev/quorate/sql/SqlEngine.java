@@ -156,7 +156,7 @@ public final class SqlEngine {
   public ExecutionContext createContext(SessionState session, Transaction transaction) {
     return new ExecutionContext(
         environment,
-        catalogStore.getCatalog(transaction, session.getSessionSettings()),
+        catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
         session,
         transaction,
         NO_PARAMETERS);
@@ -297,7 +297,7 @@ public final class SqlEngine {
     ExecutionContext context =
         new ExecutionContext(
             environment,
-            catalogStore.getCatalog(transaction, session.getSessionSettings()),
+            catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
             session,
             transaction,
             parameters);
@@ -320,7 +320,7 @@ public final class SqlEngine {
     try {
       return transaction.runNestedStatement(() -> {
         Catalog catalog =
-            catalogStore.getCatalog(transaction, caller.getSession().getSessionSettings());
+            catalogStore.getCatalog(transaction, caller.getSession().getTemporaryObjects());
         return executeInContext(statement, caller.createNested(catalog, parameters), sink);
       });
     } finally {

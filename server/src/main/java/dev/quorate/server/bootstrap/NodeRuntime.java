@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.NodeContext;
+import dev.quorate.server.session.NodeContext;
 import dev.quorate.server.admin.Administration;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.loops.LoopCounts;

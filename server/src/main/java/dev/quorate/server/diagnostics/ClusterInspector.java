@@ -1,7 +1,6 @@
 package dev.quorate.server.diagnostics;
 
 import dev.quorate.server.CoordinatorView;
-import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.BackendActivity;
 import dev.quorate.server.execution.BackendRegistry;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -32,13 +31,13 @@ final class ClusterInspector {
     DENIED
   }
 
-  private final NodeContext node;
+  private final DiagnosticContext node;
   private final StatementTable statements;
   private final SessionDirectory sessions;
   private final BackendRegistry backends;
 
   ClusterInspector(
-      NodeContext node,
+      DiagnosticContext node,
       StatementTable statements,
       SessionDirectory sessions,
       BackendRegistry backends) {

@@ -1,6 +1,5 @@
 package dev.quorate.server.diagnostics;
 
-import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.BackendRegistry;
 import dev.quorate.sql.runtime.Extension;
 import io.micrometer.core.instrument.Timer;
@@ -34,7 +33,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
   private final RequestWaits requestWaits;
   private final BlockingSessions blockingSessions;
 
-  public Diagnostics(NodeContext node, SessionDirectory sessions) {
+  public Diagnostics(DiagnosticContext node, SessionDirectory sessions) {
     List<EventExecutor> eventLoops = new ArrayList<>();
     node.getEventLoopGroup().forEach(eventLoops::add);
     long capacity = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STATEMENT;

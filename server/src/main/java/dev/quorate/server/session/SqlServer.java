@@ -3,7 +3,6 @@ package dev.quorate.server.session;
 import dev.quorate.pgwire.HandshakeHandler;
 import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.NodeContext;
 import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;

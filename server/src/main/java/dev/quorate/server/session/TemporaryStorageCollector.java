@@ -1,7 +1,6 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.Formats;
-import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;

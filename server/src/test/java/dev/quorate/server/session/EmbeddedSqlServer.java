@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import dev.quorate.server.NodeContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.forward.Router;

@@ -2,7 +2,6 @@ package dev.quorate.server.session;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.NodeContext;
 import dev.quorate.server.TestConfigs;
 import dev.quorate.server.TestPorts;
 import dev.quorate.server.diagnostics.DiagnosticRequest;

@@ -4,7 +4,7 @@ import static dev.quorate.server.CoordinatorView.NO_COORDINATOR;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.NodeContext;
+import dev.quorate.server.session.NodeContext;
 import dev.quorate.server.TestConfigs;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
 import dev.quorate.server.diagnostics.DiagnosticTransport;

@@ -5,7 +5,6 @@ import dev.quorate.sql.catalog.RecordDigests.Digest;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -33,7 +32,7 @@ public final class CatalogEditor {
 
   private final CatalogStore store;
   private final Transaction transaction;
-  private final SessionState session;
+  private final TemporaryObjectOwner session;
   private final boolean holdsSchemaLock;
   private final Set<Integer> changedOids = new TreeSet<>();
   private final Set<Integer> commentedOids = new TreeSet<>();
@@ -57,7 +56,7 @@ public final class CatalogEditor {
   CatalogEditor(
       CatalogStore store,
       Transaction transaction,
-      SessionState session,
+      TemporaryObjectOwner session,
       Catalog catalog,
       String stamp,
       boolean holdsSchemaLock) {
@@ -70,7 +69,7 @@ public final class CatalogEditor {
     this.holdsSchemaLock = holdsSchemaLock;
     permanent = catalog.getPermanent();
     published = permanent;
-    onCommit = new HashMap<>(session.getSessionSettings().temporaryObjects().getCommitActions());
+    onCommit = new HashMap<>(session.getTemporaryObjects().getCommitActions());
   }
 
   /** Returns the catalog with the changes so far. */
@@ -276,8 +275,7 @@ public final class CatalogEditor {
         droppedAtCommit.isEmpty()
             ? current
             : TemporaryObjects.collect(catalog, onCommit, droppedAtCommit);
-    session.setSessionSettings(
-        session.getSessionSettings().withTemporaryObjects(current, afterCommit));
+    session.setTemporaryObjects(current, afterCommit);
   }
 
   private void store(int oid, @Nullable CatalogObject object, boolean isTemporary) {

@@ -3,8 +3,6 @@ package dev.quorate.sql.catalog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.codec.KeySpace;
-import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
@@ -89,9 +87,9 @@ public final class CatalogStore {
     return catalog;
   }
 
-  /** Returns that catalog with the temporary objects that {@code settings} carry. */
-  public Catalog getCatalog(Transaction transaction, SessionSettings settings) {
-    return addOverlay(LaterLabels.apply(getCatalog(transaction), transaction), settings);
+  /** Returns that catalog with a session's temporary {@code objects}. */
+  public Catalog getCatalog(Transaction transaction, TemporaryObjects objects) {
+    return addOverlay(LaterLabels.apply(getCatalog(transaction), transaction), objects);
   }
 
   /** See {@link LaterLabels#tryRerun}. */
@@ -100,7 +98,7 @@ public final class CatalogStore {
   }
 
   /** Locks the schema and returns an editor of its newest version. */
-  public CatalogEditor startEditing(Transaction transaction, SessionState session) {
+  public CatalogEditor startEditing(Transaction transaction, TemporaryObjectOwner session) {
     transaction.lockSchema();
     String stamp = readStamp(transaction);
     Catalog catalog = getByStamp(transaction, stamp);
@@ -109,7 +107,7 @@ public final class CatalogStore {
             this,
             transaction,
             session,
-            addOverlay(catalog, session.getSessionSettings()),
+            addOverlay(catalog, session.getTemporaryObjects()),
             stamp,
             true);
     if (catalog == initialCatalog) {
@@ -119,18 +117,18 @@ public final class CatalogStore {
   }
 
   /** Returns an editor of the session's temporary objects alone, which takes no lock. */
-  public CatalogEditor startEditingTemporaryObjects(Transaction transaction, SessionState session) {
+  public CatalogEditor startEditingTemporaryObjects(
+      Transaction transaction, TemporaryObjectOwner session) {
     return new CatalogEditor(
         this,
         transaction,
         session,
-        getCatalog(transaction, session.getSessionSettings()),
+        getCatalog(transaction, session.getTemporaryObjects()),
         NO_STAMP,
         false);
   }
 
-  private Catalog addOverlay(Catalog permanent, SessionSettings settings) {
-    TemporaryObjects objects = settings.temporaryObjects();
+  private Catalog addOverlay(Catalog permanent, TemporaryObjects objects) {
     if (objects.isEmpty()) {
       return permanent;
     }

@@ -54,7 +54,8 @@ public final class TemporaryDdl {
     }
     if (actions.containsValue(OnCommit.DROP)) {
       Catalog afterCommit =
-          store.getCatalog(transaction, session.getSessionSettings().dropLocalValues());
+          store.getCatalog(
+              transaction, session.getSessionSettings().dropLocalValues().temporaryObjects());
       updateClaims(context.withTransaction(transaction, afterCommit));
     }
   }

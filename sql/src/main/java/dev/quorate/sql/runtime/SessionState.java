@@ -1,5 +1,7 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.TemporaryObjectOwner;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DateTimes;
@@ -12,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one session that statements read and change. One thread at a time uses it. */
-public final class SessionState implements TypeContext {
+public final class SessionState implements TypeContext, TemporaryObjectOwner {
   /** State that lasts as long as a session on the node where its statement ran. */
   public interface Resource {
     /** Is called when a transaction of the session begins. */
@@ -64,8 +66,19 @@ public final class SessionState implements TypeContext {
     return databaseName;
   }
 
+  @Override
   public int getProcessId() {
     return processId;
+  }
+
+  @Override
+  public TemporaryObjects getTemporaryObjects() {
+    return settings.temporaryObjects();
+  }
+
+  @Override
+  public void setTemporaryObjects(TemporaryObjects objects, TemporaryObjects sessionScopedObjects) {
+    setSessionSettings(settings.withTemporaryObjects(objects, sessionScopedObjects));
   }
 
   /** Returns the settings in force. */

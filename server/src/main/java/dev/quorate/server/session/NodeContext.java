@@ -1,6 +1,8 @@
-package dev.quorate.server;
+package dev.quorate.server.session;
 
-import dev.quorate.server.diagnostics.DiagnosticTransport;
+import dev.quorate.server.CoordinatorView;
+import dev.quorate.server.RoutingContext;
+import dev.quorate.server.diagnostics.DiagnosticContext;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -9,15 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What a node offers to its SQL sessions. Methods are thread-safe and never block. */
-public interface NodeContext extends RoutingContext {
+public interface NodeContext extends DiagnosticContext {
   Database getDatabase();
-
-  MeterRegistry getMeterRegistry();
-
-  /** Returns the epoll event loops of client and forwarding channels. Replication uses others. */
-  EventLoopGroup getEventLoopGroup();
-
-  DiagnosticTransport getDiagnosticTransport();
 
   /** Returns what a login waits for, so that a new cluster serves only at the newest version. */
   CompletableFuture<?> getVersionBarrier();

@@ -1,0 +1,11 @@
+package dev.quorate.sql.catalog;
+
+/** The session whose temporary objects a {@link CatalogEditor} reads and replaces. */
+public interface TemporaryObjectOwner {
+  int getProcessId();
+
+  TemporaryObjects getTemporaryObjects();
+
+  /** Sets the current {@code objects}, of which {@code sessionScopedObjects} outlast the commit. */
+  void setTemporaryObjects(TemporaryObjects objects, TemporaryObjects sessionScopedObjects);
+}

@@ -1,5 +1,6 @@
 package dev.quorate.cluster;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -10,7 +11,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 
 /** Maven forbids only cycles; these rules also forbid the use of most transitive dependencies. */
 class ModuleDependencyTest {
@@ -63,7 +63,11 @@ class ModuleDependencyTest {
   @ParameterizedTest
   @ValueSource(strings = {"transaction", "sql", "server"})
   void packagesHaveNoCycles(String module) {
-    slices().matching("dev.quorate.(**)").should().beFreeOfCycles().check(CLASSES.that(resideInAPackage("dev.quorate." + module + "..")));
+    slices()
+        .matching("dev.quorate.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage("dev.quorate." + module + "..")));
   }
 
   @Test

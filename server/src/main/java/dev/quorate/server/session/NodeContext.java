@@ -1,12 +1,9 @@
 package dev.quorate.server.session;
 
 import dev.quorate.server.CoordinatorView;
-import dev.quorate.server.RoutingContext;
 import dev.quorate.server.diagnostics.DiagnosticContext;
 import dev.quorate.transaction.engine.Database;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 

@@ -2,8 +2,8 @@ package dev.quorate.server.warmup;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.session.NodeContext;
 import dev.quorate.server.RoutingContext;
+import dev.quorate.server.session.NodeContext;
 import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;

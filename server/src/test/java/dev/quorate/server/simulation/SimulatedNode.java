@@ -4,12 +4,12 @@ import static dev.quorate.server.CoordinatorView.NO_COORDINATOR;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.session.NodeContext;
 import dev.quorate.server.TestConfigs;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.session.EmbeddedSqlServer;
+import dev.quorate.server.session.NodeContext;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.apply.Applier;
 import dev.quorate.transaction.engine.Coordinator;

@@ -10,6 +10,7 @@ import dev.quorate.sql.ddl.BulkLoad;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.dml.TableWriter;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
@@ -58,7 +59,7 @@ public final class CopyFromPlan implements StatementPlan {
     options =
         new CopyOptions(statement.options(), columns.stream().map(Column::name).toList(), true);
     TableExpressions expressions = new TableExpressions(context, table);
-    inserter = new RowInserter(expressions);
+    inserter = TableWriter.forInsert(expressions);
     condition =
         statement.where() == null
             ? null
@@ -199,7 +200,8 @@ public final class CopyFromPlan implements StatementPlan {
 
     Destination(ExecutionContext context) {
       this.context = context;
-      mayBulkLoad = BulkLoad.isSuitable(context.getTransaction(), table);
+      mayBulkLoad =
+          inserter.allowsBulkLoad() && BulkLoad.isTableEmpty(context.getTransaction(), table);
       if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
         bulkLoad = new BulkLoad(context, store, table);
       }

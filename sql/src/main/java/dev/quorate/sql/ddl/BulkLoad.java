@@ -1,7 +1,6 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.CatalogStore;
-import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.error.SqlException;
@@ -33,11 +32,7 @@ public final class BulkLoad {
     ddl.discardStorage(table);
   }
 
-  /** Returns whether {@code table} is empty and has no foreign key, which a load cannot check. */
-  public static boolean isSuitable(Transaction transaction, Table table) {
-    if (!table.getConstraints(Constraint.ForeignKey.class).isEmpty()) {
-      return false;
-    }
+  public static boolean isTableEmpty(Transaction transaction, Table table) {
     TableLayout layout = new TableLayout(table);
     try (KeyCursor cursor =
         transaction.scanWithoutValidation(layout.getStartKey(), layout.getEndKey(), false)) {

@@ -92,7 +92,7 @@ final class ChildFinder {
   }
 
   /** See {@link ChildFinders#recordWrite}. */
-  void recordWrite(Table table, byte[] key, byte[] value, RowUpdater.@Nullable Result result) {
+  void recordWrite(Table table, byte[] key, byte[] value, @Nullable StoredRow result) {
     if (cache.isEmpty() || table.oid() != mapping.child.oid()) {
       return;
     }

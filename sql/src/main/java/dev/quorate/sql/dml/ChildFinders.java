@@ -21,7 +21,7 @@ final class ChildFinders implements AutoCloseable {
   }
 
   /** Reports an action's update of a row of {@code table}, or its deletion for a null result. */
-  void recordWrite(Table table, byte[] key, byte[] value, RowUpdater.@Nullable Result result) {
+  void recordWrite(Table table, byte[] key, byte[] value, @Nullable StoredRow result) {
     findersByConstraint.values().forEach(finder -> finder.recordWrite(table, key, value, result));
   }
 

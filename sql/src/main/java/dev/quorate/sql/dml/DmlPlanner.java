@@ -109,7 +109,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     int firstSlot = table.getFirstSlot();
     SortedMap<Integer, Scalar> assignments =
         Assignments.bind(binder, target.scope(), expressions, firstSlot, update.assignments());
-    RowUpdater updater = new RowUpdater(expressions, assignments, firstSlot);
+    RowUpdater updater = TableWriter.forUpdate(expressions, assignments, firstSlot);
     binder.recordWrite(updater.removesParents());
     List<Scalar> revealedValues = new ArrayList<>(returning.values());
     if (updater.changesAny(table.getColumnPositions(revealedValues))) {
@@ -137,7 +137,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
       Binder binder, Scope scope, BoundTable table, DataStatement.Delete delete) {
     Binder.Target target = binder.bindTarget(scope, table, delete.using(), delete.where());
     Binder.Outputs returning = binder.bindReturning(delete.returning(), target.scope());
-    RowDeleter deleter = new RowDeleter(new TableExpressions(context, table.getTable()));
+    RowDeleter deleter = TableWriter.forDelete(new TableExpressions(context, table.getTable()));
     binder.recordWrite(deleter.removesParents());
     Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
     Modify.RowAction action =

@@ -90,39 +90,37 @@ final class ForeignKeyEnforcer {
     mapping = new ForeignKeyMapping(catalog, child, constraint);
   }
 
-  void checkReferencingRow(ExecutionContext context, byte[] key, byte[] value, Object[] childRow) {
+  void checkReferencingRow(ExecutionContext context, StoredRow child) {
     if (!context.getSecurity().enforcesForeignKeys()) {
       return;
     }
-    Reference reference = mapping.fromChildRow(context, childRow);
+    Reference reference = mapping.fromChildRow(context, child.row());
     if (reference == null) {
-      mapping.checkNulls(context, childRow);
+      mapping.checkNulls(context, child.row());
     } else if (!lockParent(context, reference)) {
-      ChildRow row = mapping.constraint.validated() ? null : new ChildRow(key, null);
+      ChildRow row = mapping.constraint.validated() ? null : new ChildRow(child.key(), null);
       addCheck(context, reference, new PendingCheck(reference.values(), true, row));
     } else if (context.repeatsParentChecks()
         && !DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
       context
           .getAfterEvents()
-          .addEndAction(ForeignKeyEvent.QUEUE, new RepeatedCheck(this, reference, key, value));
+          .addEndAction(
+              ForeignKeyEvent.QUEUE,
+              new RepeatedCheck(this, reference, child.key(), child.value()));
     }
   }
 
   /** {@code isRewrite} tells that the statement had already written the row. */
   void checkUpdatedReferencingRow(
-      ExecutionContext context,
-      byte[] oldKey,
-      Object[] oldRow,
-      RowUpdater.Result result,
-      boolean isRewrite) {
-    Reference reference = mapping.fromChildRow(context, result.row());
-    if (!isSameKey(mapping.fromChildRow(context, oldRow), reference)) {
-      checkReferencingRow(context, result.key(), result.value(), result.row());
+      ExecutionContext context, StoredRow before, StoredRow after, boolean isRewrite) {
+    Reference reference = mapping.fromChildRow(context, after.row());
+    if (!isSameKey(mapping.fromChildRow(context, before.row()), reference)) {
+      checkReferencingRow(context, after);
     } else if (reference != null
         && !mapping.constraint.validated()
-        && !Arrays.equals(oldKey, result.key())) {
+        && !Arrays.equals(before.key(), after.key())) {
       // An immediate check of the first write may be queued, and will not find the row.
-      ChildRow row = new ChildRow(result.key(), isRewrite ? null : oldKey);
+      ChildRow row = new ChildRow(after.key(), isRewrite ? null : before.key());
       addCheck(context, reference, new PendingCheck(reference.values(), true, row));
     }
   }
@@ -256,7 +254,7 @@ final class ForeignKeyEnforcer {
     // A cascade keeps a child with its parent, but a default or another key can name one that is
     // removed next.
     context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
-    RowUpdater.Result result = updater.update(context, childKey, childValue, frame);
+    StoredRow result = updater.update(context, childKey, childValue, frame);
     finders.recordWrite(mapping.child, childKey, childValue, result);
     if (isSameKey(removal.reference(), mapping.fromChildRow(context, result.row()))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
@@ -313,7 +311,7 @@ final class ForeignKeyEnforcer {
   private RowDeleter getChildDeleter(ExecutionContext context) {
     RowDeleter deleter = childDeleter;
     if (deleter == null) {
-      deleter = new RowDeleter(new TableExpressions(context, mapping.child));
+      deleter = TableWriter.forDelete(new TableExpressions(context, mapping.child));
       childDeleter = deleter;
     }
     return deleter;
@@ -339,7 +337,7 @@ final class ForeignKeyEnforcer {
             default -> new Constant(type, null);
           });
     }
-    return new RowUpdater(expressions, assignments, Slot.NO_INDEX);
+    return TableWriter.forUpdate(expressions, assignments, Slot.NO_INDEX);
   }
 
   private Object[] castToChild(ExecutionContext context, Object[] parentRow) {

@@ -39,7 +39,7 @@ public final class GeneratedColumns {
         assignments.put(position, expressions.compileDefault(position));
       }
     }
-    updater = new RowUpdater(expressions, assignments, Slot.NO_INDEX);
+    updater = TableWriter.forUpdate(expressions, assignments, Slot.NO_INDEX);
   }
 
   public static boolean existIn(Table table) {

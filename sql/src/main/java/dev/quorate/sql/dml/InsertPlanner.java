@@ -137,7 +137,7 @@ final class InsertPlanner {
             getTargetIndexes(),
             defaults,
             getEvaluationOrder(query),
-            new RowInserter(expressions),
+            TableWriter.forInsert(expressions),
             conflictHandler,
             firstSlot,
             xmax == null ? -1 : xmax.index());
@@ -289,7 +289,7 @@ final class InsertPlanner {
         clause.where() == null
             ? null
             : binder.bindCondition(clause.where(), updateScope, Clause.WHERE);
-    RowUpdater updater = new RowUpdater(expressions, assignments, target.getFirstSlot());
+    RowUpdater updater = TableWriter.forUpdate(expressions, assignments, target.getFirstSlot());
     binder.recordWrite(updater.removesParents());
     long revealedMask =
         condition == null && returnedValues.isEmpty() ? ColumnMasks.NONE : ColumnMasks.ALL;

@@ -80,14 +80,14 @@ final class MergePlanner {
         Scalar[] values =
             new InsertPlanner(context, resolver, binder, scope, target, insert).bindOnlyRow();
         consumers.addAll(List.of(values));
-        yield new Merge.InsertRow(values, new RowInserter(expressions));
+        yield new Merge.InsertRow(values, TableWriter.forInsert(expressions));
       }
       case MergeAction.UpdateRow update -> {
         SortedMap<Integer, Scalar> assignments =
             Assignments.bind(
                 binder, scope, expressions, target.getFirstSlot(), update.assignments());
         consumers.addAll(assignments.values());
-        RowUpdater updater = new RowUpdater(expressions, assignments, target.getFirstSlot());
+        RowUpdater updater = TableWriter.forUpdate(expressions, assignments, target.getFirstSlot());
         binder.recordWrite(updater.removesParents());
         yield new Merge.ModifyRow(
             LockMode.UPDATE,
@@ -95,7 +95,7 @@ final class MergePlanner {
                 updater.tryUpdate(execution, key, value, frame, Slot.NO_INDEX));
       }
       case MergeAction.DeleteRow _ -> {
-        RowDeleter deleter = new RowDeleter(expressions);
+        RowDeleter deleter = TableWriter.forDelete(expressions);
         binder.recordWrite(deleter.removesParents());
         yield new Merge.ModifyRow(
             LockMode.EXCLUSIVE,

@@ -82,7 +82,7 @@ final class RowRules {
         evaluatedExpressions.stream().anyMatch(expressions.getCatalog()::hasOtherTimeZoneRules);
   }
 
-  private static BitSet getAllColumns(Table table) {
+  static BitSet getAllColumns(Table table) {
     BitSet columns = new BitSet();
     columns.set(0, table.columns().size());
     return columns;

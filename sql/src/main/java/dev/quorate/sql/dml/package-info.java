@@ -12,6 +12,7 @@
  *   <li>An index entry is written only under the lock of its row.
  * </ul>
  *
- * <p>The operators and writers are immutable parts of shared plans.
+ * <p>Every row is written by a {@link dev.quorate.sql.dml.TableWriter}. The operators and writers
+ * are immutable parts of shared plans.
  */
 package dev.quorate.sql.dml;

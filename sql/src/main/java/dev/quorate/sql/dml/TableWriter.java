@@ -1,0 +1,214 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rows of one table, for INSERT, UPDATE, DELETE, MERGE, ON CONFLICT, COPY and
+ * foreign-key actions. Every row takes these steps, in this order:
+ *
+ * <ol>
+ *   <li>{@link #prepareRow}: generated columns, NOT NULL, CHECK. It writes nothing, so the caller
+ *       may still discard the row. A deletion has no such step.
+ *   <li>{@link #writeRow}: the row under its key, the index entries, and then the events for the
+ *       end of the statement.
+ * </ol>
+ *
+ * <p>The subclasses only supply the old and the new row, and the locks and dependencies of the old
+ * one.
+ */
+public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDeleter {
+  final RowCodec codec;
+  final WriteFootprint footprint;
+  private final int columnCount;
+  private final RowKeys keys;
+  final int[] changedPositions;
+  private final long changedMask;
+
+  TableWriter(TableExpressions expressions, WriteFootprint footprint, BitSet changedColumns) {
+    TableLayout layout = new TableLayout(expressions.getTable());
+    codec = layout.getRowCodec();
+    this.footprint = footprint;
+    columnCount = expressions.getTable().columns().size();
+    keys = new RowKeys(expressions, layout);
+    changedPositions = changedColumns.stream().toArray();
+    changedMask = ColumnMasks.of(changedColumns);
+  }
+
+  /** Creates a writer of whole rows. */
+  TableWriter(TableExpressions expressions, WriteFootprint footprint) {
+    this(expressions, footprint, RowRules.getAllColumns(expressions.getTable()));
+  }
+
+  public static RowInserter forInsert(TableExpressions expressions) {
+    return new RowInserter(expressions, new RowRules(expressions));
+  }
+
+  /**
+   * Plans an update, which touches only the indexes and constraints of the columns that it changes.
+   *
+   * @param assignments maps column positions to expressions over the caller's frame
+   * @param firstSlot where that frame has the old row, or {@link Slot#NO_INDEX}
+   */
+  static RowUpdater forUpdate(
+      TableExpressions expressions, SortedMap<Integer, Scalar> assignments, int firstSlot) {
+    BitSet assignedColumns = new BitSet();
+    assignments.keySet().forEach(assignedColumns::set);
+    return new RowUpdater(
+        expressions, new RowRules(expressions, assignedColumns), assignments, firstSlot);
+  }
+
+  static RowDeleter forDelete(TableExpressions expressions) {
+    return new RowDeleter(expressions);
+  }
+
+  /**
+   * Returns whether a bulk load may replace {@link #writeRow} for prepared rows. A load builds the
+   * rows and the indexes, and queues no event.
+   */
+  public final boolean allowsBulkLoad() {
+    return footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
+  }
+
+  /** Returns whether a key that a foreign key references can be removed. */
+  final boolean removesParents() {
+    return footprint.incomingKeys().length > 0;
+  }
+
+  final boolean checksSeveralParents() {
+    return footprint.outgoingKeys().length > 1;
+  }
+
+  /** Returns the row that is stored as {@code value}, with the columns at {@code positions} set. */
+  final StoredRow decodeRow(byte[] key, byte[] value, int[] positions) {
+    Object[] row = new Object[columnCount];
+    if (positions.length > 0) {
+      codec.decodeColumns(value, positions, row, 0);
+    }
+    return new StoredRow(key, value, row);
+  }
+
+  /**
+   * Sets the generated columns of {@code newRow}, and throws if it violates {@code rules}.
+   *
+   * @param before the version that {@code newRow} replaces, or null for an insertion
+   */
+  final void prepareRow(
+      ExecutionContext context, RowRules rules, @Nullable StoredRow before, Object[] newRow) {
+    if (!rules.completeAndTest(context, newRow)) {
+      throw rules.createViolation(
+          context, before == null ? newRow : codec.decode(encodeUpdate(before, newRow)));
+    }
+  }
+
+  /**
+   * Replaces {@code before} with {@code newRow}, and returns the new version, if there is one.
+   *
+   * @param before a locked row with the footprint's key columns, or null for an insertion
+   * @param newRow a prepared row, or null for a deletion
+   */
+  final @Nullable StoredRow writeRow(
+      ExecutionContext context, @Nullable StoredRow before, Object @Nullable [] newRow) {
+    boolean isRewrite =
+        before != null
+            && footprint.replacesKey()
+            && footprint.outgoingKeys().length > 0
+            && context.getTransaction().isWrittenByStatement(before.key());
+    StoredRow after = null;
+    if (newRow == null) {
+      context.getTransaction().delete(Objects.requireNonNull(before).key());
+    } else {
+      after =
+          before == null ? storeNewRow(context, newRow) : storeUpdatedRow(context, before, newRow);
+    }
+    if (footprint.indexes().length > 0) {
+      writeIndexEntries(context, before, after);
+    }
+    queueEvents(context, before, after, isRewrite);
+    return after;
+  }
+
+  private StoredRow storeNewRow(ExecutionContext context, Object[] row) {
+    byte[] key = keys.claimNewKey(context, row);
+    byte[] value = codec.encode(row);
+    context.getTransaction().put(key, value, ColumnMasks.ALL);
+    return new StoredRow(key, value, row);
+  }
+
+  private StoredRow storeUpdatedRow(ExecutionContext context, StoredRow before, Object[] row) {
+    Transaction transaction = context.getTransaction();
+    byte[] value = encodeUpdate(before, row);
+    if (footprint.replacesKey()) {
+      byte[] newKey = keys.createKey(context, row);
+      if (!Arrays.equals(newKey, before.key())) {
+        transaction.deleteForMove(before.key());
+        keys.claimKey(context, newKey, row);
+        transaction.put(newKey, value, ColumnMasks.ALL);
+        return new StoredRow(newKey, value, row);
+      }
+    }
+    transaction.put(before.key(), value, changedMask);
+    return new StoredRow(before.key(), value, row);
+  }
+
+  private byte[] encodeUpdate(StoredRow before, Object[] newRow) {
+    return codec.replaceColumns(before.value(), changedPositions, newRow);
+  }
+
+  private void writeIndexEntries(
+      ExecutionContext context, @Nullable StoredRow before, @Nullable StoredRow after) {
+    if (before != null && after != null) {
+      byte[] oldLocator = TableLayout.toLocator(before.key());
+      byte[] newLocator = TableLayout.toLocator(after.key());
+      for (IndexWriter index : footprint.indexes()) {
+        index.update(context, before.row(), oldLocator, after.row(), newLocator);
+      }
+    } else if (after != null) {
+      byte[] locator = TableLayout.toLocator(after.key());
+      for (IndexWriter index : footprint.indexes()) {
+        index.insert(context, after.row(), locator);
+      }
+    } else if (before != null) {
+      byte[] locator = TableLayout.toLocator(before.key());
+      for (IndexWriter index : footprint.indexes()) {
+        index.delete(context, before.row(), locator);
+      }
+    }
+  }
+
+  /**
+   * Queues the foreign-key actions of a row before its checks, as PostgreSQL does.
+   *
+   * @param isRewrite whether the row can move, and the statement had already written it
+   */
+  private void queueEvents(
+      ExecutionContext context,
+      @Nullable StoredRow before,
+      @Nullable StoredRow after,
+      boolean isRewrite) {
+    if (before != null) {
+      for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
+        foreignKey.checkReferencedRow(context, before.row(), after == null ? null : after.row());
+      }
+    }
+    if (after != null) {
+      for (ForeignKeyEnforcer foreignKey : footprint.outgoingKeys()) {
+        if (before == null) {
+          foreignKey.checkReferencingRow(context, after);
+        } else {
+          foreignKey.checkUpdatedReferencingRow(context, before, after, isRewrite);
+        }
+      }
+    }
+  }
+}

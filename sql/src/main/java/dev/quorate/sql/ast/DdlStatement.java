@@ -100,7 +100,12 @@ public sealed interface DdlStatement extends Statement {
       @Nullable Expr where)
       implements DdlStatement {}
 
-  record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Query query)
+  record CreateView(
+      QualifiedName name,
+      boolean orReplace,
+      List<String> columnNames,
+      List<Option> options,
+      Query query)
       implements DdlStatement {}
 
   record CreateSequence(

@@ -32,6 +32,7 @@ final class Collations {
         applyTo(variant.resultType(), arguments),
         variant.volatility(),
         variant.isStrict(),
+        variant.isLeakproof(),
         variant.implementation());
   }
 

@@ -182,8 +182,9 @@ final class FromBinder {
     }
     BoundQuery rows =
         QueryBinder.materializeColumns(query.withColumns(columns), scope, hasGroupingSets());
+    boolean isBarrier = view.isSecurityBarrier() || !scope.resolver.canReadSources(view);
     return new Result(
-        rows.node(),
+        isBarrier ? LogicalNode.createBarrier(rows.node()) : rows.node(),
         Source.ofRelation(
             name, view, rows.getValues(), rows.lockable().withRelation(view, scope.resolver)));
   }

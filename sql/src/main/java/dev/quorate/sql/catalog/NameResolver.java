@@ -89,6 +89,21 @@ public final class NameResolver {
         readIds);
   }
 
+  /** Returns whether the role could itself read every row that {@code view} reads. */
+  public boolean canReadSources(ViewDefinition view) {
+    for (ViewDefinition.Reference reference : view.references()) {
+      Relation source = catalog.get(Relation.class, reference.oid());
+      if (!catalog.hasPrivilege(role, source.acl(), Privilege.SELECT)
+          || !catalog.hasSchemaPrivilege(
+              role, catalog.get(Schema.class, source.schemaOid()), Privilege.USAGE)
+          || catalog.isSubjectToRowSecurity(role, source.acl())
+          || (source instanceof ViewDefinition inner && !canReadSources(inner))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns whether this resolves the text of a view or a stored expression. */
   public boolean isForStoredText() {
     return !searchesTemporarySchema;

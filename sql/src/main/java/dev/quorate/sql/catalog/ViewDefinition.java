@@ -1,6 +1,8 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored query. Bind it with {@link NameResolver#forView}, which keeps its meaning when the
@@ -8,6 +10,7 @@ import java.util.List;
  *
  * @param query the SQL text
  * @param references the relations that the text names; empty for a built-in view
+ * @param securityBarrier the option {@code security_barrier}, or null if it is not set
  */
 public record ViewDefinition(
     int oid,
@@ -16,7 +19,8 @@ public record ViewDefinition(
     Acl acl,
     List<Column> columns,
     String query,
-    List<Reference> references)
+    List<Reference> references,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean securityBarrier)
     implements Relation {
 
   /**
@@ -32,23 +36,35 @@ public record ViewDefinition(
   /** Returns a built-in view that every role may read. */
   public static ViewDefinition ofSystem(
       int oid, int schemaOid, String name, List<Column> columns, String query) {
-    return new ViewDefinition(oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of());
+    return new ViewDefinition(
+        oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of(), null);
+  }
+
+  public boolean isSecurityBarrier() {
+    return securityBarrier != null && securityBarrier;
+  }
+
+  public ViewDefinition withSecurityBarrier(@Nullable Boolean option) {
+    return new ViewDefinition(oid, schemaOid, name, acl, columns, query, references, option);
   }
 
   public ViewDefinition withName(int newSchemaOid, String newName) {
-    return new ViewDefinition(oid, newSchemaOid, newName, acl, columns, query, references);
+    return new ViewDefinition(
+        oid, newSchemaOid, newName, acl, columns, query, references, securityBarrier);
   }
 
   public ViewDefinition withAcl(Acl newAcl) {
-    return new ViewDefinition(oid, schemaOid, name, newAcl, columns, query, references);
+    return new ViewDefinition(
+        oid, schemaOid, name, newAcl, columns, query, references, securityBarrier);
   }
 
   public ViewDefinition withColumns(List<Column> newColumns) {
     return new ViewDefinition(
-        oid, schemaOid, name, acl, List.copyOf(newColumns), query, references);
+        oid, schemaOid, name, acl, List.copyOf(newColumns), query, references, securityBarrier);
   }
 
   public ViewDefinition withQuery(String newQuery) {
-    return new ViewDefinition(oid, schemaOid, name, acl, columns, newQuery, references);
+    return new ViewDefinition(
+        oid, schemaOid, name, acl, columns, newQuery, references, securityBarrier);
   }
 }

@@ -69,6 +69,8 @@ final class ObjectAlteration {
             changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
+        case AlterAction.SetStorageOptions set when object instanceof ViewDefinition view ->
+            ViewDdl.storeWithOptions(context, view, set.options(), set.reset());
         case AlterAction.Tune(String column, _) when object instanceof Table table -> {
           if (column != null) {
             table.resolveColumn(column);

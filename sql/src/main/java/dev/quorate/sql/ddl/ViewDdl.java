@@ -4,12 +4,14 @@ import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
@@ -24,11 +26,14 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Creates and alters views. */
@@ -77,15 +82,16 @@ final class ViewDdl {
     Schema schema = resolver.resolveCreationSchema(statement.name());
     String name = statement.name().name();
     Relation existing = context.getCatalog().findRelation(schema.oid(), name);
+    ViewDefinition view;
     if (existing != null && statement.orReplace()) {
       checkReplacement(context, existing, columns, references);
       context.lockTable(existing.oid(), TableLockMode.EXCLUSIVE);
-      context.editor.put(
+      view =
           new ViewDefinition(
-              existing.oid(), schema.oid(), name, existing.acl(), columns, text, references));
+              existing.oid(), schema.oid(), name, existing.acl(), columns, text, references, null);
     } else {
       context.checkRelationNameIsFree(schema.oid(), name, false);
-      context.editor.put(
+      view =
           new ViewDefinition(
               context.editor.allocateId(),
               schema.oid(),
@@ -93,7 +99,45 @@ final class ViewDdl {
               context.createAcl(schema, DefaultPrivileges.Target.TABLES),
               columns,
               text,
-              references));
+              references,
+              null);
+    }
+    storeWithOptions(context, view, statement.options(), false);
+  }
+
+  /** Stores {@code view} with {@code options} set, or with {@code resets}, removed. */
+  static void storeWithOptions(
+      DdlContext context, ViewDefinition view, List<Option> options, boolean resets) {
+    ViewDefinition changed = view;
+    for (Option option : options) {
+      if (option.name().equals("security_barrier")) {
+        context.getCatalog().requireClusterVersion(ClusterVersion.V4, option.name());
+        changed = changed.withSecurityBarrier(resets ? null : parseBooleanOption(option));
+      } else if (!resets) {
+        throw Set.of("check_option", "security_invoker").contains(option.name())
+            ? SqlException.unsupported("the view option " + option.name())
+            : new SqlException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                "unrecognized parameter \"" + option.name() + "\"");
+      }
+    }
+    if (!resets && options.size() > 1) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "parameter \"security_barrier\" specified more than once");
+    }
+    context.editor.put(changed);
+  }
+
+  private static Boolean parseBooleanOption(Option option) {
+    try {
+      return (Boolean)
+          Types.BOOL.parseText(
+              Objects.requireNonNullElse(option.value(), "true"), TypeContext.DEFAULT);
+    } catch (SqlException _) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for boolean option \"" + option.name() + "\": " + option.value());
     }
   }
 

@@ -92,6 +92,11 @@ public record ArrayCompare(
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return comparison != null && Compare.isLeakproofFor(getOperandType());
+  }
+
+  @Override
   public String toString() {
     return "(" + operand + " " + operator.name() + (isAll ? " ALL (" : " ANY (") + array + "))";
   }

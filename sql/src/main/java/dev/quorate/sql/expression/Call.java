@@ -62,6 +62,11 @@ public abstract sealed class Call implements Scalar {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return routine.isLeakproof();
+  }
+
+  @Override
   public String toString() {
     if (routine.isCast()) {
       return "(" + arguments.getFirst() + ")::" + type();

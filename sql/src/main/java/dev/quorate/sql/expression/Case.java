@@ -51,6 +51,11 @@ public record Case(DataType type, @Nullable Scalar operand, List<Scalar> branche
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return operand == null || Compare.isLeakproofFor(operand.type());
+  }
+
+  @Override
   public String toString() {
     StringBuilder text = new StringBuilder(operand == null ? "CASE" : "CASE " + operand);
     for (int i = 0; i < branches.size(); i++) {

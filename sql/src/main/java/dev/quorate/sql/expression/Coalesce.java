@@ -28,6 +28,11 @@ public record Coalesce(DataType type, List<Scalar> operands) implements Scalar {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return "COALESCE(" + Scalars.join(operands, ", ") + ")";
   }

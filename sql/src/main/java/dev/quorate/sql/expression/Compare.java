@@ -2,6 +2,7 @@ package dev.quorate.sql.expression;
 
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,11 @@ public record Compare(Comparison comparison, DataType operandType, Scalar left, 
       return null;
     }
     return comparison.test(operandType.compare(leftValue, rightValue));
+  }
+
+  /** Comparing records fails at the first pair of fields that has no order, if it gets that far. */
+  static boolean isLeakproofFor(DataType type) {
+    return !(type.isArray() ? type.getElementType() : type).is(Types.RECORD);
   }
 
   /** Returns the equivalent comparison with its operands swapped. */
@@ -46,6 +52,11 @@ public record Compare(Comparison comparison, DataType operandType, Scalar left, 
   @Override
   public int hashCode() {
     return Objects.hash(comparison.ordinal(), left, right);
+  }
+
+  @Override
+  public boolean isLeakproofNode() {
+    return isLeakproofFor(operandType);
   }
 
   @Override

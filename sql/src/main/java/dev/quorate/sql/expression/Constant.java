@@ -37,6 +37,11 @@ public record Constant(DataType type, @Nullable Object value) implements Scalar 
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     if (value == null) {
       return "NULL";

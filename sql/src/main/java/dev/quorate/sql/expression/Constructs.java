@@ -160,6 +160,7 @@ public final class Constructs {
             operands.getFirst().type(),
             routine.volatility(),
             false,
+            false,
             body),
         operands);
   }
@@ -209,13 +210,13 @@ public final class Constructs {
   public static Scalar createCall(
       String name, DataType type, List<Scalar> operands, Implementation.Nary body) {
     return Call.create(
-        new Routine(name, List.of(), type, Volatility.IMMUTABLE, false, body), operands);
+        new Routine(name, List.of(), type, Volatility.IMMUTABLE, false, false, body), operands);
   }
 
   private static Scalar createStrictCall(
       String name, DataType type, List<Scalar> operands, Implementation.Nary body) {
     return Call.create(
-        new Routine(name, List.of(), type, Volatility.IMMUTABLE, true, body), operands);
+        new Routine(name, List.of(), type, Volatility.IMMUTABLE, true, false, body), operands);
   }
 
   private static long[] toLongs(Object[] values, int first, int step) {

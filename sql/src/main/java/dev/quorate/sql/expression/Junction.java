@@ -65,6 +65,11 @@ public record Junction(boolean isAnd, List<Scalar> operands) implements Conditio
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return "(" + Scalars.join(operands, isAnd ? " AND " : " OR ") + ")";
   }

@@ -21,6 +21,11 @@ public record Not(Scalar operand) implements Condition {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return "(NOT " + operand + ")";
   }

@@ -30,6 +30,11 @@ public record NullTest(Scalar operand, boolean isNegated) implements Condition {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return "(" + operand + (isNegated ? " IS NOT NULL)" : " IS NULL)");
   }

@@ -11,6 +11,11 @@ public record Parameter(DataType type, int index) implements Scalar {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return "$" + (index + 1);
   }

@@ -22,6 +22,11 @@ public record Relabel(DataType type, Scalar operand) implements Scalar {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return operand.toString();
   }

@@ -6,12 +6,15 @@ import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.ResolvedFunction;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
 import java.util.List;
 
 /**
  * The code of a function, operator or cast. Two routines are equal if their names and types are.
  *
  * @param isStrict whether a null argument gives a null result without a call
+ * @param isLeakproof see {@link Scalar#isLeakproofNode}
  */
 public record Routine(
     String name,
@@ -19,6 +22,7 @@ public record Routine(
     DataType resultType,
     Volatility volatility,
     boolean isStrict,
+    boolean isLeakproof,
     Implementation implementation) {
   private static final String CAST_NAME = "::";
   private static final String ASSIGNMENT_CAST_NAME = "::=";
@@ -30,18 +34,23 @@ public record Routine(
         function.resultType(),
         function.volatility(),
         function.isStrict(),
+        function.isLeakproof(),
         function.implementation());
   }
 
   public static Routine ofCast(Cast cast, DataType source, DataType target, CastContext context) {
     // Only the treatment of a type modifier depends on the context.
     boolean checksModifier = context != CastContext.EXPLICIT && target.getTypmod() >= 0;
+    boolean isWidening =
+        (source.isInteger() && (target.equals(Types.NUMERIC) || target.is(Types.FLOAT8)))
+            || (source.getCategory() == TypeCategory.STRING && target.is(Types.TEXT));
     return new Routine(
         checksModifier ? ASSIGNMENT_CAST_NAME : CAST_NAME,
         List.of(source),
         target,
         cast.volatility(),
         true,
+        isWidening,
         cast.function());
   }
 

@@ -31,6 +31,14 @@ public interface Scalar {
     return Volatility.IMMUTABLE;
   }
 
+  /**
+   * Returns whether this node, not counting its children, has no side effect and raises no error
+   * that depends on its operands, so that it may see rows that the role may not.
+   */
+  default boolean isLeakproofNode() {
+    return false;
+  }
+
   /** Adds the indexes of the slots that this expression reads to {@code slots}. */
   default void collectSlots(BitSet slots) {
     for (Scalar child : getChildren()) {

@@ -66,6 +66,11 @@ public final class Scalars {
     return anyMatch(scalar, node -> node.getOwnVolatility() == Volatility.VOLATILE);
   }
 
+  /** See {@link Scalar#isLeakproofNode}. */
+  public static boolean isLeakproof(Scalar scalar) {
+    return !anyMatch(scalar, node -> !node.isLeakproofNode());
+  }
+
   public static boolean isImmutable(Scalar scalar) {
     return !anyMatch(scalar, node -> node.getOwnVolatility() != Volatility.IMMUTABLE);
   }

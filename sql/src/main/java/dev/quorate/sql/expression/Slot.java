@@ -43,6 +43,11 @@ public record Slot(int index, DataType type, String name) implements Scalar {
   }
 
   @Override
+  public boolean isLeakproofNode() {
+    return true;
+  }
+
+  @Override
   public String toString() {
     return name;
   }

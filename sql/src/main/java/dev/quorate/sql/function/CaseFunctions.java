@@ -8,9 +8,13 @@ final class CaseFunctions {
   private CaseFunctions() {}
 
   static void register(FunctionRegistry.Builder registry, Collation collation) {
-    registry.define("lower(text) text").as((String text) -> toLowerCase(text, collation));
+    registry
+        .define("lower(text) text")
+        .markLeakproof()
+        .as((String text) -> toLowerCase(text, collation));
     registry
         .define("upper(text) text")
+        .markLeakproof()
         .as((String text) -> TextFunctions.mapCharacters(text, collation::toUpperCase));
     registry.define("initcap(text) text").as((String text) -> capitalizeWords(text, collation));
   }

@@ -23,6 +23,7 @@ final class DateTimeFunctions {
     for (String name : List.of("now", "transaction_timestamp")) {
       registry
           .define(name + "() timestamptz")
+          .markLeakproof()
           .markStable()
           .asNary((context, _) -> context.getTransactionTimestamp());
     }

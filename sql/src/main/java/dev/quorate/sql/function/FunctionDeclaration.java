@@ -44,6 +44,7 @@ public final class FunctionDeclaration {
   private boolean isStrict = true;
   private boolean forbidsReplay;
   private @Nullable Comparison comparison;
+  private boolean isLeakproof;
 
   FunctionDeclaration(Signature signature, Consumer<FunctionDefinition> registry) {
     this.signature = signature;
@@ -73,6 +74,12 @@ public final class FunctionDeclaration {
   /** Makes the function receive null arguments. It must take them as an array. */
   public FunctionDeclaration acceptNulls() {
     isStrict = false;
+    return this;
+  }
+
+  /** Lets the function see rows that a view hides: it has no side effect, and no value fails it. */
+  public FunctionDeclaration markLeakproof() {
+    isLeakproof = true;
     return this;
   }
 
@@ -129,6 +136,7 @@ public final class FunctionDeclaration {
             kind,
             volatility,
             isStrict && kind != Kind.AGGREGATE,
+            isLeakproof,
             comparison,
             forbidsReplay ? factory.andThen(FunctionDeclaration::guardAgainstReplay) : factory));
   }

@@ -15,6 +15,7 @@ public record FunctionDefinition(
     Kind kind,
     Volatility volatility,
     boolean isStrict,
+    boolean isLeakproof,
     @Nullable Comparison comparison,
     Function<List<DataType>, ? extends Implementation> factory) {
   /** Where a call may appear. */

@@ -34,13 +34,20 @@ final class JsonFunctions {
     return registry.define(declaration.replace("J", dialect.typeName));
   }
 
+  /** An accessor of {@code json} parses text, and can fail on an escape. */
+  private static FunctionDeclaration defineAccessor(
+      FunctionRegistry.Builder registry, JsonDialect dialect, String declaration) {
+    FunctionDeclaration accessor = define(registry, dialect, declaration);
+    return dialect.typeName.equals("jsonb") ? accessor.markLeakproof() : accessor;
+  }
+
   private static void registerAccessors(FunctionRegistry.Builder registry, JsonDialect dialect) {
-    define(registry, dialect, "->(J, text) J").as(dialect::findMember);
-    define(registry, dialect, "->(J, int4) J")
+    defineAccessor(registry, dialect, "->(J, text) J").as(dialect::findMember);
+    defineAccessor(registry, dialect, "->(J, int4) J")
         .as((Object json, Long index) -> findElement(dialect, json, index));
-    define(registry, dialect, "->>(J, text) text")
+    defineAccessor(registry, dialect, "->>(J, text) text")
         .as((Object json, String key) -> dialect.toText(dialect.findMember(json, key)));
-    define(registry, dialect, "->>(J, int4) text")
+    defineAccessor(registry, dialect, "->>(J, int4) text")
         .as((Object json, Long index) -> dialect.toText(findElement(dialect, json, index)));
     define(registry, dialect, "#>(J, text[]) J")
         .asBinary((context, json, path) ->

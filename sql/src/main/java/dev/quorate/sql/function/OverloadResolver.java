@@ -237,6 +237,7 @@ final class OverloadResolver {
                 signature.resultName(),
                 volatility,
                 definition.isStrict(),
+                definition.isLeakproof(),
                 code,
                 definition.comparison());
     ResolvedFunction function = describe.apply(implementation);

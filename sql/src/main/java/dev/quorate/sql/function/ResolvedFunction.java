@@ -22,6 +22,7 @@ public record ResolvedFunction(
     String resultName,
     Volatility volatility,
     boolean isStrict,
+    boolean isLeakproof,
     Implementation implementation,
     @Nullable Comparison comparison) {
   public boolean isAggregate() {

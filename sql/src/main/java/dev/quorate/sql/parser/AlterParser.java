@@ -114,7 +114,7 @@ final class AlterParser {
           before || tokens.accept("after") ? tokens.parseString() : null,
           before);
     }
-    if ((kind == ObjectKind.TABLE || kind == ObjectKind.INDEX)
+    if ((kind == ObjectKind.TABLE || kind == ObjectKind.INDEX || kind == ObjectKind.VIEW)
         && (tokens.isAt("set", "(") || tokens.isAt("reset", "("))) {
       boolean reset = tokens.next().is("reset");
       return new AlterAction.SetStorageOptions(OptionParser.parseStorageOptions(tokens), reset);

@@ -236,11 +236,11 @@ final class CreateParser {
   private static DdlStatement parseView(TokenStream tokens, boolean orReplace) {
     QualifiedName name = tokens.parseQualifiedName();
     List<String> columnNames = tokens.parseOptionalNameList();
-    tokens.refuse("with", "a view option");
+    List<Option> options = OptionParser.parseWithOptions(tokens);
     tokens.expect("as");
     Query query = QueryParser.parseQuery(tokens);
     tokens.refuse("with", "WITH CHECK OPTION");
-    return new DdlStatement.CreateView(name, orReplace, columnNames, query);
+    return new DdlStatement.CreateView(name, orReplace, columnNames, options, query);
   }
 
   private static DdlStatement parseSchema(TokenStream tokens) {

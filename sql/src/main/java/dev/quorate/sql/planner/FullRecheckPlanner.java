@@ -35,6 +35,7 @@ final class FullRecheckPlanner {
   private final BitSet requiredSlots;
   private final BitSet readSlots = new BitSet();
   private final BitSet writtenSlots = new BitSet();
+  private final BitSet barrierSlots = new BitSet();
   private final List<Scalar> captures = new ArrayList<>();
 
   /** Collected from the last to the first, so that only what a later one reads is computed. */
@@ -86,7 +87,7 @@ final class FullRecheckPlanner {
   /** Returns whether the recheck repeats {@code node}. Any other keeps the row that it gave. */
   private boolean isRepeated(LogicalNode node) {
     return switch (node) {
-      case LogicalNode.Filter _, LogicalNode.Project _ -> {
+      case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.Barrier _ -> {
         LogicalNode input = node.getInputs().getFirst();
         yield input.getInputs().isEmpty()
             || input instanceof LogicalNode.ProjectSet
@@ -134,6 +135,7 @@ final class FullRecheckPlanner {
         addSteps(join.left());
         return;
       }
+      case LogicalNode.Barrier barrier -> barrierSlots.or(barrier.getProducedSlots());
       case LogicalNode.Join join -> reversedSteps.add(repeatCondition(join.condition(), node));
       case LogicalNode.Project project -> {
         for (int index = project.slots().size() - 1; index >= 0; index--) {
@@ -217,11 +219,12 @@ final class FullRecheckPlanner {
   /**
    * NOT EXISTS is a join whose relations gave no row, so no version of the row has a match. One
    * that reads more than the rows of {@code node} is a join in PostgreSQL only at times, and is
-   * tested again.
+   * tested again. So is one under a barrier, which may hide the new version.
    */
   private boolean isAntiJoin(Scalar condition, LogicalNode node) {
     LogicalNode rows = Subquery.findAntiJoinInput(condition);
     return rows != null
+        && !Scalars.getSlots(condition).intersects(barrierSlots)
         && SlotSets.subtract(Scalars.getSlots(condition), node.getProducedSlots()).isEmpty()
         && rows.getFreeSlots().isEmpty()
         && isEmptyInRecheck(rows);
@@ -236,7 +239,7 @@ final class FullRecheckPlanner {
       case LogicalNode.Values values -> values.rows().size() > 1;
       case LogicalNode.ProjectSet sets ->
           sets.calls().stream().anyMatch(call -> call.routine() != null);
-      case LogicalNode.Filter _, LogicalNode.Project _ ->
+      case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.Barrier _ ->
           isEmptyInRecheck(node.getInputs().getFirst());
       case LogicalNode.Join join when join.type() == FromItem.JoinType.INNER ->
           isEmptyInRecheck(join.left()) || isEmptyInRecheck(join.right());

@@ -71,7 +71,7 @@ final class IndexMatch {
         : null;
   }
 
-  private static boolean isKnownBeforeScan(Scalar value, BitSet tableSlots) {
+  static boolean isKnownBeforeScan(Scalar value, BitSet tableSlots) {
     return !Scalars.getSlots(value).intersects(tableSlots) && !Scalars.isVolatile(value);
   }
 

@@ -31,6 +31,9 @@ final class LockPlanner {
   /** The slots of the tables whose rows the statement locks. */
   private final BitSet lockedSlots = new BitSet();
 
+  /** The slots under a barrier. The newest version of a locked row may be one that it hides. */
+  private final BitSet barrierSlots = new BitSet();
+
   LockPlanner(Planner planner) {
     this.planner = planner;
   }
@@ -156,7 +159,8 @@ final class LockPlanner {
 
   /**
    * A subquery that may be running as a member of the join cannot run a second time, and a
-   * condition on two locked tables must not see the new row of only one.
+   * condition on two locked tables must not see the new row of only one. Only the full recheck
+   * tests the conditions under a barrier first.
    */
   private LockRows.Recheck createRecheck(
       BoundTable table,
@@ -172,6 +176,7 @@ final class LockPlanner {
       if (condition instanceof Subquery
           || Subquery.findAntiJoinInput(condition) != null
           || Scalars.isVolatile(condition)
+          || (barrierSlots.intersects(ownSlots) && !Scalars.isLeakproof(condition))
           || Scalars.getSlots(condition).intersects(otherLockedSlots)) {
         condition.collectSlots(fixedSlots);
       } else {
@@ -191,8 +196,7 @@ final class LockPlanner {
    * Collects the conditions that every row of {@code node} satisfies, and in {@code fixedSlots},
    * the slots that it uses in any other way than to sort.
    */
-  private static void collectConditions(
-      LogicalNode node, List<Scalar> conditions, BitSet fixedSlots) {
+  private void collectConditions(LogicalNode node, List<Scalar> conditions, BitSet fixedSlots) {
     switch (node) {
       case LogicalNode.Filter filter -> {
         addConjuncts(filter.condition(), conditions);
@@ -212,6 +216,12 @@ final class LockPlanner {
       case LogicalNode.Sort _, LogicalNode.Project _, LogicalNode.Lock _, LogicalNode.Limit _ -> {
         fixedSlots.or(Scalars.getSlots(node.getExpressions()));
         collectConditions(node.getInputs().getFirst(), conditions, fixedSlots);
+      }
+      case LogicalNode.Barrier barrier -> {
+        List<Scalar> inner = new ArrayList<>();
+        collectConditions(barrier.input(), inner, fixedSlots);
+        conditions.addAll(0, inner);
+        barrierSlots.or(barrier.getProducedSlots());
       }
       case LogicalNode.TableScan _ -> {}
       default -> fixedSlots.or(node.getProducedSlots());

@@ -36,6 +36,11 @@ public sealed interface LogicalNode {
     return slots.isEmpty() ? input : new Project(input, slots, values);
   }
 
+  /** Returns {@code input} under a {@link Barrier}, unless it has every row of its tables. */
+  static LogicalNode createBarrier(LogicalNode input) {
+    return input.mayDiscardRows() ? new Barrier(input) : input;
+  }
+
   static LogicalNode createFirstRow(LogicalNode input) {
     return new Limit(input, new Constant(Types.INT8, 1L), null, List.of());
   }
@@ -64,6 +69,12 @@ public sealed interface LogicalNode {
   record WorkTableScan(Slot workTable, List<Slot> slots) implements LogicalNode {}
 
   record Filter(LogicalNode input, Scalar condition) implements Unary {}
+
+  /**
+   * Passes on the rows of {@code input}. No error or side effect of an expression above it depends
+   * on a row that {@code input} discards.
+   */
+  record Barrier(LogicalNode input) implements Unary {}
 
   record Project(LogicalNode input, List<Slot> slots, List<Scalar> values) implements Unary {}
 
@@ -204,6 +215,14 @@ public sealed interface LogicalNode {
     return isVolatile
         || getExpressions().stream().anyMatch(Scalars::isVolatile)
         || getInputs().stream().anyMatch(LogicalNode::hasSideEffects);
+  }
+
+  private boolean mayDiscardRows() {
+    return switch (this) {
+      case TableScan _, Project _, Append _, Sort _ ->
+          getInputs().stream().anyMatch(LogicalNode::mayDiscardRows);
+      default -> true;
+    };
   }
 
   private void visitNodes(Consumer<LogicalNode> visitor) {

@@ -161,6 +161,7 @@ public final class Planner {
                   request, _ -> false, rest -> new LookupPlanner(this).planFullJoin(join, rest));
           case LogicalNode.Join _, LogicalNode.Filter _ ->
               new JoinPlanner(this, node, request).plan();
+          case LogicalNode.Barrier barrier -> new BarrierPlanner(this, barrier).plan(request);
           case LogicalNode.Project project -> new ProjectPlanner(this).plan(project, request);
           case LogicalNode.Aggregate aggregate ->
               new AggregatePlanner(this).plan(aggregate, request);

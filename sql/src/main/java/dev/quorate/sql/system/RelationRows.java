@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -40,8 +41,13 @@ final class RelationRows {
         case Sequence _ ->
             rows.set("relkind", "S")
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.SEQUENCE_PRIVILEGES));
-        case ViewDefinition _ ->
+        case ViewDefinition view ->
             rows.set("relkind", "v")
+                .set(
+                    "reloptions",
+                    view.securityBarrier() == null
+                        ? null
+                        : ArrayValue.of(List.of("security_barrier=" + view.securityBarrier())))
                 .set("reltype", relation.oid())
                 .set("relhasrules", true)
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.TABLE_PRIVILEGES));

@@ -103,6 +103,7 @@ class ImmutableResultsTest {
                   "",
                   Volatility.IMMUTABLE,
                   definition.isStrict(),
+                  definition.isLeakproof(),
                   code,
                   null);
           pinResults(

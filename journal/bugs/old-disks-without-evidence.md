@@ -1,6 +1,6 @@
-# Old disks with no sign of the cluster's growth can elect a coordinator
+# Old disks with no sign of the cluster's growth could elect a coordinator
 
-Status: open
+Status: fixed
 
 **Found by** the developers (models), as the remainder of [KL2](kl2-old-disk-of-only-voter.md) and of [its extension](laggard-of-a-later-configuration-elected.md).
 An independent reviewer (a model) found that it had no test and no known issue. The simulator reproduces both cases; real processes were not tried.
@@ -16,7 +16,7 @@ After a reboot, damage that cannot be told from a torn tail, or the deletion of 
 
 **Cause.** Their disks, command lines and messages are exactly those of a cluster of one, or of three, after a power loss, which must elect a coordinator.
 
-**Why no fix is possible.** Take a cluster of three at the moment when the images are copied, and two continuations.
+**Why no election rule helps.** Take a cluster of three at the moment when the images are copied, and two continuations.
 
 - A: all three lose power and return. They must elect a coordinator, since every voter is back.
 - B: node 3 stops, and nodes 4 and 5 join and commit. Nodes 1 and 2 reboot with the images, and node 3 returns, all cut off from 4 and 5. They must not elect one.
@@ -31,6 +31,6 @@ one of the two promises breaks. The same holds for a cluster of one. Each way ou
 | A promotion needs every voter, so that node 3 knows of it | Not tried. A dead voter could not be replaced, and the case of one voter remains |
 | A durable copy of the members outside the data directory | Not tried. It needs a second configured volume or an outside service, and an image of the machine rolls a volume back too |
 
-`--cluster` already is such an outside record, and `Witnesses` uses it, so updating it prevents both cases. A cluster that has always had five voters is not affected.
+**Fix.** Continuation B is now refused: [the evidence must exist before the growth](../evidence-before-growth.md), on three disks or in `--cluster`.
 
-**Test.** `GrownClusterTest.oldDiskOfOnlyVoterElectsNoOneWithoutEvidence` and `oldDisksElectNoLaggardWithoutEvidence` are expected to fail.
+**Test.** `GrowthRulesTest`, `GrowthIT`, and the simulator's mode `reconfigure-rebooted`.

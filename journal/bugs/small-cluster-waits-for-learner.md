@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a developer (a model), as a cost of [the fix for old disks](kl2-old-disk-of-only-voter.md) and of [its extension](laggard-of-a-later-configuration-elected.md). The simulator reproduces it for a learner.
 
-**Symptom.** All nodes lose power, and every voter returns. No coordinator is elected while a learner, or a removed node that `--cluster` still lists, is down. Three voters may miss one such node, and five any number.
+**Symptom.** All nodes lose power, and every voter returns. No coordinator is elected while a learner, or a removed node that `--cluster` still lists, is down. Five voters may miss any number of them.
 
 **Cause.** `Witnesses` requires those nodes to confirm the candidate's log, since they could have become voters.
 

@@ -2,6 +2,7 @@ package dev.quorate.cli;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.ObsoleteCommandLineException;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.bootstrap.Node;
@@ -150,7 +151,12 @@ final class ServerCommand implements Callable<Integer> {
       // The exit code of a usage error tells a supervisor that a restart cannot help.
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
-    Node node = Node.start(config);
+    Node node;
+    try {
+      node = Node.start(config);
+    } catch (ObsoleteCommandLineException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
     NativeHeapTrimmer.start(memoryBytes);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {

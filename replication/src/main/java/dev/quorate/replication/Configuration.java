@@ -38,6 +38,10 @@ public record Configuration(long clusterId, List<Member> members) {
     return null;
   }
 
+  public List<Integer> listNodeIds() {
+    return members.stream().map(Member::nodeId).toList();
+  }
+
   public boolean isVoter(int nodeId) {
     Member member = findMember(nodeId);
     return member != null && member.voter();

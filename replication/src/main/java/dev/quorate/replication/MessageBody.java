@@ -4,6 +4,11 @@ import java.util.List;
 
 /** The content of a {@link PeerMessage}. */
 public sealed interface MessageBody {
+  /** Returns the cluster version from which every node can decode this type. */
+  default int getMinClusterVersion() {
+    return 1;
+  }
+
   /** Asks whether the recipient would vote for the sender in the next term. Changes no state. */
   record PreVoteRequest(LogPosition logEnd) implements MessageBody {}
 
@@ -76,12 +81,24 @@ public sealed interface MessageBody {
   record StaleNotice() implements MessageBody {}
 
   /**
-   * Asks the coordinator to abort a transaction that holds the sender's log past its limit. Nodes
-   * read it from cluster version 3 on.
+   * Asks the coordinator to abort a transaction that holds the sender's log past its limit.
    *
    * @param exceedsDiskLimit false if only the configured limit is exceeded
    */
-  record AbortRequest(long transactionId, boolean exceedsDiskLimit) implements MessageBody {}
+  record AbortRequest(long transactionId, boolean exceedsDiskLimit) implements MessageBody {
+    @Override
+    public int getMinClusterVersion() {
+      return 3;
+    }
+  }
+
+  /** Tells the coordinator of two voters which nodes the sender's --cluster lists. */
+  record CommandLineReport(List<Integer> nodeIds) implements MessageBody {
+    @Override
+    public int getMinClusterVersion() {
+      return 4;
+    }
+  }
 
   /**
    * What a node's vote is worth.

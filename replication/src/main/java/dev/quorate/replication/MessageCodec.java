@@ -4,6 +4,7 @@ import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.AppendRejection;
+import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.PreVoteReply;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
@@ -45,7 +46,8 @@ public final class MessageCodec {
     RECOVERY_REQUEST,
     RECOVERY_REPLY,
     STALE_NOTICE,
-    ABORT_REQUEST
+    ABORT_REQUEST,
+    COMMAND_LINE_REPORT
   }
 
   private static final Type[] TYPES = Type.values();
@@ -138,6 +140,8 @@ public final class MessageCodec {
           putType(out, Type.ABORT_REQUEST)
               .putLong(body.transactionId())
               .putBoolean(body.exceedsDiskLimit());
+      case CommandLineReport body ->
+          putType(out, Type.COMMAND_LINE_REPORT).putList(body.nodeIds(), WireWriter::putInt);
     }
   }
 
@@ -176,6 +180,7 @@ public final class MessageCodec {
       case RECOVERY_REPLY -> new RecoveryReply(in.getBallot(), in.getConfiguration());
       case STALE_NOTICE -> new StaleNotice();
       case ABORT_REQUEST -> new AbortRequest(in.getLong(), in.getBoolean());
+      case COMMAND_LINE_REPORT -> new CommandLineReport(in.getList(WireReader::getNodeId));
     };
   }
 

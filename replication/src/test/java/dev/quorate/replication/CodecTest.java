@@ -48,7 +48,8 @@ class CodecTest {
           new MessageBody.RecoveryRequest(),
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
-          new MessageBody.AbortRequest(7, true));
+          new MessageBody.AbortRequest(7, true),
+          new MessageBody.CommandLineReport(List.of(1, 2, 4)));
 
   record Sample(Object value, byte[] bytes, Function<ByteBuffer, Object> decoder) {
     Object decode(byte[] input) {

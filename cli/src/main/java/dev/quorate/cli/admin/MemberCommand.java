@@ -1,6 +1,7 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.cli.local.StatusClient;
+import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.NodeStatus;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -65,7 +66,7 @@ public final class MemberCommand {
         try {
           connection.callFunction("quorate_promote_learner", nodeId);
         } catch (SQLException e) {
-          if (!REFUSED.equals(e.getSQLState()) || System.nanoTime() - deadlineNanos > 0) {
+          if (!isTransientRefusal(e) || System.nanoTime() - deadlineNanos > 0) {
             throw e;
           }
           progress.printProgress(
@@ -129,11 +130,19 @@ public final class MemberCommand {
     removeMember(oldNodeId, cluster);
   }
 
+  private static boolean isTransientRefusal(SQLException error) {
+    return REFUSED.equals(error.getSQLState())
+        && !String.valueOf(error.getMessage()).contains(MembershipChange.Promote.RESTART_HINT);
+  }
+
   private static String describeLag(NodeStatus.Member learner) {
     if (!learner.connected()) {
       return "; node " + learner.nodeId() + " does not answer at " + learner.peerAddress();
     }
-    return learner.lagEvents() == null ? "" : "; it lacks " + learner.lagEvents() + " events";
+    Long lagEvents = learner.lagEvents();
+    return lagEvents == null || lagEvents == 0
+        ? ""
+        : "; node " + learner.nodeId() + " lacks " + lagEvents + " events";
   }
 
   private static NodeStatus.Member findMember(NodeStatus status, int nodeId) {

@@ -9,6 +9,7 @@ import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.AppendRejection;
+import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.ReadRequest;
 import dev.quorate.replication.MessageBody.Readiness;
@@ -95,7 +96,7 @@ final class CoordinatorRole implements ReplicaRole {
     return lsn;
   }
 
-  private long appendConfiguration(Configuration configuration) {
+  long appendConfiguration(Configuration configuration) {
     long lsn = appendEvent(TransactionIds.NONE, EventStatus.CONFIGURATION, configuration.encode());
     followers.refresh();
     return lsn;
@@ -153,6 +154,7 @@ final class CoordinatorRole implements ReplicaRole {
       case AppendRejection rejection -> stream.onRejection(rejection);
       case ReadRequest request -> readConfirmer.add(message.senderId(), request);
       case AbortRequest request -> requestAbort(request, message.senderId());
+      case CommandLineReport report -> stream.setCommandLineIds(report.nodeIds());
       default -> {} // Late votes and pre-votes.
     }
   }
@@ -238,14 +240,22 @@ final class CoordinatorRole implements ReplicaRole {
 
   /** Requires a ready coordinator, whose own term's commit has settled all inherited changes. */
   long changeMembership(MembershipChange change) throws RequestRefusedException {
+    Configuration changed = planConfiguration(change);
+    if (change instanceof MembershipChange.Promote(int learnerId)) {
+      GrowthRules.checkPromotion(node, followers, learnerId);
+    }
+    return appendConfiguration(changed);
+  }
+
+  Configuration planConfiguration(MembershipChange change) throws RequestRefusedException {
     if (node.log.getIndex().getConfigurationLsn() > node.log.getCommitLsn()) {
       throw new RequestRefusedException("the previous membership change is not yet committed");
     }
     if (handover != null) {
       throw new RequestRefusedException("a handover is in progress");
     }
-    return appendConfiguration(
-        MembershipRules.applyChange(node.getConfiguration(), change, node.nodeId, this::isCurrent));
+    return MembershipRules.applyChange(
+        node.getConfiguration(), change, node.nodeId, this::isCurrent);
   }
 
   private boolean isCurrent(int memberId) {

@@ -6,6 +6,7 @@ import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.AppendRejection;
+import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.ReadReply;
 import dev.quorate.replication.MessageBody.ReadRequest;
@@ -36,6 +37,7 @@ final class Follower implements ReplicaRole {
   private boolean handedOver;
   private long reportedDurableLsn;
   private long reportedAppliedLsn;
+  private long nextCommandLineReportMillis;
 
   /** Creates a follower that supports no one. */
   Follower(ReplicaContext node) {
@@ -144,6 +146,12 @@ final class Follower implements ReplicaRole {
     coordinatorCommitLsn = Math.max(coordinatorCommitLsn, heartbeat.commitLsn());
     if (node.recovery != null) {
       node.recovery.onHeartbeat(message, heartbeat);
+    }
+    if (node.nowMillis >= nextCommandLineReportMillis) {
+      nextCommandLineReportMillis = node.nowMillis + node.settings.electionTimeoutMillis() / 2;
+      if (GrowthRules.needsCommandLines(node.getConfiguration())) {
+        node.send(coordinatorId, new CommandLineReport(node.getCommandLineIds()));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.ReplicaStatus.FollowerStatus;
 import dev.quorate.replication.ReplicaStatus.Source;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's pipeline to one incarnation of one follower. It sends optimistically, from
@@ -38,6 +39,7 @@ final class FollowerStream {
   private long lastHeardMillis;
   private long lastProgressMillis;
   private long nextSnapshotMillis;
+  private @Nullable List<Integer> commandLineIds;
 
   FollowerStream(ReplicaContext node, int followerId, boolean unanimous) {
     this.node = node;
@@ -67,6 +69,16 @@ final class FollowerStream {
 
   void onConnectionClosed() {
     disconnected = true;
+    commandLineIds = null;
+  }
+
+  void setCommandLineIds(List<Integer> nodeIds) {
+    commandLineIds = nodeIds;
+  }
+
+  /** Returns the follower's --cluster, or null if its current connection has not reported it. */
+  @Nullable List<Integer> findCommandLineIds() {
+    return commandLineIds;
   }
 
   /** Returns true if a connection has closed since the follower was last heard. */

@@ -1,5 +1,6 @@
 package dev.quorate.replication.protocol;
 
+import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.LogRange;
@@ -62,6 +63,14 @@ public final class RecoveredLog {
     return first.getLsn() == 1
         ? LogPosition.ORIGIN
         : new LogPosition(first.getTerm(), first.getLsn());
+  }
+
+  /** Returns the configuration with which the node starts, or null if its disk has none. */
+  @Nullable Configuration findConfiguration() {
+    LogIndex usableIndex = findUsableIndex();
+    return usableIndex != null
+        ? usableIndex.findConfiguration(Long.MAX_VALUE)
+        : store.configuration();
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.Startup;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,10 @@ final class ReplicaContext {
   Configuration getConfiguration() {
     Configuration logged = log.getIndex().findConfiguration(Long.MAX_VALUE);
     return logged != null ? logged : startup.initialConfiguration();
+  }
+
+  List<Integer> getCommandLineIds() {
+    return startup.initialConfiguration().listNodeIds();
   }
 
   Ballot getBallot() {

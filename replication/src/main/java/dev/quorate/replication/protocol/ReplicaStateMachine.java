@@ -385,7 +385,7 @@ public final class ReplicaStateMachine implements Replica {
     return getReadyCoordinator().startHandover(successorId);
   }
 
-  private CoordinatorRole getReadyCoordinator() throws RequestRefusedException {
+  CoordinatorRole getReadyCoordinator() throws RequestRefusedException {
     if (node.getRole() instanceof CoordinatorRole coordinator && coordinator.isReady()) {
       return coordinator;
     }

@@ -124,9 +124,14 @@ final class Witnesses {
     if (voterCount < 3 && node.recovery != null && node.recovery.isListening()) {
       return false;
     }
-    // Four nodes tolerate one lost disk, and then one of the three voters objects. Events that are
-    // known to be lost may have promoted the witness, which can have added further voters.
-    if (voterCount == 3 && witnessIds.size() == 1 && !hasEvidenceOfLoss(logEnd)) {
+    // By GrowthRules, a later voter is a learner in this log or is in --cluster, or one of the
+    // three
+    // voters objects. Lost events may have promoted another node before cluster version 4.
+    if (voterCount == 3
+        && witnessIds.size() == 1
+        && configuration.findMember(witnessIds.first()) == null
+        && commandLine.findMember(witnessIds.first()) == null
+        && !hasEvidenceOfLoss(logEnd)) {
       return !hasBetterLog(witnessIds.first(), logEnd);
     }
     return witnessIds.stream().allMatch(hasConfirmed::test);

@@ -19,7 +19,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An old or partly copied log of a cluster that began with one voter has a small configuration. */
+/**
+ * An old or partly copied log of a cluster that began with one voter has a small configuration. It
+ * grew at cluster version 3, so it lacks the evidence that {@link GrowthRules} requires.
+ */
 class GrownClusterTest {
   /** The only sign that the cluster has grown since an image was taken. */
   enum Evidence {
@@ -30,7 +33,7 @@ class GrownClusterTest {
   }
 
   private final Scenario scenario = new Scenario(0, Scenario.SMALL_LIMITS, 1);
-  private final Growth growth = new Growth(scenario.cluster);
+  private final Growth growth = Growth.ofVersion3(scenario.cluster);
   private final SimulatedNode firstNode = scenario.getNode(1);
 
   @BeforeEach
@@ -390,13 +393,12 @@ class GrownClusterTest {
     assertThat(scenario.commitTransaction(scenario.waitForCoordinator(1)).isCommitted()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void votersResumeAfterPowerLossWithoutTheirLearner(int voterCount) {
-    growth.growTo(voterCount);
+  @Test
+  void fiveVotersResumeAfterPowerLossWithoutTheirLearner() {
+    growth.growTo(5);
     growth.addLearner();
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
-    scenario.cluster.getNodes().subList(0, voterCount).forEach(SimulatedNode::start);
+    scenario.cluster.getNodes().subList(0, 5).forEach(SimulatedNode::start);
     int coordinatorId = scenario.waitForCoordinator(ALL_NODES);
     assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
   }
@@ -409,26 +411,6 @@ class GrownClusterTest {
     firstNode.start();
     scenario.runFor(5_000);
     assertThat(scenario.getRole(1)).isEqualTo(Role.COORDINATOR);
-  }
-
-  @Test
-  @ExpectedToFail("Its inputs are those of a cluster of one after a reboot")
-  void oldDiskOfOnlyVoterElectsNoOneWithoutEvidence() {
-    firstNode.freezeCommandLine();
-    SimulatedDisk image = firstNode.getDisk().copy();
-    growth.growTo(5);
-    firstNode.cutPower();
-    firstNode.restoreDisk(image);
-    scenario.commitTransaction(scenario.waitForCoordinator(2, 3, 4, 5));
-    assertNoElectionWithout(2, 3, 4, 5);
-  }
-
-  @Test
-  @ExpectedToFail("Their inputs are those of a cluster of three after a power loss")
-  void oldDisksElectNoLaggardWithoutEvidence() {
-    restoreTwoDisksFromThreeVoterPeriod();
-    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
-    assertNoElectionWithout(4, 5);
   }
 
   @Test

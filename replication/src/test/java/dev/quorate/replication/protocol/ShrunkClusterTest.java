@@ -16,7 +16,7 @@ class ShrunkClusterTest {
   private static final List<Integer> REMOVED_IDS = List.of(4, 5);
 
   private final Scenario scenario = Scenario.start();
-  private final Growth growth = new Growth(scenario.cluster);
+  private final Growth growth = Growth.ofVersion3(scenario.cluster);
 
   @BeforeEach
   void removeTwoVoters() {

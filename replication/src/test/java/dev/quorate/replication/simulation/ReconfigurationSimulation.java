@@ -6,7 +6,6 @@ import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.ReplicaSettings;
-import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +19,19 @@ import java.util.TreeMap;
  * earlier configurations. Two voters then get old or empty disks, and the network splits.
  */
 final class ReconfigurationSimulation implements SeededRun {
+  /** What shows a node with a replaced disk that the cluster has grown. */
+  enum Evidence {
+    /** The cluster grew at version 3. The node has its high-water mark or a current --cluster. */
+    MARK_OR_COMMAND_LINE,
+    /**
+     * The cluster grew at version 3, and no node reboots or updates its --cluster. All nodes start
+     * before the first disk image, which therefore has their incarnations.
+     */
+    MARK,
+    /** Only what the promotions required: the node reboots, and its --cluster is not updated. */
+    GROWTH_RULES
+  }
+
   private static final int FINAL_VOTER_COUNT = 5;
   private static final int MAX_NODE_COUNT = 7;
   private static final int MAX_CHANGE_COUNT = 500;
@@ -28,12 +40,9 @@ final class ReconfigurationSimulation implements SeededRun {
 
   private final long seed;
 
-  /**
-   * Whether all nodes start before the first disk image, which then has their incarnations. The
-   * high-water marks are then the only sign of growth: no node reboots or updates its --cluster.
-   */
+  private final Evidence evidence;
   private final boolean startsNodesEarly;
-
+  private final Growth growth;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final Map<Integer, List<SimulatedDisk>> imagesByNode = new TreeMap<>();
@@ -41,13 +50,15 @@ final class ReconfigurationSimulation implements SeededRun {
   /** For each node that is down or cut off, the action that ends the fault. */
   private final Map<Integer, Runnable> repairsByNode = new TreeMap<>();
 
-  ReconfigurationSimulation(long seed, boolean startsNodesEarly) {
+  ReconfigurationSimulation(long seed, Evidence evidence) {
     this.seed = seed;
-    this.startsNodesEarly = startsNodesEarly;
+    this.evidence = evidence;
+    startsNodesEarly = evidence == Evidence.MARK;
     int voterCount = new SplittableRandom(~seed).nextInt(1, FINAL_VOTER_COUNT);
     cluster =
         new SimulatedCluster(seed, voterCount, ReplicaSettings.DEFAULTS, new ModelApplication());
     random = cluster.random;
+    growth = evidence == Evidence.GROWTH_RULES ? new Growth(cluster) : Growth.ofVersion3(cluster);
   }
 
   @Override
@@ -76,7 +87,8 @@ final class ReconfigurationSimulation implements SeededRun {
     for (int i = 0; i < PARTITION_COUNT; i++) {
       long candidates = random.nextLong();
       long randomSides = candidates & random.nextLong(); // A quarter of the nodes, on average.
-      long sides = startsNodesEarly && i == 0 ? getFaultyNodeMask() : randomSides;
+      long sides =
+          evidence != Evidence.MARK_OR_COMMAND_LINE && i == 0 ? getFaultyNodeMask() : randomSides;
       cluster.trace(0, "the network splits by the bits of " + Long.toBinaryString(sides & 0xfe));
       Cut cut = cluster.network.addCut((from, to, _) -> (sides >> from & 1) != (sides >> to & 1));
       List.copyOf(repairsByNode.keySet()).forEach(this::repairNode);
@@ -106,6 +118,9 @@ final class ReconfigurationSimulation implements SeededRun {
       cluster.runFor(random.nextInt(50, 400));
       for (SimulatedNode node : cluster.getNodes()) {
         imagesByNode.computeIfAbsent(node.getId(), _ -> new ArrayList<>()).add(node.disk.copy());
+        if (evidence == Evidence.GROWTH_RULES && node.commandLineConfiguration == null) {
+          node.freezeCommandLine();
+        }
       }
       if (random.nextBoolean()) {
         failNode(pickElement(cluster.getNodes()));
@@ -125,7 +140,7 @@ final class ReconfigurationSimulation implements SeededRun {
       return;
     }
     cluster.count("faults");
-    if (!startsNodesEarly) {
+    if (evidence == Evidence.MARK_OR_COMMAND_LINE) {
       node.freezeCommandLine();
     }
     if (random.nextBoolean()) {
@@ -150,20 +165,21 @@ final class ReconfigurationSimulation implements SeededRun {
   /** Requests a random change, and returns true if the configuration changes in time. */
   private boolean tryChange() {
     Configuration before = cluster.checker.getCommittedConfiguration();
+    if (before.getVoterCount() == FINAL_VOTER_COUNT) {
+      // An earlier request has committed. A removal would leave too few voters to lose two disks.
+      return true;
+    }
     MembershipChange change = chooseChange(before);
     SimulatedNode coordinator = cluster.findCoordinator();
     if (coordinator != null && !repairsByNode.containsKey(coordinator.getId())) {
       coordinator.submit(replica -> {
-        try {
-          replica.changeMembership(change);
+        if (growth.requestChange(replica, change)) {
           cluster.count("membership changes");
           cluster.trace(coordinator.getId(), "appends " + change);
           if (change instanceof MembershipChange.AddLearner(int nodeId, String _)
               && nodeId > cluster.getNodes().size()) {
             cluster.addNode().start();
           }
-        } catch (RequestRefusedException e) {
-          cluster.count("refused requests");
         }
       });
     }
@@ -185,7 +201,6 @@ final class ReconfigurationSimulation implements SeededRun {
     return new MembershipChange.AddLearner(nodeId, SimulatedCluster.getAddress(nodeId));
   }
 
-  /** Each node keeps one sign of the current voters: its high-water mark or its --cluster. */
   private void replaceTwoDisks() {
     Configuration configuration = cluster.checker.getCommittedConfiguration();
     List<SimulatedNode> voters =
@@ -193,7 +208,7 @@ final class ReconfigurationSimulation implements SeededRun {
             cluster.getNodes().stream()
                 .filter(node -> configuration.isVoter(node.getId()))
                 .toList());
-    if (!startsNodesEarly) {
+    if (evidence == Evidence.MARK_OR_COMMAND_LINE) {
       Collections.shuffle(voters, random);
     }
     // The loss of a laggard's disk loses the least.
@@ -202,7 +217,10 @@ final class ReconfigurationSimulation implements SeededRun {
             repairsByNode.containsKey(a.getId()), repairsByNode.containsKey(b.getId())));
     for (SimulatedNode node : voters.subList(0, 2)) {
       cluster.count("faults");
-      if (!startsNodesEarly && (repairsByNode.containsKey(node.getId()) || random.nextBoolean())) {
+      if (evidence == Evidence.GROWTH_RULES) {
+        node.cutPower();
+      } else if (!startsNodesEarly
+          && (repairsByNode.containsKey(node.getId()) || random.nextBoolean())) {
         node.cutPower();
         node.freezeCommandLine();
       }

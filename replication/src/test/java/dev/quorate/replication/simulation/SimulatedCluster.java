@@ -8,6 +8,7 @@ import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.Startup;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -69,10 +70,11 @@ public final class SimulatedCluster {
   /** Returns the list that an operator would pass: the current members, and the node itself. */
   Configuration getCommandLineConfiguration(int nodeId) {
     Configuration committed = checker.getCommittedConfiguration();
-    List<Member> members =
-        committed.withMember(createMember(nodeId, true)).members().stream()
-            .map(member -> createMember(member.nodeId(), true))
-            .toList();
+    return createCommandLine(committed.withMember(createMember(nodeId, true)).listNodeIds());
+  }
+
+  static Configuration createCommandLine(Collection<Integer> nodeIds) {
+    List<Member> members = nodeIds.stream().map(nodeId -> createMember(nodeId, true)).toList();
     return new Configuration(Configuration.NO_CLUSTER, members);
   }
 

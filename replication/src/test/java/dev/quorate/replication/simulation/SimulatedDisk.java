@@ -2,6 +2,8 @@ package dev.quorate.replication.simulation;
 
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Metadata;
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.protocol.RecoveredLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,6 +34,12 @@ public final class SimulatedDisk {
 
   public long getSyncedLsn() {
     return syncedLsn;
+  }
+
+  public RecoveredLog recoverLog(ReplicaSettings settings) {
+    RecoveredLog recovered = new RecoveredLog(flushedStore.getDescriptor(), settings);
+    log.getAll().forEach(recovered::add);
+    return recovered;
   }
 
   public long getFirstLsn() {

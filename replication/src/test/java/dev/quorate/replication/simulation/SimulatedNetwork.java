@@ -119,7 +119,8 @@ public final class SimulatedNetwork {
         return;
       }
     }
-    if (isBlocked(message.senderId(), recipientId, message.isBulk())
+    if (recipientId > cluster.getNodes().size()
+        || isBlocked(message.senderId(), recipientId, message.isBulk())
         || random.nextDouble() < conditions.lossRate()) {
       return;
     }

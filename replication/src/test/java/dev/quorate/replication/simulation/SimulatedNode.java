@@ -6,6 +6,7 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.Startup;
+import java.util.Collection;
 import java.util.function.Consumer;
 
 /** A machine: a disk, memory-backed storage and at most one process, with the faults of each. */
@@ -64,6 +65,11 @@ public final class SimulatedNode {
   /** Keeps the current members in --cluster, as an operator does who never updates it. */
   public void freezeCommandLine() {
     commandLineConfiguration = cluster.getCommandLineConfiguration(id);
+  }
+
+  /** Sets the --cluster of later starts. It may list nodes that do not exist yet. */
+  public void setCommandLine(Collection<Integer> nodeIds) {
+    commandLineConfiguration = SimulatedCluster.createCommandLine(nodeIds);
   }
 
   public void start() {

@@ -57,6 +57,7 @@ public final class SimulatedProcess implements Effects {
 
   private Replica replica;
   private SimulatedApplier applier;
+  private Configuration commandLine;
   private Configuration configuration;
   private HighWaterMark earlierDiskMark;
   private boolean stopped;
@@ -95,15 +96,16 @@ public final class SimulatedProcess implements Effects {
   }
 
   void start(Startup.Mode mode) {
-    RecoveredLog log = new RecoveredLog(disk.flushedStore.getDescriptor(), cluster.settings);
-    disk.log.getAll().forEach(log::add);
+    RecoveredLog log = disk.recoverLog(cluster.settings);
+    commandLine =
+        node.commandLineConfiguration != null
+            ? node.commandLineConfiguration
+            : cluster.getCommandLineConfiguration(node.getId());
     earlierDiskMark = findEarlierDiskMark();
     Startup startup =
         new Startup(
             node.getId(),
-            node.commandLineConfiguration != null
-                ? node.commandLineConfiguration
-                : cluster.getCommandLineConfiguration(node.getId()),
+            commandLine,
             mode,
             disk.metadata,
             earlierDiskMark == null ? node.highWaterMark : null,
@@ -180,6 +182,10 @@ public final class SimulatedProcess implements Effects {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  List<Integer> getCommandLineIds() {
+    return commandLine.listNodeIds();
   }
 
   public boolean isPaused() {

@@ -1,5 +1,6 @@
 package dev.quorate.replication.simulation;
 
+import dev.quorate.replication.simulation.ReconfigurationSimulation.Evidence;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -41,9 +42,14 @@ public final class SimulationMain {
 
   private void runSeed(long seed, String mode, boolean traced) {
     SeededRun simulation =
-        mode.equals("reconfigure") || mode.equals("reconfigure-running")
-            ? new ReconfigurationSimulation(seed, mode.equals("reconfigure-running"))
-            : new Simulation(seed, new ModelApplication(), mode.equals("grow"));
+        switch (mode) {
+          case "" -> new Simulation(seed, new ModelApplication());
+          case "grow" -> new Simulation(seed, new ModelApplication(), true);
+          case "reconfigure" -> new ReconfigurationSimulation(seed, Evidence.MARK_OR_COMMAND_LINE);
+          case "reconfigure-running" -> new ReconfigurationSimulation(seed, Evidence.MARK);
+          case "reconfigure-rebooted" -> new ReconfigurationSimulation(seed, Evidence.GROWTH_RULES);
+          default -> throw new IllegalArgumentException("unknown mode " + mode);
+        };
     try {
       Simulation.Result result = simulation.run();
       result.counters().forEach((name, count) -> totals.merge(name, count, Long::sum));

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The fixed, quick subset of the seeds that scripts/simulate runs. */
 class SimulationTest {
@@ -46,12 +46,13 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoLostDisksElectNoLaggardOfAnEarlierConfiguration(boolean startsNodesEarly) {
+  @EnumSource
+  void twoLostDisksElectNoLaggardOfAnEarlierConfiguration(
+      ReconfigurationSimulation.Evidence evidence) {
     long changeCount =
         LongStream.range(0, RECONFIGURATION_SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> new ReconfigurationSimulation(seed, startsNodesEarly).run())
+            .mapToObj(seed -> new ReconfigurationSimulation(seed, evidence).run())
             .mapToLong(result -> result.counters().get("membership changes"))
             .sum();
     assertThat(changeCount).isGreaterThan(4 * RECONFIGURATION_SEED_COUNT);

@@ -17,7 +17,6 @@ import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerLinks;
 import dev.quorate.server.peer.PeerVersions;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.Counter;
@@ -217,8 +216,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   @Override
   public void send(int recipientId, PeerMessage message) {
-    if (!(message.body() instanceof MessageBody.AbortRequest)
-        || versions.getClusterVersion().isAtLeast(ClusterVersion.V3)) {
+    if (message.body().getMinClusterVersion() <= versions.getClusterVersion().getNumber()) {
       links.sendMessage(recipientId, message);
     }
   }

@@ -5,6 +5,7 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogRange;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.Startup;
+import dev.quorate.replication.protocol.GrowthRules;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.NodeConfig;
@@ -79,6 +80,7 @@ record ReplicaStorage(
         lsn = events.getLast().getLsn() + 1;
       }
     }
+    GrowthRules.checkStartup(config.cluster().keySet(), recovered);
     return recovered;
   }
 

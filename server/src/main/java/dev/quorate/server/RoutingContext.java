@@ -3,7 +3,6 @@ package dev.quorate.server;
 import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.util.AttributeKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -12,8 +11,6 @@ import java.util.function.Consumer;
  * block.
  */
 public interface RoutingContext {
-  /** On a forwarding channel, the newest cluster version of the peer, if a handshake gave one. */
-  AttributeKey<Integer> SUPPORTED_VERSION = AttributeKey.valueOf("supportedVersion");
 
   NodeConfig getConfig();
 

@@ -56,7 +56,11 @@ class DataFormatIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "src/test/resources/fixtures/data-d28f5e9.tar.gz")
+  @ValueSource(
+      strings = {
+        "src/test/resources/fixtures/data-d28f5e9.tar.gz",
+        "src/test/resources/fixtures/data-c8213dc3.tar.gz"
+      })
   void restoresTheLogArchiveOfARelease(Path fixture) throws Exception {
     extractFixture(fixture);
     Path restored = directory.resolve("restored");
@@ -139,9 +143,28 @@ class DataFormatIT {
     assertThat(runSql(cluster, 1, "SELECT count(*) FROM consignee")).isEqualTo("303");
   }
 
+  /** {@code quorate verify} has waited for the migration. */
+  private static void checkVersion4Migration(LocalCluster cluster) throws Exception {
+    assertThat(
+            runSql(
+                cluster,
+                1,
+                "SELECT has_null FROM pallet WHERE (NULL::int = ANY (ARRAY[codes])) IS NOT NULL"))
+        .isEqualTo("f");
+    assertThat(runSql(cluster, 1, "SELECT min(id) FROM shared_id")).isEqualTo("1");
+    assertThat(runSql(cluster, 1, "TABLE locked_value")).isEqualTo("1");
+    assertThat(runSql(cluster, 1, "SELECT concat_ws(' ', handler, signature) FROM hook"))
+        .isEqualTo("now pg_cancel_backend(integer)");
+    assertThat(runSql(cluster, 1, "SELECT min(indexrelname::text) FROM index_name"))
+        .isEqualTo("consignee_code");
+  }
+
   private static void checkCluster(Path root, Path fixture) throws Exception {
     try (LocalCluster cluster = LocalCluster.builder(root).nodeCount(1).memory("512m").start()) {
       checkExpressionIndexes(cluster, fixture.getFileName().toString().contains("reopened"));
+      if (fixture.endsWith("data-c8213dc3.tar.gz")) {
+        checkVersion4Migration(cluster);
+      }
       assertThat(runSql(cluster, 1, "SELECT string_agg(label, ',' ORDER BY id) FROM parcel"))
           .isEqualTo("flushed,logged");
       assertThat(

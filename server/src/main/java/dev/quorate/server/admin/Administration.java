@@ -86,8 +86,7 @@ public final class Administration implements AutoCloseable {
       case AdminRequest.RecordArchive(var position) ->
           backupRegistry.recordArchive(awaitLocalCoordinator(), position);
       case AdminRequest.ReleaseArchive() -> backupRegistry.releaseArchive(awaitLocalCoordinator());
-      case AdminRequest.ListLocks() ->
-          LockView.encodeLocks(awaitLocalCoordinator().listLocks(), replica.getClusterVersion());
+      case AdminRequest.ListLocks() -> LockView.encodeLocks(awaitLocalCoordinator().listLocks());
     };
   }
 

@@ -8,7 +8,6 @@ import dev.quorate.server.Json;
 import dev.quorate.server.admin.BackupStatus.ArchivePosition;
 import dev.quorate.server.admin.BackupStatus.LastBackup;
 import dev.quorate.server.replica.LocalReplica;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Texts;
@@ -60,7 +59,6 @@ final class BackupFunctions {
         "quorate_record_backup(int8, int8) bool",
         (context, arguments) ->
             sendRequest(
-                context,
                 new AdminRequest.RecordBackup(
                     new LastBackup((Long) arguments[0], (Long) arguments[1]))));
     defineWithContext(
@@ -68,14 +66,13 @@ final class BackupFunctions {
         "quorate_record_archive(text, int8, int8) bool",
         (context, arguments) ->
             sendRequest(
-                context,
                 new AdminRequest.RecordArchive(
                     new ArchivePosition(
                         (String) arguments[0], (Long) arguments[1], (Long) arguments[2]))));
     defineWithContext(
         builder,
         "quorate_release_archive() bool",
-        (context, _) -> sendRequest(context, new AdminRequest.ReleaseArchive()));
+        (context, _) -> sendRequest(new AdminRequest.ReleaseArchive()));
   }
 
   /**
@@ -111,8 +108,7 @@ final class BackupFunctions {
         context.getTransaction().getSchemaVersion());
   }
 
-  private Boolean sendRequest(ExecutionContext context, AdminRequest request) {
-    context.getCatalog().requireClusterVersion(ClusterVersion.V2, "tracking backups and archives");
+  private Boolean sendRequest(AdminRequest request) {
     return router.sendToCoordinator(request, Boolean.class);
   }
 }

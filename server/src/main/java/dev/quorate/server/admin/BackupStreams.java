@@ -6,7 +6,6 @@ import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.FreeSpaceGuard;
 import dev.quorate.server.replica.LocalReplica;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.storage.log.CorruptDataException;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
@@ -108,7 +107,7 @@ final class BackupStreams {
             checkpoint,
             output,
             (bytes, _) -> guard.checkSpace(bytes),
-            replica.getClusterVersion().isAtLeast(ClusterVersion.V3));
+            /* excludesOlderReaders= */ true);
       } catch (CorruptDataException e) {
         replica.reportFailure(new DamagedRowsException(String.valueOf(e.getMessage())));
         throw e;

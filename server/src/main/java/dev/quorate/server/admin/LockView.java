@@ -1,6 +1,5 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.system.LockTargets;
@@ -26,9 +25,6 @@ final class LockView {
           Column.of("index_name", Types.NAME),
           Column.of("key_text", Types.TEXT));
 
-  /** The peer format of {@link ClusterVersion#V1}, whose readers reject any other field. */
-  private record V1LockInfo(byte[] key, long transactionId, String mode, boolean granted) {}
-
   /** Once the listed keys have this many bytes, a longer key is cut to its table prefix. */
   private static final int MAX_TOTAL_KEY_BYTES = 8 << 20;
 
@@ -38,14 +34,8 @@ final class LockView {
   private LockView() {}
 
   /** Returns the answer to {@link AdminRequest.ListLocks}. */
-  static Object encodeLocks(List<LockInfo> allLocks, ClusterVersion version) {
-    List<LockInfo> locks = limitKeyBytes(allLocks);
-    return version.isAtLeast(ClusterVersion.V2)
-        ? locks.toArray(LockInfo[]::new)
-        : locks.stream()
-            .map(lock ->
-                new V1LockInfo(lock.key(), lock.transactionId(), lock.mode(), lock.granted()))
-            .toArray();
+  static LockInfo[] encodeLocks(List<LockInfo> locks) {
+    return limitKeyBytes(locks).toArray(LockInfo[]::new);
   }
 
   private static List<LockInfo> limitKeyBytes(List<LockInfo> locks) {

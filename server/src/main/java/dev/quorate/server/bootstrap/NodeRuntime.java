@@ -160,13 +160,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
     return replica
         .getEndpoint()
         .openChannel(
-            peerId,
-            ChannelKind.FORWARDING,
-            eventLoop,
-            (hello, channel) -> {
-              channel.attr(SUPPORTED_VERSION).set(hello.supportedVersion());
-              initializer.accept(channel);
-            });
+            peerId, ChannelKind.FORWARDING, eventLoop, (_, channel) -> initializer.accept(channel));
   }
 
   @Override
@@ -176,10 +170,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
         .setAcceptor(
             ChannelKind.FORWARDING,
             sqlLoops,
-            (hello, channel) -> {
-              channel.attr(SUPPORTED_VERSION).set(hello.supportedVersion());
-              acceptor.acceptChannel(hello.senderId(), channel);
-            });
+            (hello, channel) -> acceptor.acceptChannel(hello.senderId(), channel));
   }
 
   @Override

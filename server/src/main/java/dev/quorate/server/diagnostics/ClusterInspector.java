@@ -3,7 +3,6 @@ package dev.quorate.server.diagnostics;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.execution.BackendActivity;
 import dev.quorate.server.execution.BackendRegistry;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -150,10 +149,6 @@ final class ClusterInspector {
   private <T> CompletableFuture<T> send(int nodeId, DiagnosticRequest request, Class<T> type) {
     if (nodeId == node.getConfig().nodeId()) {
       return CompletableFuture.completedFuture(type.cast(handleRequest(request)));
-    }
-    if (!node.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
-      return CompletableFuture.failedFuture(
-          new IllegalStateException("the cluster version is below 2"));
     }
     return CompletableFuture.supplyAsync(
             () -> node.getDiagnosticTransport().sendToNode(nodeId, request, type),

@@ -9,11 +9,8 @@ import java.util.List;
 /**
  * The columns that a client was told, by whose types and names it reads a prepared statement's
  * rows. Type modifiers are no part of it, so that widening a column fails no statement.
- *
- * @param nameDigest {@link #UNKNOWN_NAMES} if a node of an earlier release sent the signature
  */
 public record ResultSignature(int[] typeOids, long nameDigest) {
-  public static final long UNKNOWN_NAMES = 0;
 
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -43,8 +40,7 @@ public record ResultSignature(int[] typeOids, long nameDigest) {
   /** Throws 0A000 if DDL or another search path has given the statement other {@code columns}. */
   void requireMatch(List<Column> columns) {
     ResultSignature actual = of(columns);
-    if (!Arrays.equals(typeOids, actual.typeOids)
-        || (nameDigest != UNKNOWN_NAMES && nameDigest != actual.nameDigest)) {
+    if (!Arrays.equals(typeOids, actual.typeOids) || nameDigest != actual.nameDigest) {
       throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
           .with(SqlException.Field.ROUTINE, MISMATCH_ROUTINE);

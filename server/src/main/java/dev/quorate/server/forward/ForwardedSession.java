@@ -5,8 +5,6 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.forward.FrameChannel.FrameType;
 import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
@@ -37,9 +35,6 @@ final class ForwardedSession {
   private final ChannelTransactionIds channelIds;
   private final Queue<PrefetchedRequest> prefetchedRequests = new ArrayDeque<>(1);
 
-  /** Whether the release of the session's node treats temporary objects as session state. */
-  private final boolean keepsTemporaryObjects;
-
   /** Counts the running and the prefetched requests. The session's node limits their size. */
   private final MemoryReservation requestMemory =
       MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null);
@@ -49,9 +44,6 @@ final class ForwardedSession {
   private boolean isRunning;
   private boolean isPrefetchAllowed;
   private boolean isClosed;
-
-  /** The settings before the running statement, unless {@link #keepsTemporaryObjects}. */
-  private @Nullable SessionSettings statementSettings;
 
   /** Whether the transaction began with a request that could have had a commit prediction. */
   private boolean isAutocommit;
@@ -76,15 +68,13 @@ final class ForwardedSession {
       int streamId,
       StateSynchronizer state,
       LocalBackend backend,
-      ChannelTransactionIds channelIds,
-      boolean keepsTemporaryObjects) {
+      ChannelTransactionIds channelIds) {
     this.routes = routes;
     this.channel = channel;
     this.streamId = streamId;
     this.state = state;
     this.backend = backend;
     this.channelIds = channelIds;
-    this.keepsTemporaryObjects = keepsTemporaryObjects;
   }
 
   /**
@@ -174,7 +164,7 @@ final class ForwardedSession {
   private void run(Request request, @Nullable CommitPrediction prediction) {
     isRunning = true;
     awaitReply(
-        keepsTemporaryObjects ? backend.submit(request) : submitWithoutTemporaryObjects(request),
+        backend.submit(request),
         reply -> {
           areRepliesPredictable =
               areRepliesPredictable
@@ -191,36 +181,6 @@ final class ForwardedSession {
           } else {
             finishRequest(reply, null);
           }
-        });
-  }
-
-  /**
-   * Fails {@code request} if it gives the session its first temporary object. After that error the
-   * session must roll back, which undoes the request's writes.
-   */
-  private CompletableFuture<Reply> submitWithoutTemporaryObjects(Request request) {
-    if (statementSettings == null) {
-      statementSettings = state.getState().getSessionSettings();
-    }
-    SessionSettings earlierSettings = statementSettings;
-    return backend
-        .submit(request)
-        .thenApply(reply -> {
-          if (reply.isIntermediate()) {
-            return reply;
-          }
-          statementSettings = null;
-          if (!earlierSettings.temporaryObjects().isEmpty()
-              || state.getState().getSessionSettings().temporaryObjects().isEmpty()) {
-            return reply;
-          }
-          state.getState().setSessionSettings(earlierSettings);
-          SqlException refusal =
-              new SqlException(
-                      SqlState.FEATURE_NOT_SUPPORTED,
-                      "this session's node runs an older release, which could ignore temporary objects")
-                  .with(SqlException.Field.HINT, "Connect to an upgraded node.");
-          return reply.error() != null ? reply : Reply.createFailure(Reply.Status.FAILED, refusal);
         });
   }
 
@@ -265,8 +225,7 @@ final class ForwardedSession {
     } else {
       state.writeChanges(frames);
     }
-    boolean dropsDetail = reply.detail() instanceof Reply.Recording && !routes.supportsReplay();
-    ForwardingCodec.writeReply(frames, dropsDetail ? reply.withDetail(null) : reply);
+    ForwardingCodec.writeReply(frames, reply);
     frames.writeBoolean(commitReply != null);
     if (commitReply != null) {
       ForwardingCodec.writeReply(frames, commitReply);

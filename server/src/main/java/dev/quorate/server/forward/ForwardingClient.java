@@ -1,10 +1,6 @@
 package dev.quorate.server.forward;
 
-import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.Backend;
-import dev.quorate.server.execution.Request;
-import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,10 +8,8 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The session node's end of a forwarding channel. */
 final class ForwardingClient extends FrameChannel implements Route {
@@ -28,7 +22,6 @@ final class ForwardingClient extends FrameChannel implements Route {
   private final TransactionIdPool transactionIds =
       new TransactionIdPool(
           count -> endFrame(beginFrame(FrameType.RESERVE_IDS, 0).writeInt(count)));
-  private final int supportedVersion;
   private long term;
   private int nextStreamId;
   private boolean isClosed;
@@ -41,22 +34,6 @@ final class ForwardingClient extends FrameChannel implements Route {
     super(channel, coordinatorId, SILENCE_TIMEOUT_MILLIS);
     this.onReady = onReady;
     this.onClose = onClose;
-    // A channel without a handshake ends in this process.
-    supportedVersion =
-        Objects.requireNonNullElse(
-            channel.attr(RoutingContext.SUPPORTED_VERSION).get(),
-            ClusterVersion.NEWEST.getNumber());
-  }
-
-  /** Returns the newest cluster version of the coordinator's release. */
-  int getSupportedVersion() {
-    return supportedVersion;
-  }
-
-  /** Returns why the coordinator's release cannot run {@code request} of {@code session}, if so. */
-  @Nullable SqlException findCompatibilityError(Request request, SessionState session) {
-    return CoordinatorCompatibility.findError(
-        request, session.getSessionSettings(), supportedVersion);
   }
 
   /** Asks the peer to report when it coordinates {@code term}. */

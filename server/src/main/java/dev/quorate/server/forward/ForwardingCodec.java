@@ -12,7 +12,6 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -24,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes requests, replies and errors. A statement travels as its text, which is the key of the
- * coordinator's plan cache, so there is no table of statement handles to keep in step. Replays,
- * draws and their replies are sent only from cluster version 2 on.
+ * coordinator's plan cache, so there is no table of statement handles to keep in step.
  */
 final class ForwardingCodec {
   private static final int EXECUTE = 0;
@@ -44,7 +42,6 @@ final class ForwardingCodec {
   private static final int MISMATCH = 4;
   private static final int DRAWN_VALUES = 5;
   private static final int NO_SIGNATURE = 0;
-  private static final int TYPE_SIGNATURE = 1;
   private static final int TYPE_AND_NAME_SIGNATURE = 2;
 
   private static final Request.Step[] STEPS = Request.Step.values();
@@ -54,7 +51,7 @@ final class ForwardingCodec {
 
   static void writeRequest(ByteBuf output, Request request, StateSynchronizer state) {
     switch (request) {
-      case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute, state);
+      case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute);
       case Request.Step step -> output.writeByte(STEP).writeByte(step.ordinal());
       case Request.Describe describe -> writeSource(output.writeByte(DESCRIBE), describe.source());
       case Request.CopyData copyData -> writeBytes(output.writeByte(COPY_DATA), copyData.data());
@@ -207,25 +204,21 @@ final class ForwardingCodec {
     return input.readString(input.readInt(), UTF_8);
   }
 
-  private static void writeExecute(
-      ByteBuf output, Request.Execute execute, StateSynchronizer state) {
+  private static void writeExecute(ByteBuf output, Request.Execute execute) {
     writeSource(output, execute.source());
     execute.parameters().formats().write(output);
     BackendEncoder.writeValues(output, execute.parameters().values());
     execute.resultFormats().write(output);
-    writeSignature(output, execute.expectedResult(), state.isSupportedByPeer(ClusterVersion.V3));
+    writeSignature(output, execute.expectedResult());
     output.writeInt(execute.rowLimit()).writeByte(execute.flags());
   }
 
-  private static void writeSignature(
-      ByteBuf output, @Nullable ResultSignature signature, boolean includesNames) {
+  private static void writeSignature(ByteBuf output, @Nullable ResultSignature signature) {
     if (signature == null) {
       output.writeByte(NO_SIGNATURE);
-    } else if (includesNames) {
+    } else {
       writeOids(output.writeByte(TYPE_AND_NAME_SIGNATURE), signature.typeOids());
       output.writeLong(signature.nameDigest());
-    } else {
-      writeOids(output.writeByte(TYPE_SIGNATURE), signature.typeOids());
     }
   }
 
@@ -233,7 +226,6 @@ final class ForwardingCodec {
     int type = input.readByte();
     return switch (type) {
       case NO_SIGNATURE -> null;
-      case TYPE_SIGNATURE -> new ResultSignature(readOids(input), ResultSignature.UNKNOWN_NAMES);
       case TYPE_AND_NAME_SIGNATURE -> new ResultSignature(readOids(input), input.readLong());
       default -> throw new CorruptedFrameException("invalid result signature type " + type);
     };

@@ -1,9 +1,7 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.CoordinatorView;
-import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.LocalBackend;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.engine.Coordinator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -22,7 +20,6 @@ final class ForwardingServer extends FrameChannel {
   private static final long SILENCE_TIMEOUT_MILLIS = 700;
 
   private final Router router;
-  private final boolean keepsTemporaryObjects;
   private final IntObjectMap<ForwardedSession> sessions = new IntObjectHashMap<>();
   private long requestedTerm;
   private @Nullable Coordinator coordinator;
@@ -31,8 +28,6 @@ final class ForwardingServer extends FrameChannel {
   ForwardingServer(Channel channel, int peerId, Router router) {
     super(channel, peerId, SILENCE_TIMEOUT_MILLIS);
     this.router = router;
-    Integer peerVersion = channel.attr(RoutingContext.SUPPORTED_VERSION).get();
-    keepsTemporaryObjects = peerVersion == null || peerVersion >= ClusterVersion.V2.getNumber();
   }
 
   /**
@@ -110,8 +105,7 @@ final class ForwardingServer extends FrameChannel {
               state.getState(), Objects.requireNonNull(coordinator, "coordinator"));
       sessions.put(
           streamId,
-          new ForwardedSession(
-              this, router, streamId, state, backend, getTransactionIds(), keepsTemporaryObjects));
+          new ForwardedSession(this, router, streamId, state, backend, getTransactionIds()));
     }
     Objects.requireNonNull(sessions.get(streamId), "session").handleRequest(flags, body);
   }

@@ -83,7 +83,7 @@ final class RemoteBackend implements Backend {
   RemoteBackend(ForwardingClient channel, int streamId, SessionState state) {
     this.channel = channel;
     this.streamId = streamId;
-    this.state = new StateSynchronizer(state, channel.getSupportedVersion());
+    this.state = new StateSynchronizer(state);
   }
 
   @Override
@@ -102,14 +102,6 @@ final class RemoteBackend implements Backend {
     if (channel.isLost()) {
       return completedFuture(
           request instanceof Request.Settle ? Reply.createInDoubt() : Reply.createLost());
-    }
-    if (request instanceof Request.Execute
-        || request instanceof Request.Replay
-        || request instanceof Request.Describe) {
-      SqlException error = channel.findCompatibilityError(request, state.getState());
-      if (error != null) {
-        return completedFuture(Reply.createFailure(Reply.Status.FAILED, error));
-      }
     }
     sendRequest(request);
     canPrefetch = true;

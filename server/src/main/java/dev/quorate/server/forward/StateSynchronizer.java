@@ -3,7 +3,6 @@ package dev.quorate.server.forward;
 import static dev.quorate.server.forward.ForwardingCodec.readString;
 import static dev.quorate.server.forward.ForwardingCodec.writeString;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
@@ -33,16 +32,11 @@ final class StateSynchronizer {
   private static final int IRREVERSIBLE_EFFECT = 4;
 
   private final SessionState state;
-  private final int peerVersion;
   private SessionSettings sharedSettings;
   private SequenceValues sharedSequences = SequenceValues.EMPTY;
 
-  /**
-   * Starts from the state that {@link #writeIdentity} describes. The other end supports at least
-   * the cluster version {@code peerVersion}.
-   */
-  StateSynchronizer(SessionState state, int peerVersion) {
-    this.peerVersion = peerVersion;
+  /** Starts from the state that {@link #writeIdentity} describes. */
+  StateSynchronizer(SessionState state) {
     this.state = state;
     sharedSettings = state.getSessionSettings();
   }
@@ -51,12 +45,7 @@ final class StateSynchronizer {
   static StateSynchronizer readIdentity(ByteBuf input) {
     return new StateSynchronizer(
         new SessionState(
-            readString(input), input.readInt(), readSettings(input, readString(input))),
-        ClusterVersion.V1.getNumber());
-  }
-
-  boolean isSupportedByPeer(ClusterVersion version) {
-    return peerVersion >= version.getNumber();
+            readString(input), input.readInt(), readSettings(input, readString(input))));
   }
 
   SessionState getState() {

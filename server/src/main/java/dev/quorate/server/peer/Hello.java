@@ -6,16 +6,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first message in each direction of a peer channel.
  *
  * @param clusterId 0 while the sender's data directory belongs to no cluster
- * @param processId a number that changes when the sender restarts; see {@link #createProcessId}
+ * @param processId a number that changes when the sender restarts
  * @param peerAddress where the sender expects to be reached, for receivers that know no address
- * @param clusterVersion the cluster version that the sender has applied
+ * @param clusterVersion the cluster version that the sender has applied, or the oldest that it
+ *     accepts in a peer
  * @param supportedVersion the newest cluster version of the sender's release
  */
 public record Hello(
@@ -30,9 +30,11 @@ public record Hello(
     int supportedVersion) {
 
   /** The highest supported version that the unversioned format can announce. */
-  static final int TAGGED_VERSION = 2;
+  private static final int TAGGED_VERSION = 2;
 
-  /** Written at cluster version 1. It has neither version, and its body cannot be extended. */
+  /**
+   * It has neither version. A release of cluster version 3 opens with it while its disk is empty.
+   */
   private static final int UNVERSIONED_FORMAT_VERSION = 1;
 
   /** Adds the two versions. Releases without a cluster version refuse it, and report why. */
@@ -45,33 +47,22 @@ public record Hello(
   private static final int PREFIX_BYTES = 8;
   private static final int MAX_BODY_BYTES = 1024;
 
-  /** Returns a tagged ID. Older releases use 64 random bits, and only compare IDs for equality. */
-  static long createProcessId() {
-    return (long) PROCESS_ID_TAG << 32 | Integer.toUnsignedLong(new SecureRandom().nextInt());
-  }
-
   /**
-   * Returns whether the sender, if it opened the channel, may support more than it announces. At
-   * cluster version 1 an opener must use the unversioned format, since it does not know its peer.
+   * Returns whether the sender, if it opened the channel, may support more than it announces. It
+   * closes the channel itself if it lacks the cluster version of the reply.
    */
   boolean isSupportedVersionCapped() {
     return clusterVersion == 1 && supportedVersion == TAGGED_VERSION;
   }
 
   ByteBuf encode() {
-    int formatVersion =
-        clusterVersion == 1 && supportedVersion <= TAGGED_VERSION
-            ? UNVERSIONED_FORMAT_VERSION
-            : FORMAT_VERSION;
     ByteBuf body = Unpooled.buffer();
     body.writeByte(kind.ordinal()).writeInt(senderId).writeInt(receiverId);
     body.writeLong(clusterId).writeLong(processId);
     body.writeShort(httpPort).writeShort(peerAddress.getPort());
-    if (formatVersion == FORMAT_VERSION) {
-      body.writeShort(clusterVersion).writeShort(supportedVersion);
-    }
+    body.writeShort(clusterVersion).writeShort(supportedVersion);
     body.writeCharSequence(peerAddress.getHostString(), UTF_8);
-    ByteBuf prefix = Unpooled.buffer().writeInt(MAGIC).writeShort(formatVersion);
+    ByteBuf prefix = Unpooled.buffer().writeInt(MAGIC).writeShort(FORMAT_VERSION);
     return prefix.writeShort(body.readableBytes()).writeBytes(body);
   }
 

@@ -26,6 +26,7 @@ import java.net.ProtocolException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,7 @@ public final class PeerEndpoint {
   private final PeerDirectory directory;
   private final LongSupplier clusterIdSupplier;
   private final @Nullable ReloadingValue<PeerTls> tls;
-  private final long processId = Hello.createProcessId();
+  private final long processId = new SecureRandom().nextLong();
   private final PeerResolver resolver = new PeerResolver(InetAddress::getAllByName);
   private final PeerVersions versions = new PeerVersions();
   private final Map<ChannelKind, Acceptor> acceptors = new ConcurrentHashMap<>();
@@ -144,7 +145,7 @@ public final class PeerEndpoint {
   }
 
   private void answerHello(Channel channel, Hello hello) {
-    Hello reply = createHello(hello.kind(), hello.senderId(), hello.supportedVersion() > 1);
+    Hello reply = createHello(hello.kind(), hello.senderId());
     // An opener with a capped version compares its own with the reply.
     String mismatch = findMismatch(hello, !hello.isSupportedVersionCapped());
     Acceptor acceptor = acceptors.get(hello.kind());
@@ -193,8 +194,7 @@ public final class PeerEndpoint {
             connectSocket(address, eventLoop)
                 .addListener((ChannelFuture connected) -> {
                   if (connected.isSuccess()) {
-                    sendHello(
-                        connected.channel(), createHello(kind, peerId, false), initializer, result);
+                    sendHello(connected.channel(), createHello(kind, peerId), initializer, result);
                   } else {
                     result.completeExceptionally(connected.cause());
                   }
@@ -289,8 +289,7 @@ public final class PeerEndpoint {
     }
   }
 
-  private Hello createHello(ChannelKind kind, int receiverId, boolean receiverReadsVersions) {
-    ClusterVersion clusterVersion = versions.getClusterVersion();
+  private Hello createHello(ChannelKind kind, int receiverId) {
     return new Hello(
         kind,
         config.nodeId(),
@@ -299,10 +298,8 @@ public final class PeerEndpoint {
         processId,
         Objects.requireNonNull(config.cluster().get(config.nodeId())),
         config.httpPort(),
-        clusterVersion.getNumber(),
-        receiverReadsVersions || clusterVersion != ClusterVersion.V1
-            ? ClusterVersion.NEWEST.getNumber()
-            : Hello.TAGGED_VERSION);
+        versions.getRequiredVersion(),
+        ClusterVersion.NEWEST.getNumber());
   }
 
   private @Nullable String findMismatch(Hello hello, boolean comparesVersions) {

@@ -19,6 +19,11 @@ public final class PeerVersions {
     return clusterVersion;
   }
 
+  /** Returns the number of the version that a peer must support. */
+  int getRequiredVersion() {
+    return Math.max(clusterVersion.getNumber(), ClusterVersion.OLDEST_SERVED.getNumber());
+  }
+
   /** Returns what the latest handshake with {@code peerId} announced; null before the first. */
   public @Nullable Integer findSupportedVersion(int peerId) {
     Hello hello = latestHellos.get(peerId);
@@ -52,6 +57,11 @@ public final class PeerVersions {
 
   /** Returns why this node and the sender of {@code hello} cannot work together, if they cannot. */
   @Nullable String findMismatch(Hello hello) {
+    if (hello.supportedVersion() < ClusterVersion.OLDEST_SERVED.getNumber()) {
+      return "node %d supports only cluster version %d, and a rolling upgrade needs %d; stop all nodes, and start each with this release"
+          .formatted(
+              hello.senderId(), hello.supportedVersion(), ClusterVersion.OLDEST_SERVED.getNumber());
+    }
     if (hello.supportedVersion() < clusterVersion.getNumber()) {
       return "the cluster has version %d, and node %d supports only %d; upgrade that node"
           .formatted(clusterVersion.getNumber(), hello.senderId(), hello.supportedVersion());

@@ -92,7 +92,6 @@ public final class LocalReplica {
             new SnapshotTransfers(
                 storage,
                 streams,
-                endpoint.getVersions(),
                 protocolThread,
                 applyThread,
                 config.replicaSettings().catchUp().snapshotBytesPerSecond()));

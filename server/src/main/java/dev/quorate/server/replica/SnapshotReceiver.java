@@ -6,7 +6,6 @@ import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.server.peer.PeerStreams;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStoreException;
-import dev.quorate.storage.snapshot.SnapshotArchive;
 import dev.quorate.transaction.engine.Database;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -62,10 +61,8 @@ final class SnapshotReceiver implements Closeable {
     return progressSupplier.get();
   }
 
-  /** Serves a PUSH or REBUILD request, whose messages {@link SnapshotTransfers} describes. */
-  void receiveSnapshot(
-      SnapshotRequest request, int coordinatorId, DataInputStream input, DataOutputStream output)
-      throws IOException {
+  /** Serves a REBUILD request, whose messages {@link SnapshotTransfers} describes. */
+  void receiveSnapshot(DataInputStream input, DataOutputStream output) throws IOException {
     // The previous channel is a deposed coordinator's, or abandoned, and may never close.
     InputStream previousInput = latestInput.getAndSet(input);
     if (previousInput != null) {
@@ -75,14 +72,7 @@ final class SnapshotReceiver implements Closeable {
     DataDirectory directory = storage.directory();
     Path checkpoint = directory.createTemporaryPath("snapshot");
     try {
-      if (request == SnapshotRequest.PUSH) {
-        SnapshotTransfers.writeSignal(output);
-        ReceiveProgress progress = new ReceiveProgress(directory, coordinatorId, 0);
-        progressSupplier = progress::getDescription;
-        SnapshotArchive.extractArchive(input, checkpoint, progress);
-      } else {
-        runRebuild(input, output, checkpoint);
-      }
+      runRebuild(input, output, checkpoint);
       installSnapshot(checkpoint);
       SnapshotTransfers.writeSignal(output);
     } catch (RowStoreException e) {

@@ -8,7 +8,6 @@ import dev.quorate.transaction.apply.AppliedState;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,12 +21,6 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSource.class);
 
-  /** Writes what precedes the archive, and may delete files of the checkpoint. */
-  @FunctionalInterface
-  private interface Preamble {
-    void writePreamble(Path checkpoint, AppliedState state) throws IOException;
-  }
-
   private final ReplicaStorage storage;
   private final ProtocolThread protocolThread;
   private final long bytesPerSecond;
@@ -37,10 +30,6 @@ final class SnapshotSource {
     this.storage = storage;
     this.protocolThread = protocolThread;
     this.bytesPerSecond = bytesPerSecond;
-  }
-
-  void sendAllFiles(int receiverId, OutputStream output) throws IOException {
-    sendCheckpoint(receiverId, bytesPerSecond, output, (_, _) -> {});
   }
 
   /** Answers a {@link SnapshotFetch}. */
@@ -55,26 +44,21 @@ final class SnapshotSource {
       updateRatesByReceiver.remove(receiverId);
     }
     long rate = updateRatesByReceiver.getOrDefault(receiverId, bytesPerSecond);
-    sendCheckpoint(
-        receiverId,
-        rate,
-        output,
-        (checkpoint, state) -> {
-          output.writeLong(state.replayLsn());
-          output.flush();
-          SnapshotDelta.removeSharedFiles(checkpoint, receiverListing, output);
-        });
+    sendCheckpoint(receiverId, rate, output, receiverListing);
     updateRatesByReceiver.put(receiverId, 2 * Math.min(rate, Long.MAX_VALUE / 2));
   }
 
-  private void sendCheckpoint(int receiverId, long rate, OutputStream output, Preamble preamble)
+  private void sendCheckpoint(
+      int receiverId, long rate, DataOutputStream output, Map<String, String> receiverListing)
       throws IOException {
     DataDirectory directory = storage.directory();
     Path checkpoint = directory.createTemporaryPath("checkpoint");
     try {
       AppliedState state = storage.database().createCheckpoint(checkpoint);
       LOGGER.info("sending a snapshot at LSN {} to node {}", state.appliedLsn(), receiverId);
-      preamble.writePreamble(checkpoint, state);
+      output.writeLong(state.replayLsn());
+      output.flush();
+      SnapshotDelta.removeSharedFiles(checkpoint, receiverListing, output);
       RateLimiter limiter = new RateLimiter(rate);
       // The checkpoint keeps the files that compaction replaces. A new one releases them.
       FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);

@@ -5,8 +5,6 @@ import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.ReplicaStatus.FollowerStatus;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.peer.PeerStreams;
-import dev.quorate.server.peer.PeerVersions;
-import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -34,16 +32,12 @@ import org.slf4j.LoggerFactory;
  *   coordinator: whether the log from that LSN is held
  * laggard: a signal byte, after the installation
  * </pre>
- *
- * <p>Before cluster version 2, the coordinator sends PUSH and, after a signal byte, its own
- * archive.
  */
 final class SnapshotTransfers implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransfers.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final PeerStreams streams;
-  private final PeerVersions versions;
   private final ProtocolThread protocolThread;
   private final SnapshotSource source;
   private final SnapshotReceiver receiver;
@@ -51,12 +45,10 @@ final class SnapshotTransfers implements Closeable {
   SnapshotTransfers(
       ReplicaStorage storage,
       PeerStreams streams,
-      PeerVersions versions,
       ProtocolThread protocolThread,
       ApplyThread applyThread,
       long bytesPerSecond) {
     this.streams = streams;
-    this.versions = versions;
     this.protocolThread = protocolThread;
     source = new SnapshotSource(storage, protocolThread, bytesPerSecond);
     receiver = new SnapshotReceiver(storage, streams, protocolThread, applyThread);
@@ -74,7 +66,7 @@ final class SnapshotTransfers implements Closeable {
     if (request == SnapshotRequest.FETCH) {
       source.sendMissingFiles(peerId, input, output);
     } else {
-      receiver.receiveSnapshot(request, peerId, input, output);
+      receiver.receiveSnapshot(input, output);
     }
   }
 
@@ -105,14 +97,8 @@ final class SnapshotTransfers implements Closeable {
 
   private void runTransfer(int followerId, InputStream input, OutputStream output)
       throws IOException {
-    if (versions.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
-      SnapshotRequest.REBUILD.writeTo(output);
-      directRebuild(followerId, new DataInputStream(input), new DataOutputStream(output));
-    } else {
-      SnapshotRequest.PUSH.writeTo(output);
-      readSignal(input, "it is not ready for a snapshot");
-      source.sendAllFiles(followerId, output);
-    }
+    SnapshotRequest.REBUILD.writeTo(output);
+    directRebuild(followerId, new DataInputStream(input), new DataOutputStream(output));
     readSignal(input, "it did not accept the snapshot");
   }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
-import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
@@ -14,7 +13,6 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -216,22 +214,11 @@ final class SessionCommands {
           CompletableFuture<?> freed =
               earlierObjects.equals(session.state.getSessionSettings().temporaryObjects())
                   ? Steps.DONE
-                  : freeDiscardedStorage();
+                  : callFunction(TemporaryStorageFunctions.FREE_DISCARDED_FUNCTION);
           return Steps.runAfter(
               discardsAll ? Steps.runAfter(freed, this::finishDiscardAll) : freed,
               () -> session.output.complete("DISCARD " + target));
         });
-  }
-
-  private CompletableFuture<Reply> freeDiscardedStorage() {
-    ExecutionServices services = session.services.execution();
-    return services
-        .readCurrentData(
-            session.eventLoop, reader -> services.engine().getCatalog(reader).getClusterVersion())
-        .thenCompose(version ->
-            version.isAtLeast(ClusterVersion.V3)
-                ? callFunction(TemporaryStorageFunctions.FREE_DISCARDED_FUNCTION)
-                : completedFuture(Reply.COMPLETE));
   }
 
   /** Calls a built-in function without arguments, in the session's transaction. */

@@ -69,16 +69,18 @@ public final class ClusterUpgrader implements AutoCloseable {
   }
 
   private void advanceUpgrade(NodeStatus status) throws IOException {
-    if (refreshVersion() == ClusterVersion.NEWEST) {
-      return;
-    }
-    if (!isRaiseImminent(status)) {
+    ClusterVersion version = refreshVersion();
+    if (!isRaiseImminent(status) && version.isAtLeast(ClusterVersion.OLDEST_SERVED)) {
       versionBarrier.complete(null);
     }
+    // Every connected peer supports OLDEST_SERVED, so a member that is down does not delay it.
+    ClusterVersion target =
+        status.members().stream().allMatch(member -> member.connected() && isUpgraded(member))
+            ? ClusterVersion.NEWEST
+            : ClusterVersion.OLDEST_SERVED;
     Coordinator coordinator = replica.getTracker().getView().localCoordinator();
-    if (coordinator != null
-        && status.members().stream().allMatch(member -> member.connected() && isUpgraded(member))) {
-      raiseVersion(coordinator);
+    if (coordinator != null && !version.isAtLeast(target)) {
+      raiseVersion(coordinator, target);
     }
   }
 
@@ -118,11 +120,11 @@ public final class ClusterUpgrader implements AutoCloseable {
     return member.supportsClusterVersion(ClusterVersion.NEWEST.getNumber());
   }
 
-  private void raiseVersion(Coordinator coordinator) {
+  private void raiseVersion(Coordinator coordinator, ClusterVersion target) {
     Transaction transaction = coordinator.begin(Isolation.READ_COMMITTED);
     try {
       transaction.setLockTimeout(LOCK_TIMEOUT.toMillis());
-      engine.raiseClusterVersion(transaction);
+      engine.raiseClusterVersion(transaction, target);
       transaction.commit().join();
     } finally {
       var _ = transaction.rollback();

@@ -2,7 +2,6 @@ package dev.quorate.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.LockInfo;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,7 +13,7 @@ class LockViewTest {
   void allLocksAreListedButTheBytesOfTheirKeysAreLimited() {
     List<LockInfo> locks =
         Collections.nCopies(100_000, new LockInfo(new byte[2_000], 1, "exclusive", true, 1));
-    LockInfo[] listed = (LockInfo[]) LockView.encodeLocks(locks, ClusterVersion.NEWEST);
+    LockInfo[] listed = LockView.encodeLocks(locks);
     assertThat(listed).hasSameSizeAs(locks);
     assertThat(listed[0].key()).hasSize(2_000);
     assertThat(Arrays.stream(listed).mapToLong(lock -> lock.key().length).sum())

@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -192,26 +193,18 @@ class PeerEndpointTest {
   }
 
   @Test
-  void announcesItsVersionInTheFormatOfOlderReleases() {
-    ByteBuf encoded = createUnversionedHello(Hello.createProcessId()).encode();
-    assertThat(encoded.getShort(4)).isEqualTo((short) 1);
-    assertThat(Hello.decode(encoded).supportedVersion()).isEqualTo(2);
-    assertThat(Hello.decode(createUnversionedHello(9).encode()).supportedVersion()).isEqualTo(1);
-  }
-
-  @Test
   void disconnectsAndRefusesAnOlderReleaseOnceTheVersionIsRaised() throws Exception {
     PeerVersions versions = startAcceptor(7, null).getVersions();
-    try (Socket socket = sendHello(createUnversionedHello(9))) {
+    try (Socket socket = sendHello(encodeHello(9, 3))) {
       accepted.get(10, SECONDS);
       while (socket.getInputStream().available() == 0) {
         Thread.sleep(1);
       }
-      versions.setClusterVersion(ClusterVersion.V2);
-      assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(1);
+      versions.setClusterVersion(ClusterVersion.V4);
+      assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(3);
     }
-    try (Socket socket = sendHello(createUnversionedHello(9))) {
-      assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(2);
+    try (Socket socket = sendHello(encodeHello(9, 3))) {
+      assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(4);
     }
     // A node of this release that has applied nothing yet is accepted.
     PeerEndpoint emptyNode = endpoints.createEndpoint(3, 0, null);
@@ -221,13 +214,23 @@ class PeerEndpointTest {
   }
 
   @Test
-  void learnsTheSupportedVersionFromAReplyAtClusterVersionOne() throws Exception {
-    PeerVersions acceptorVersions = startAcceptor(7, null).getVersions();
-    PeerEndpoint opener = endpoints.createEndpoint(3, 7, null);
-    openStreams(opener, 1);
-    assertThat(opener.getVersions().findSupportedVersion(1))
-        .isEqualTo(ClusterVersion.NEWEST.getNumber());
-    assertThat(acceptorVersions.findSupportedVersion(3)).isNull();
+  void refusesAReleaseBeforeVersion3WhateverItsOwnData() throws Exception {
+    PeerVersions versions = startAcceptor(7, null).getVersions();
+    for (ByteBuf hello : List.of(encodeUnversionedHello(9), encodeHello(9, 2))) {
+      try (Socket socket = sendHello(hello)) {
+        assertThat(readReplyUntilClosed(socket).clusterVersion()).isEqualTo(3);
+      }
+      assertThat(versions.findMismatch(Hello.decode(hello))).contains("stop all nodes");
+    }
+    assertThat(accepted).isNotDone();
+  }
+
+  @Test
+  void acceptsTheTaggedHelloOfAnEmptyNodeOfVersion3() throws Exception {
+    startAcceptor(7, null);
+    try (Socket _ = sendHello(encodeUnversionedHello(0x5143_5632_0000_0009L))) {
+      assertThat(accepted).succeedsWithin(10, SECONDS);
+    }
   }
 
   @Test
@@ -237,14 +240,27 @@ class PeerEndpointTest {
         .contains("the cluster has version 99", "upgrade this node");
   }
 
-  private Hello createUnversionedHello(long processId) {
-    return new Hello(ChannelKind.SNAPSHOT, 2, 1, 7, processId, endpoints.address(), 80, 1, 1);
+  private ByteBuf encodeHello(long processId, int version) {
+    return new Hello(
+            ChannelKind.SNAPSHOT, 2, 1, 7, processId, endpoints.address(), 80, version, version)
+        .encode();
   }
 
-  private Socket sendHello(Hello hello) throws IOException {
+  /** That format lacks the two versions before the host name. */
+  private ByteBuf encodeUnversionedHello(long processId) {
+    ByteBuf hello = encodeHello(processId, 1);
+    int hostLength = endpoints.address().getHostString().length();
+    int hostOffset = hello.readableBytes() - hostLength;
+    int versionBytes = 2 * Short.BYTES;
+    hello.setShort(4, 1).setShort(6, hello.getShort(6) - versionBytes);
+    return Unpooled.copiedBuffer(
+        hello.slice(0, hostOffset - versionBytes), hello.slice(hostOffset, hostLength));
+  }
+
+  private Socket sendHello(ByteBuf hello) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), endpoints.address().getPort());
     socket.setSoTimeout(20_000);
-    socket.getOutputStream().write(ByteBufUtil.getBytes(hello.encode()));
+    socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
     return socket;
   }
 

@@ -2,7 +2,6 @@ package dev.quorate.server.replica;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.server.bootstrap.InProcessCluster;
-import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +28,6 @@ class RebuildConvergenceTest {
         rows.writeRows(0, ROW_COUNT, VALUE_BYTES).commit().join();
       }
       for (int nodeId : cluster.listNodeIds()) {
-        cluster.getReplica(nodeId).getEndpoint().getVersions().setClusterVersion(ClusterVersion.V2);
         rows.assertRows(nodeId, 0, 1, VALUE_BYTES);
         cluster.getReplica(nodeId).getDatabase().flush();
       }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.server.bootstrap.InProcessCluster;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.File;
 import java.io.IOException;
@@ -38,11 +37,6 @@ class RebuildTest {
     coordinatorId = nodeIds.get(0);
     followerId = nodeIds.get(1);
     wipedId = nodeIds.get(2);
-    cluster
-        .getReplica(coordinatorId)
-        .getEndpoint()
-        .getVersions()
-        .setClusterVersion(ClusterVersion.V2);
     cluster.stopNode(wipedId);
     DurableFiles.deleteRecursively(cluster.getDataDirectory(wipedId));
     writeTableFile();

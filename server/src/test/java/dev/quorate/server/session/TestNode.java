@@ -54,8 +54,6 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
   private volatile boolean diskStalled;
   private volatile boolean isStatusUnavailable;
   private volatile boolean isolated;
-  private volatile ClusterVersion supportedVersion = ClusterVersion.NEWEST;
-  private volatile ClusterVersion sessionNodeVersion = ClusterVersion.NEWEST;
   private volatile ClusterVersion clusterVersion = ClusterVersion.NEWEST;
   private Consumer<CoordinatorView> listener;
   private Channel forwardingListener;
@@ -156,16 +154,6 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
     return isolated;
   }
 
-  /** Makes this node look like an older release on the channels that are opened from now on. */
-  public void setSupportedVersion(ClusterVersion version) {
-    supportedVersion = version;
-  }
-
-  /** Makes the peers look like an older release on the channels that are accepted from now on. */
-  public void setSessionNodeVersion(ClusterVersion version) {
-    sessionNodeVersion = version;
-  }
-
   /** Makes this node route as it does at {@code version}. The catalog keeps the newest. */
   public void setClusterVersion(ClusterVersion version) {
     clusterVersion = version;
@@ -209,10 +197,6 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
         connection.addListener(_ -> {
           if (connection.isSuccess()) {
             outgoingChannels.add(connection.channel());
-            connection
-                .channel()
-                .attr(SUPPORTED_VERSION)
-                .set(peers.apply(peerId).supportedVersion.getNumber());
             initializer.accept(connection.channel());
             opened.complete(connection.channel());
           } else {
@@ -232,7 +216,6 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.attr(SUPPORTED_VERSION).set(sessionNodeVersion.getNumber());
                     acceptor.acceptChannel(0, channel);
                   }
                 })

@@ -17,23 +17,14 @@ public record ReplyDigest(String tag, byte[] output) {
   /** A column of a RowDescription has these bytes between its name and its type modifier. */
   private static final int TYPE_MODIFIER_OFFSET = 2 * (Integer.BYTES + Short.BYTES);
 
-  /**
-   * With {@code omitsTypeModifiers}, the digest still matches after a column's limit is raised. A
-   * release before cluster version 3 would never match such a digest.
-   */
-  public static ReplyDigest of(Reply reply, boolean omitsTypeModifiers) {
-    return new ReplyDigest(
-        reply.tag(),
-        digest(omitsTypeModifiers ? clearTypeModifiers(reply.output()) : reply.output()));
+  /** Omits type modifiers, so that the digest still matches after a column's limit is raised. */
+  public static ReplyDigest of(Reply reply) {
+    return new ReplyDigest(reply.tag(), digest(clearTypeModifiers(reply.output())));
   }
 
   public boolean matches(Reply reply) {
-    return tag.equals(reply.tag()) && matchesOutput(reply.output());
-  }
-
-  private boolean matchesOutput(byte[] actual) {
-    return Arrays.equals(output, digest(clearTypeModifiers(actual)))
-        || Arrays.equals(output, digest(actual));
+    return tag.equals(reply.tag())
+        && Arrays.equals(output, digest(clearTypeModifiers(reply.output())));
   }
 
   /** Returns {@code output} without the type modifiers of the RowDescription that may start it. */

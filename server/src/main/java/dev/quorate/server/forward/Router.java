@@ -4,8 +4,6 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
-import dev.quorate.server.execution.Reply;
-import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
@@ -128,16 +126,6 @@ public final class Router implements Routes {
   @Override
   public LocalBackend openReplicaBackend(SessionState state) {
     return new LocalBackend(services, eventLoop, pacer, state, null);
-  }
-
-  @Override
-  public ReplyDigest digestReply(Reply reply) {
-    return ReplyDigest.of(reply, node.getClusterVersion().isAtLeast(ClusterVersion.V3));
-  }
-
-  @Override
-  public boolean supportsReplay() {
-    return node.getClusterVersion().isAtLeast(ClusterVersion.V2);
   }
 
   @Override

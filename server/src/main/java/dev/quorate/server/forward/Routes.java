@@ -1,8 +1,6 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.execution.LocalBackend;
-import dev.quorate.server.execution.Reply;
-import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +34,8 @@ public interface Routes {
   /** Returns a backend that runs transactions on this node's replica. */
   LocalBackend openReplicaBackend(SessionState state);
 
-  /** Returns whether every member understands {@link Request.Replay}. */
-  boolean supportsReplay();
-
   /** Returns whether every member understands {@link Request.Execute#PAUSE_AT_ROW_LIMIT}. */
   boolean supportsPause();
-
-  /** Returns the digest of {@code reply} in a form that every member can compare. */
-  ReplyDigest digestReply(Reply reply);
 
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();

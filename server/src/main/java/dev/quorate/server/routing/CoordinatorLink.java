@@ -282,10 +282,7 @@ final class CoordinatorLink {
       }
     }
     state = State.OPEN;
-    // A coordinator of cluster version 1 cannot be told of the wait.
-    getBackend()
-        .beginTransaction(
-            routes.supportsReplay() ? queuedNanos + routes.readNanos() - call.startNanos : 0);
+    getBackend().beginTransaction(queuedNanos + routes.readNanos() - call.startNanos);
     return submit(call, true);
   }
 

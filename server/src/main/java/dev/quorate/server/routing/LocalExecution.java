@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.StatementSource;
@@ -284,7 +285,7 @@ final class LocalExecution {
                     || requireNonNull(request.findStatement()).getLockDeferral().hasNestedWrite();
             ReplayStep executed =
                 addValues(step, values, effects)
-                    .withResult(routes.digestReply(reply), effects.accessLog(), writesRows);
+                    .withResult(ReplyDigest.of(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(
                   classifyResult(request, executed, reply, effects, drawnValues));

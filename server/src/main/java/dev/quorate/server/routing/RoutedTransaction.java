@@ -9,6 +9,7 @@ import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
+import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.TransactionPacer.Work;
@@ -166,7 +167,7 @@ public final class RoutedTransaction {
    * statement may be running. It returns null if the transaction or the cluster can have none.
    */
   public @Nullable Integer addDeferredSavepoint() {
-    if (!routes.supportsReplay() || (isStarted() && !isReadWrite())) {
+    if (isStarted() && !isReadWrite()) {
       return null;
     }
     return isStarted()
@@ -213,7 +214,7 @@ public final class RoutedTransaction {
 
   /** Returns whether {@link #submitAtLastSnapshot} applies to the open transaction. */
   public boolean canKeepSnapshot() {
-    return state == State.FORWARDED && !session.isSerializable() && routes.supportsReplay();
+    return state == State.FORWARDED && !session.isSerializable();
   }
 
   /** Runs a READ COMMITTED query on the snapshot of the last request. */
@@ -311,12 +312,6 @@ public final class RoutedTransaction {
 
   public boolean hasPrefetched() {
     return link.hasPrefetched();
-  }
-
-  /** Returns whether every coordinator takes the constraint modes from the session's settings. */
-  public boolean forwardsConstraintModes() {
-    // Both came with cluster version 2.
-    return routes.supportsReplay();
   }
 
   /** Runs {@code request} in a read-only transaction of its own; none may be open. */
@@ -595,7 +590,6 @@ public final class RoutedTransaction {
         !request.hasFlag(Request.Execute.COMMIT_FOLLOWS)
             && admitLocally(request)
             && !forwardsNextTransaction
-            && routes.supportsReplay()
             && !routes.isReplicaLagging()
             && !link.holdsSessionLocks();
     forwardsNextTransaction = false;
@@ -708,7 +702,7 @@ public final class RoutedTransaction {
    */
   private CompletableFuture<Reply> forwardOrDefer(ReplayStep step) {
     ReplayRecord record = link.getRecord();
-    if (link.isUnopened() && record.hasOnlySavepoints() && routes.supportsReplay()) {
+    if (link.isUnopened() && record.hasOnlySavepoints()) {
       if (step.request() instanceof Request.RollbackToSavepoint) {
         return COMPLETED;
       }
@@ -735,13 +729,12 @@ public final class RoutedTransaction {
     // An autocommit statement is run again instead, since its client has seen nothing.
     if (reply.detail() instanceof Reply.Recording(long[] values)
         && request instanceof Request.Execute
-        && (session.isInTransactionBlock() || !request.hasFlag(Request.Execute.COMMIT_FOLLOWS))
-        && routes.supportsReplay()) {
+        && (session.isInTransactionBlock() || !request.hasFlag(Request.Execute.COMMIT_FOLLOWS))) {
       link.getRecord()
           .addSent(
               step.withValues(values, false)
                   .withSavepoint(step.findSavepoint())
-                  .withResult(routes.digestReply(reply), null, false));
+                  .withResult(ReplyDigest.of(reply), null, false));
     } else {
       link.getRecord().forbidReplay();
     }

@@ -233,8 +233,7 @@ final class DataStatements {
     if (!session.transaction.isStarted()
         && !statement.needsSnapshot()
         && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)
-        && (!(statement.getSyntaxTree() instanceof UtilityStatement.SetConstraints)
-            || session.transaction.forwardsConstraintModes())) {
+        && !(statement.getSyntaxTree() instanceof UtilityStatement.SetConstraints)) {
       // It only checks a setting against the catalog, which must fix no snapshot and no mode.
       return session.transaction.submitOutsideTransaction(portal.createRequest(flags, rowLimit));
     }

@@ -44,7 +44,7 @@ public final class Simulation {
       assertThat(setup.query(ModelState.SCHEMA)).isEqualTo("C(INSERT 0 3)");
       setup.close();
       if (loop.drawBoolean(0.05)) {
-        cluster.version = ClusterVersion.V1;
+        cluster.version = ClusterVersion.V3;
       }
       double faultProbability =
           FAULT_PROBABILITIES[Math.floorMod(seed, FAULT_PROBABILITIES.length)];

@@ -58,11 +58,35 @@ final class AclItems {
         .forEach((granteeOid, privileges) -> {
           if (granteeOid != acl.ownerOid()) {
             String grantee =
-                granteeOid == Acl.PUBLIC ? "" : catalog.get(Role.class, granteeOid).name();
+                getGranteeName(catalog, granteeOid);
             items.add(new Item(grantee, formatCodes(privileges.stream()), owner).toString());
           }
         });
     return ArrayValue.of(items);
+  }
+
+  /** Is {@link #formatAcl} for the database, on which every role has TEMPORARY and CONNECT. */
+  static @Nullable ArrayValue formatDatabaseAcl(Catalog catalog) {
+    Acl acl = catalog.getDatabase().acl();
+    if (acl.hasDefaultPrivileges()) {
+      return null;
+    }
+    String owner = catalog.get(Role.class, acl.ownerOid()).name();
+    List<Integer> defaultGrantees = List.of(Acl.PUBLIC, acl.ownerOid());
+    return ArrayValue.of(
+        Stream.concat(defaultGrantees.stream(), acl.grants().keySet().stream())
+            .distinct()
+            .map(oid -> {
+              String codes =
+                  (acl.isHeldBy(oid, Privilege.CREATE) ? "C" : "")
+                      + (defaultGrantees.contains(oid) ? "Tc" : "");
+              return new Item(getGranteeName(catalog, oid), codes, owner).toString();
+            })
+            .toList());
+  }
+
+  private static String getGranteeName(Catalog catalog, int oid) {
+    return oid == Acl.PUBLIC ? "" : catalog.get(Role.class, oid).name();
   }
 
   private static String formatCodes(Stream<Privilege> privileges) {

@@ -158,7 +158,9 @@ final class DatabaseRows {
   static void writeDatabase(ExecutionContext context, CatalogRowBuilder rows) {
     rows.addRow()
         .set("oid", Catalog.DATABASE_OID)
-        .set("datname", context.getSession().getDatabaseName());
+        .set("datname", context.getSession().getDatabaseName())
+ .set("datdba", context.getCatalog().getDatabase().acl().ownerOid())
+ .set("datacl", AclItems.formatDatabaseAcl(context.getCatalog()));
   }
 
   static void writeSettings(ExecutionContext context, CatalogRowBuilder rows) {

@@ -30,7 +30,7 @@ final class DefinitionFunctions {
   private static final List<String> ABSENT_OBJECT_PRINTERS =
       List.of(
           "pg_get_triggerdef(oid, bool = false) text",
-          "pg_get_ruledef(oid, bool = false) text",
+          
           "pg_get_partkeydef(oid) text",
           "pg_get_partition_constraintdef(oid) text",
           "pg_get_statisticsobjdef(oid) text",
@@ -62,8 +62,8 @@ final class DefinitionFunctions {
         call -> printView(call, call.findObject(Relation.class)));
     functions.define(
         "pg_get_viewdef(text, bool = false) text", call -> printView(call, resolveRelation(call)));
-    functions.define(
-        "pg_get_serial_sequence(text, text) text", DefinitionFunctions::findSerialSequence);
+    functions.define("pg_get_ruledef(oid, bool = false) text", DefinitionFunctions::printRule);
+ functions.define( "pg_get_serial_sequence(text, text) text", DefinitionFunctions::findSerialSequence);
     functions.define(
         "pg_get_userbyid(oid) name",
         call ->
@@ -149,6 +149,20 @@ final class DefinitionFunctions {
 
   private static @Nullable String printView(Call call, @Nullable Relation relation) {
     return relation instanceof ViewDefinition view ? createPrinter(call, 1).printView(view) : null;
+  }
+
+  /** The only rules are those of views, and each has the OID of its view. */
+  private static @Nullable String printRule(Call call) {
+    ViewDefinition view = call.findObject(ViewDefinition.class);
+    if (view == null) {
+      return null;
+    }
+    return "CREATE RULE \"_RETURN\" AS\n    ON SELECT TO "
+        + (call.getBoolean(1)
+            ? SystemObjectNames.formatRelation(call.context(), view)
+            : SystemObjectNames.formatQualifiedRelation(call.getCatalog(), view))
+        + " DO INSTEAD "
+        + printView(call, view);
   }
 
   private static @Nullable String findSerialSequence(Call call) {

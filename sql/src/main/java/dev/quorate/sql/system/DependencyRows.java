@@ -6,6 +6,10 @@ import static dev.quorate.sql.system.SystemOids.PG_NAMESPACE;
 import static dev.quorate.sql.system.SystemOids.PG_REWRITE;
 import static dev.quorate.sql.system.SystemOids.PG_TYPE;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.ViewDeparser;
@@ -25,7 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The rows of {@code pg_depend}, by which clients find owned sequences and order a dump. */
+/** The dependencies of objects, by which clients find owned sequences and order a dump. */
 final class DependencyRows {
   private static final char NORMAL = 'n';
   private static final char AUTOMATIC = 'a';
@@ -59,6 +63,27 @@ final class DependencyRows {
           value.table().oid(),
           List.of(value.position()));
       writer.addConstantDependencies(SystemOids.PG_ATTRDEF, value.oid(), value.expression());
+    }
+  }
+
+  /** Writes {@code pg_shdepend}: each object's owner and grantees, except the built-in roles. */
+  static void writeRoleDependencies(Catalog catalog, CatalogRowBuilder rows) {
+    for (CatalogObject object : catalog.list(CatalogObject.class)) {
+      Acl acl = Acl.findFor(object);
+      if (acl == null) {
+        continue;
+      }
+      NavigableSet<Integer> roleOids = new TreeSet<>(acl.grants().keySet());
+      roleOids.add(acl.ownerOid());
+      for (int roleOid : roleOids.tailSet(Catalog.FIRST_USER_OID)) {
+        rows.addRow()
+            .set("dbid", object.oid() == Catalog.DATABASE_OID ? 0 : Catalog.DATABASE_OID)
+            .set("classid", SystemOids.getClassOid(catalog, object.oid()))
+            .set("objid", object.oid())
+            .set("refclassid", SystemOids.PG_AUTHID)
+            .set("refobjid", roleOid)
+            .set("deptype", roleOid == acl.ownerOid() ? "o" : "a");
+      }
     }
   }
 

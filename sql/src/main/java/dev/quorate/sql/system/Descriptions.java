@@ -3,25 +3,41 @@ package dev.quorate.sql.system;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Comment;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The comments on objects: {@code pg_description} and the functions that read it. */
+/** The comments on objects: their two catalog tables, and the functions that read them. */
 final class Descriptions {
   private Descriptions() {}
 
   static void writeDescriptions(Catalog catalog, CatalogRowBuilder rows) {
     for (Comment comment : catalog.listComments()) {
-      rows.addRow()
-          .set("objoid", comment.objectOid())
-          .set("classoid", getClassOid(catalog, comment.objectOid()))
-          .set("objsubid", comment.columnNumber())
-          .set("description", comment.text());
+      if (!isShared(catalog, comment)) {
+        addDescription(catalog, comment, rows).set("objsubid", comment.columnNumber());
+      }
     }
+  }
+
+  static void writeSharedDescriptions(Catalog catalog, CatalogRowBuilder rows) {
+    for (Comment comment : catalog.listComments()) {
+      if (isShared(catalog, comment)) {
+        addDescription(catalog, comment, rows);
+      }
+    }
+  }
+
+  private static CatalogRowBuilder addDescription(
+      Catalog catalog, Comment comment, CatalogRowBuilder rows) {
+    return rows.addRow()
+        .set("objoid", comment.objectOid())
+        .set("classoid", SystemOids.getClassOid(catalog, comment.objectOid()))
+        .set("description", comment.text());
+  }
+
+  private static boolean isShared(Catalog catalog, Comment comment) {
+    int classOid = SystemOids.getClassOid(catalog, comment.objectOid());
+    return classOid == SystemOids.PG_AUTHID || classOid == SystemOids.PG_DATABASE;
   }
 
   static void defineFunctions(CatalogFunctions functions) {
@@ -33,7 +49,7 @@ final class Descriptions {
           call -> {
             Relation table =
                 call.getCatalog().findRelation(Catalog.PG_CATALOG_OID, call.getText(1));
-            return table != null && table.oid() == getClassOid(call.getCatalog(), call.getInt(0))
+            return table != null && table.oid() == SystemOids.getClassOid(call.getCatalog(), call.getInt(0))
                 ? findComment(call, 0)
                 : null;
           });
@@ -46,17 +62,5 @@ final class Descriptions {
         .map(Comment::text)
         .findFirst()
         .orElse(null);
-  }
-
-  /** Returns the OID of the catalog table that lists the object {@code oid}. */
-  private static int getClassOid(Catalog catalog, int oid) {
-    return switch (catalog.find(CatalogObject.class, oid)) {
-      case Relation _ -> SystemOids.PG_CLASS;
-      case Schema _ -> SystemOids.PG_NAMESPACE;
-      case EnumType _ -> SystemOids.PG_TYPE;
-      case Role _ -> SystemOids.PG_AUTHID;
-      case null, default ->
-          oid == Catalog.DATABASE_OID ? SystemOids.PG_DATABASE : SystemOids.PG_CONSTRAINT;
-    };
   }
 }

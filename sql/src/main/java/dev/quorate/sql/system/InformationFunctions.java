@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import java.util.Locale;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Privilege;
@@ -25,7 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Visibility tests and the other small functions that clients' catalog queries call. */
 final class InformationFunctions {
-  private static final long UTF8_ENCODING = 6;
+  /** PostgreSQL's encodings, indexed by their numbers. */
+  private static final List<String> ENCODING_NAMES =
+      List.of(
+          """
+          SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8 MULE_INTERNAL LATIN1 LATIN2 LATIN3
+          LATIN4 LATIN5 LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 WIN1256 WIN1258 WIN866 WIN874 KOI8R
+          WIN1251 WIN1252 ISO_8859_5 ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 WIN1253 WIN1254 WIN1255
+          WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 JOHAB SHIFT_JIS_2004
+          """
+              .split("\\s+"));
 
   private InformationFunctions() {}
 
@@ -59,10 +69,9 @@ final class InformationFunctions {
       functions.define("pg_" + kind + "_is_visible(oid) bool", _ -> true);
     }
     functions.define(
-        "pg_encoding_to_char(int4) name", call -> call.getInt(0) == UTF8_ENCODING ? "UTF8" : "");
-    functions.define(
-        "pg_char_to_encoding(name) int4",
-        call -> call.getText(0).replace("-", "").equalsIgnoreCase("utf8") ? UTF8_ENCODING : -1L);
+        "pg_encoding_to_char(int4) name",
+        call -> call.getInt(0) >= 0 && call.getInt(0) < ENCODING_NAMES.size() ? ENCODING_NAMES.get(call.getInt(0)) : "");
+    functions.define("pg_char_to_encoding(name) int4", call -> findEncoding(call.getText(0)));
     functions.define("getdatabaseencoding() name", _ -> "UTF8");
     functions.define(
         "pg_relation_is_publishable(regclass) bool",
@@ -78,13 +87,22 @@ final class InformationFunctions {
     defineTables(functions);
   }
 
+  /** Returns the number of the encoding {@code name}, in any case and punctuation, or -1. */
+  private static long findEncoding(String name) {
+    String key = name.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "");
+    return ENCODING_NAMES.stream()
+        .map(candidate -> candidate.replace("_", ""))
+        .toList()
+        .indexOf(key.equals("UNICODE") ? "UTF8" : key);
+  }
+
   private static void defineTables(CatalogFunctions functions) {
     functions.defineTable(
         "pg_available_extensions() (name name, default_version text, comment text)",
         _ -> List.of());
     functions
         .getBuilder()
-        .define("pg_partition_ancestors(regclass) regclass")
+        .define("pg_partition_ancestors(regclass) relid regclass")
         .asSetReturning((_, _) -> Collections.emptyIterator());
     functions.defineTable(
         "pg_get_keywords() (word text, catcode char, barelabel bool)", _ -> listKeywords());

@@ -1,5 +1,7 @@
 package dev.quorate.sql.system;
 
+import java.util.regex.Pattern;
+import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class PrivilegeFunctions {
   private static final int MAX_PRIVILEGE_COUNT = 1_000;
   private static final String GRANT_OPTION = " WITH GRANT OPTION";
+  private static final Pattern ROLE_PRIVILEGE = Pattern.compile("(MEMBER|USAGE)( WITH (ADMIN|GRANT) OPTION)?");
+
+  /** The privileges that every role holds and no ACL stores, by their codes, in code order. */
+  private static final List<Map.Entry<String, String>> UNIVERSAL_PRIVILEGES =
+      List.of(Map.entry("X", "EXECUTE"), Map.entry("T", "TEMPORARY"), Map.entry("c", "CONNECT"));
 
   /** The default privileges of an owner, by the object type codes of {@code acldefault}. */
   private static final Map<String, String> OWNER_PRIVILEGES =
@@ -69,8 +76,7 @@ final class PrivilegeFunctions {
         functions,
         "has_sequence_privilege",
         nameOrOid,
-        (context, role, object, privileges) ->
-            testRelation(context, role, object, privileges, AclItems.SEQUENCE_PRIVILEGES));
+        PrivilegeFunctions::testSequence);
     Inquiry columnInquiry =
         (context, role, object, privileges) ->
             testRelation(context, role, object, privileges, "arwx");
@@ -86,14 +92,7 @@ final class PrivilegeFunctions {
         functions,
         "pg_has_role",
         List.of("name", "oid"),
-        (context, role, object, _) ->
-            context
-                .getCatalog()
-                .isMember(
-                    role,
-                    object.getFirst() instanceof Long oid
-                        ? oid.intValue()
-                        : resolveRole(context.getCatalog(), (String) object.getFirst()).oid()));
+        PrivilegeFunctions::testRole);
     functions.define("acldefault(char, oid) aclitem[]", PrivilegeFunctions::createDefaultAcl);
     functions.defineTable(
         "aclexplode(aclitem[]) (grantor oid, grantee oid, privilege_type text, is_grantable bool)",
@@ -157,18 +156,29 @@ final class PrivilegeFunctions {
         : new Role(Acl.PUBLIC, "public", false, false, false, null, List.of());
   }
 
+  private static @Nullable Relation findRelation(ExecutionContext context, Object nameOrOid) {
+    return nameOrOid instanceof Long oid
+        ? context.getCatalog().find(Relation.class, oid.intValue())
+        : context.createResolver().resolveRelation(Identifiers.parseQualifiedName((String) nameOrOid));
+  }
+
+  private static @Nullable Boolean testSequence(
+      ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
+    Relation relation = findRelation(context, object.getFirst());
+    if (relation != null && !(relation instanceof Sequence)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + relation.name() + "\" is not a sequence");
+    }
+    return testRelation(context, role, object, privileges, AclItems.SEQUENCE_PRIVILEGES);
+  }
+
   private static @Nullable Boolean testRelation(
       ExecutionContext context,
       Role role,
       List<Object> object,
       List<String> privileges,
       String validCodes) {
-    Relation relation =
-        object.getFirst() instanceof Long oid
-            ? context.getCatalog().find(Relation.class, oid.intValue())
-            : context
-                .createResolver()
-                .resolveRelation(Identifiers.parseQualifiedName((String) object.getFirst()));
+    Relation relation = findRelation(context, object.getFirst());
     if (relation == null) {
       return null;
     }
@@ -199,14 +209,52 @@ final class PrivilegeFunctions {
             privilege -> context.getCatalog().hasSchemaPrivilege(role, schema, privilege));
   }
 
-  private static Boolean testDatabase(
+  private static @Nullable Boolean testDatabase(
       ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
-    if (!object.getFirst().equals(context.getSession().getDatabaseName())
-        && !object.getFirst().equals((long) Catalog.DATABASE_OID)) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + object.getFirst() + "\" does not exist");
+    if (object.getFirst() instanceof Long oid && oid != Catalog.DATABASE_OID) {
+      return null;
     }
-    return role.superuser() || privileges.contains("CONNECT");
+    if (object.getFirst() instanceof String name
+        && !name.equals(context.getSession().getDatabaseName())) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
+    }
+    Catalog catalog = context.getCatalog();
+    Acl acl = catalog.getDatabase().acl();
+    boolean isHeld = false;
+    for (String text : privileges) {
+      boolean isGranted =
+          switch (text.replace(GRANT_OPTION, "")) {
+            case "CONNECT", "TEMP", "TEMPORARY" -> true;
+            case "CREATE" -> catalog.hasPrivilege(role, acl, Privilege.CREATE);
+            default -> throw createUnknownPrivilegeError(text);
+          };
+      isHeld |= text.endsWith(GRANT_OPTION) ? catalog.isMember(role, acl.ownerOid()) : isGranted;
+    }
+    return isHeld;
+  }
+
+  /** No membership has the admin option, so only a superuser holds it. */
+  private static Boolean testRole(
+      ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
+    Catalog catalog = context.getCatalog();
+    int groupOid =
+        object.getFirst() instanceof Long oid
+            ? oid.intValue()
+            : resolveRole(catalog, (String) object.getFirst()).oid();
+    boolean isHeld = false;
+    for (String text : privileges) {
+      if (!ROLE_PRIVILEGE.matcher(text).matches()) {
+        throw createUnknownPrivilegeError(text);
+      }
+      isHeld |= text.endsWith("OPTION") ? role.superuser() : catalog.isMember(role, groupOid);
+    }
+    return isHeld;
+  }
+
+  private static SqlException createUnknownPrivilegeError(String text) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"" + text + "\"");
   }
 
   private static boolean testPrivileges(
@@ -219,10 +267,7 @@ final class PrivilegeFunctions {
               .filter(candidate ->
                   candidate.name().equals(name) && validCodes.indexOf(candidate.getCode()) >= 0)
               .findFirst()
-              .orElseThrow(() ->
-                  new SqlException(
-                      SqlState.INVALID_PARAMETER_VALUE,
-                      "unrecognized privilege type: \"" + text + "\""));
+              .orElseThrow(() -> createUnknownPrivilegeError(text));
       isHeld |= text.endsWith(GRANT_OPTION) ? isOwner : isGranted.test(privilege);
     }
     return isHeld;
@@ -257,6 +302,11 @@ final class PrivilegeFunctions {
       for (Privilege privilege : Privilege.values()) {
         if (item.privilegeCodes().indexOf(privilege.getCode()) >= 0) {
           rows.add(new Object[] {grantorOid, granteeOid, privilege.name(), false});
+        }
+      }
+      for (Map.Entry<String, String> privilege : UNIVERSAL_PRIVILEGES) {
+        if (item.privilegeCodes().contains(privilege.getKey())) {
+          rows.add(new Object[] {grantorOid, granteeOid, privilege.getValue(), false});
         }
       }
     }

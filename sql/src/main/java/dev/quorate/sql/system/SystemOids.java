@@ -1,7 +1,16 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Catalog;
+
 /** The OIDs that PostgreSQL gives to the built-in objects that catalog rows refer to. */
 final class SystemOids {
+  static final int PG_DEFAULT_ACL = 826;
   static final int PG_TYPE = 1247;
   static final int PG_CLASS = 1259;
   static final int PG_AUTHID = 1260;
@@ -20,4 +29,17 @@ final class SystemOids {
   static final int DEFAULT_TABLESPACE = 1663;
 
   private SystemOids() {}
+
+  /** Returns the OID of the catalog table that lists the object {@code oid}. */
+  static int getClassOid(Catalog catalog, int oid) {
+    return switch (catalog.find(CatalogObject.class, oid)) {
+      case Relation _ -> PG_CLASS;
+      case Schema _ -> PG_NAMESPACE;
+      case EnumType _ -> PG_TYPE;
+      case DefaultPrivileges _ -> PG_DEFAULT_ACL;
+      case Role _ -> PG_AUTHID;
+      case null, default ->
+          oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;
+    };
+  }
 }

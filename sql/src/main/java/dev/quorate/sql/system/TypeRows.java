@@ -24,11 +24,17 @@ final class TypeRows {
 
   static void writeEnumLabels(Catalog catalog, CatalogRowBuilder rows) {
     for (EnumType type : catalog.list(EnumType.class)) {
+      // Sort orders are doubles. Where two round to one float4, positions keep the labels in order.
+      boolean isRenumbered =
+          type.labels().stream().map(label -> (float) label.sortOrder()).distinct().count()
+              < type.labels().size();
+      int position = 0;
       for (EnumLabel label : type.labels()) {
+        position++;
         rows.addRow()
             .set("oid", label.oid())
             .set("enumtypid", type.oid())
-            .set("enumsortorder", (double) (float) label.sortOrder())
+            .set("enumsortorder", (double) (float) (isRenumbered ? position : label.sortOrder()))
             .set("enumlabel", label.name());
       }
     }

@@ -78,6 +78,15 @@ CREATE TABLE pg_description (
   objoid oid NOT NULL, classoid oid NOT NULL, objsubid int4 NOT NULL, description text NOT NULL
 ) WITH (oid = 2609);
 
+CREATE TABLE pg_shdepend (
+  dbid oid NOT NULL, classid oid NOT NULL, objid oid NOT NULL, objsubid int4 NOT NULL,
+  refclassid oid NOT NULL, refobjid oid NOT NULL, deptype "char" NOT NULL
+) WITH (oid = 1214);
+
+CREATE TABLE pg_shdescription (
+  objoid oid NOT NULL, classoid oid NOT NULL, description text NOT NULL
+) WITH (oid = 2396);
+
 CREATE TABLE pg_type (
   oid oid NOT NULL, typname name NOT NULL, typnamespace oid NOT NULL, typowner oid NOT NULL,
   typlen int2 NOT NULL, typbyval bool NOT NULL, typtype "char" NOT NULL,

@@ -135,14 +135,6 @@ CREATE TABLE pg_seclabels (
   provider text, label text
 ) WITH (oid = 12099);
 
-CREATE TABLE pg_shdepend (
-  dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, deptype "char"
-) WITH (oid = 1214);
-
-CREATE TABLE pg_shdescription (
-  objoid oid, classoid oid, description text
-) WITH (oid = 2396);
-
 CREATE TABLE pg_shseclabel (
   objoid oid, classoid oid, provider text, label text
 ) WITH (oid = 3592);

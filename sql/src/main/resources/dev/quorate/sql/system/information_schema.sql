@@ -105,7 +105,7 @@ FROM pg_sequence s
   JOIN pg_class c ON c.oid = s.seqrelid
   JOIN pg_namespace n ON n.oid = c.relnamespace
   JOIN pg_type t ON t.oid = s.seqtypid
-WHERE has_sequence_privilege(c.oid, 'SELECT, UPDATE, USAGE')
+WHERE has_sequence_privilege(s.seqrelid, 'SELECT, UPDATE, USAGE')
   AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i');
 
 -- The standard counts NOT NULL as a check constraint.

@@ -15,6 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record SettingDefinition(
     String name,
     String defaultValue,
-    String valueType,
+    String valueType, SettingUnit unit,
     boolean reported,
     @Nullable BinaryOperator<String> normalizer) {}

@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.settings.SettingUnit;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Relation;
@@ -166,15 +167,16 @@ final class DatabaseRows {
   static void writeSettings(ExecutionContext context, CatalogRowBuilder rows) {
     SessionState session = context.getSession();
     for (SettingDefinition definition : SettingDefinitions.listAll()) {
-      String value = session.findSetting(definition.name());
+      String name = definition.name();
+ SettingUnit unit = definition.unit();
+ String value = session.findSetting(name);
       rows.addRow()
-          .set("name", definition.name())
-          .set("setting", value)
+          .set("name", name).set("setting", unit.convertValue(name, value)).set("unit", unit.getSymbol())
           .set("vartype", definition.valueType())
           .set("context", definition.normalizer() == null ? "internal" : "user")
           .set("source", definition.defaultValue().equals(value) ? "default" : "session")
-          .set("boot_val", definition.defaultValue())
-          .set("reset_val", session.getSessionSettings().initial().find(definition.name()));
+          .set("boot_val", unit.convertValue(name, definition.defaultValue()))
+          .set("reset_val", unit.convertValue(name, session.getSessionSettings().initial().find(name)));
     }
   }
 

@@ -81,6 +81,11 @@ final class FunctionBinder {
     ResolvedFunction function = resolveFunction(call, arguments);
     Routine routine = Collations.createRoutine(function, arguments);
     List<Scalar> coerced = coercions.coerceArguments(arguments, function);
+    if (function.isAggregate() && arguments.isEmpty() && !call.star()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          routine.name() + "(*) must be used to call a parameterless aggregate function");
+    }
     Window window = call.over();
     if (window != null) {
       return new WindowBinder(scope, expressions).bindCall(call, window, routine, coerced);
@@ -226,11 +231,6 @@ final class FunctionBinder {
   }
 
   private Scalar bindAggregate(Expr.FunctionCall expr, Routine routine, List<Scalar> arguments) {
-    if (arguments.isEmpty() && !expr.star()) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE,
-          routine.name() + "(*) must be used to call a parameterless aggregate function");
-    }
     List<OrderKey> order = new ArrayList<>();
     for (SortKey key : expr.orderBy()) {
       int argumentIndex =
@@ -257,7 +257,10 @@ final class FunctionBinder {
     Scalar filter =
         expr.filter() == null ? Constant.TRUE : expressions.bindCondition(expr.filter(), "FILTER");
     AggregateCall call = new AggregateCall(routine, arguments, expr.distinct(), order, filter);
-    Scope owner = findOwner(call.getInputs());
+    List<Scalar> inputs = call.getInputs();
+    int directCount = expr.withinGroup() ? arguments.size() - 1 : 0;
+    Scope owner = findOwner(inputs.subList(directCount, inputs.size()));
+    registerDirectArguments(inputs.subList(0, directCount), owner);
     checkAggregate(call, owner);
     Slot result = owner.level.reusableAggregates.get(call);
     // A sort key denotes the output that it equals.
@@ -290,13 +293,28 @@ final class FunctionBinder {
   private Scope findOwner(List<Scalar> inputs) {
     BitSet slots = Scalars.getSlots(inputs);
     for (Scope owner = scope; owner != null; owner = owner.parent) {
-      for (Source source : owner.sources) {
-        if (slots.intersects(Scalars.getSlots(BoundColumn.getValues(source.columns())))) {
-          return owner;
-        }
+      if (hasColumnIn(owner, slots)) {
+        return owner;
       }
     }
     return scope;
+  }
+
+  private static boolean hasColumnIn(Scope query, BitSet slots) {
+    return query.sources.stream()
+        .anyMatch(source -> slots.intersects(Scalars.getSlots(BoundColumn.getValues(source.columns()))));
+  }
+
+  private void registerDirectArguments(List<Scalar> arguments, Scope owner) {
+    BitSet slots = Scalars.getSlots(arguments);
+    for (Scope inner = scope; inner != null && !inner.equals(owner); inner = inner.parent) {
+      if (hasColumnIn(inner, slots)) {
+        throw new SqlException(
+            SqlState.GROUPING_ERROR,
+            "a direct argument of an outer query's aggregate cannot read a column of a subquery");
+      }
+    }
+    owner.level.directArguments.addAll(arguments);
   }
 
   private static void checkAggregate(AggregateCall call, Scope owner) {

@@ -88,6 +88,10 @@ final class GroupingSets {
     }
   }
 
+  boolean hasSeveralSets() {
+    return sets.size() > 1;
+  }
+
   /** Returns the keys of all sets. */
   List<Scalar> getKeys() {
     return sets.stream().flatMap(Set::stream).distinct().toList();

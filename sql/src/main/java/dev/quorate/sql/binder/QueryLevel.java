@@ -62,6 +62,9 @@ final class QueryLevel {
   final Map<Slot, AggregateCall> aggregates = new LinkedHashMap<>();
   final Map<AggregateCall, Slot> reusableAggregates = new HashMap<>();
 
+  /** The direct arguments of ordered-set aggregates, which must be constant within a group. */
+  final List<Scalar> directArguments = new ArrayList<>();
+
   /** The calls of GROUPING, by their arguments. */
   final Map<List<Scalar>, Slot> groupingCalls = new LinkedHashMap<>();
 

@@ -375,10 +375,19 @@ final class SelectBinder {
     consumers.add(having);
     consumers.addAll(OrderKey.getValues(order));
     consumers.addAll(distinctKeys);
+    List<Scalar> directArguments = scope.level.directArguments;
+    consumers.addAll(directArguments);
+    // The aggregate reads them from its input rows, where the keys outside a set are not null.
+    if (groupKeys.hasSeveralSets()
+        && Scalars.getSlots(directArguments).intersects(Scalars.getSlots(groupKeys.getKeys()))) {
+      throw SqlException.unsupported(
+          "a key of grouping sets in a direct argument of an ordered-set aggregate");
+    }
     UnaryOperator<Scalar> toGrouped =
         plan.addAggregate(
             groupKeys, toEvaluationOrder(groupKeys.getKeys()), keyCopies, constantKeys, consumers);
-    plan.addFilter(toGrouped.apply(having));
+    var _ = Scalars.mapAll(directArguments, toGrouped); // Rejects ungrouped columns.
+ plan.addFilter(toGrouped.apply(having));
     mapExpressions(toGrouped);
     return toGrouped;
   }

@@ -3,14 +3,17 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The names that PostgreSQL gives to output columns that have no alias. */
-final class ColumnNames {
+/** The names that PostgreSQL gives to index columns, and to output columns that have no alias. */
+public final class ColumnNames {
   private ColumnNames() {}
 
-  static String deriveName(Expr expr) {
+  public static String deriveName(Expr expr) {
     String name = findStrongName(expr);
     if (name != null) {
       return name;
@@ -23,6 +26,23 @@ final class ColumnNames {
       case Expr.Collate collate -> deriveName(collate.operand());
       default -> "?column?";
     };
+  }
+
+  public static String deriveIndexColumnName(Expr expr) {
+    String name = deriveName(expr);
+    return name.equals("?column?") ? "expr" : name;
+  }
+
+  /** Appends a number to each of an index's column {@code names} that repeats an earlier one. */
+  public static List<String> numberDuplicates(List<String> names) {
+    Set<String> uniqueNames = new LinkedHashSet<>();
+    for (String name : names) {
+      String candidate = name;
+      for (int suffix = 1; !uniqueNames.add(candidate); suffix++) {
+        candidate = name + suffix;
+      }
+    }
+    return List.copyOf(uniqueNames);
   }
 
   /** Returns a name that takes precedence over that of an enclosing cast or CASE. */

@@ -302,7 +302,8 @@ final class FunctionBinder {
 
   private static boolean hasColumnIn(Scope query, BitSet slots) {
     return query.sources.stream()
-        .anyMatch(source -> slots.intersects(Scalars.getSlots(BoundColumn.getValues(source.columns()))));
+        .anyMatch(
+            source -> slots.intersects(Scalars.getSlots(BoundColumn.getValues(source.columns()))));
   }
 
   private void registerDirectArguments(List<Scalar> arguments, Scope owner) {

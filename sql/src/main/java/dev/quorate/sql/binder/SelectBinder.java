@@ -387,7 +387,7 @@ final class SelectBinder {
         plan.addAggregate(
             groupKeys, toEvaluationOrder(groupKeys.getKeys()), keyCopies, constantKeys, consumers);
     var _ = Scalars.mapAll(directArguments, toGrouped); // Rejects ungrouped columns.
- plan.addFilter(toGrouped.apply(having));
+    plan.addFilter(toGrouped.apply(having));
     mapExpressions(toGrouped);
     return toGrouped;
   }

@@ -238,6 +238,12 @@ public final class Catalog {
     return List.copyOf(maps.referrersByTable.getOrDefault(tableOid, TreePMap.empty()).values());
   }
 
+  /** Returns whether any table of the schema {@code schemaOid} has a constraint {@code name}. */
+  public boolean hasConstraintName(int schemaOid, String name) {
+    return maps.constraintsByName.containsKey(
+        new CatalogMaps.NameKey(Constraint.class, schemaOid, name));
+  }
+
   /** Returns the sequences that columns of the table {@code tableOid} own. */
   public List<Sequence> getOwnedSequences(int tableOid) {
     return List.copyOf(maps.sequencesByTable.getOrDefault(tableOid, TreePMap.empty()).values());

@@ -15,7 +15,10 @@ final class CatalogMaps {
   /** The scope of the names of schemas and roles. */
   static final int GLOBAL_SCOPE = 0;
 
-  /** {@code kind} is {@link Schema}, {@link Role}, {@link EnumType} or {@link Relation}. */
+  /**
+   * {@code kind} is {@link Schema}, {@link Role}, {@link EnumType}, {@link Relation} or {@link
+   * Constraint}.
+   */
   record NameKey(Class<?> kind, int schemaOid, String name) {}
 
   PMap<Integer, CatalogObject> storedObjects = TreePMap.empty();
@@ -30,6 +33,7 @@ final class CatalogMaps {
   PMap<Integer, CatalogObject> objectsByOid = HashTreePMap.empty();
 
   PMap<NameKey, CatalogObject> objectsByName = HashTreePMap.empty();
+  PMap<NameKey, PMap<Integer, Constraint>> constraintsByName = HashTreePMap.empty();
   PMap<Integer, DataType> enumTypesByOid = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Catalog.Referrer>> referrersByTable = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Sequence>> sequencesByTable = HashTreePMap.empty();
@@ -45,6 +49,7 @@ final class CatalogMaps {
     copy.temporaryRelations = temporaryRelations;
     copy.objectsByOid = objectsByOid;
     copy.objectsByName = objectsByName;
+    copy.constraintsByName = constraintsByName;
     copy.enumTypesByOid = enumTypesByOid;
     copy.referrersByTable = referrersByTable;
     copy.sequencesByTable = sequencesByTable;
@@ -82,6 +87,11 @@ final class CatalogMaps {
       }
       case Table table -> {
         table.indexes().forEach(index -> index(index, adds));
+        for (Constraint constraint : table.constraints()) {
+          NameKey name = new NameKey(Constraint.class, table.schemaOid(), constraint.name());
+          constraintsByName =
+              updateGroup(constraintsByName, name, constraint.oid(), constraint, adds);
+        }
         for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
           referrersByTable =
               updateGroup(

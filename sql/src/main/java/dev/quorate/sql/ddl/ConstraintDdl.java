@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds constraints to a locked table, and checks its rows against them. */
@@ -66,7 +67,8 @@ final class ConstraintDdl {
                 context, table, definition.condition(), TableExpressions::compileCondition));
     List<Integer> columns = StoredExpressions.findColumns(table, text);
     String name =
-        chooseName(table, definition.name(), columns.size() == 1 ? columns : List.of(), "check");
+        chooseName(
+            context, table, definition.name(), columns.size() == 1 ? columns : List.of(), "check");
     addAndValidate(
         context,
         table,
@@ -177,7 +179,11 @@ final class ConstraintDdl {
           GeneratedNames.chooseRelationName(
               context.getCatalog(),
               table,
-              definition.primary() ? List.of() : definition.columns(),
+              definition.primary()
+                  ? List.of()
+                  : Stream.concat(
+                          definition.columns().stream(), definition.includedColumns().stream())
+                      .toList(),
               definition.primary() ? "pkey" : "key");
     }
     context.checkRelationNameIsFree(table.schemaOid(), name, false);
@@ -260,7 +266,7 @@ final class ConstraintDdl {
     Constraint.ForeignKey foreignKey =
         new Constraint.ForeignKey(
             context.editor.allocateId(),
-            chooseName(table, definition.name(), columns, "fkey"),
+            chooseName(context, table, definition.name(), columns, "fkey"),
             columns,
             parent.oid(),
             referenced,
@@ -360,10 +366,15 @@ final class ConstraintDdl {
   }
 
   private static String chooseName(
-      Table table, @Nullable String givenName, List<Integer> columns, String label) {
+      DdlContext context,
+      Table table,
+      @Nullable String givenName,
+      List<Integer> columns,
+      String label) {
     return givenName != null
         ? givenName
         : GeneratedNames.chooseConstraintName(
+            context.getCatalog(),
             table,
             columns.stream().map(position -> table.columns().get(position).name()).toList(),
             label);

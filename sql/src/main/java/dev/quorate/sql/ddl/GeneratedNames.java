@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
@@ -18,20 +19,33 @@ final class GeneratedNames {
   static String chooseRelationName(
       Catalog catalog, Table table, List<String> columnNames, String label) {
     return choose(
-        table, columnNames, label, name -> catalog.findRelation(table.schemaOid(), name) != null);
+        catalog,
+        table,
+        ColumnNames.numberDuplicates(columnNames),
+        label,
+        name -> catalog.findRelation(table.schemaOid(), name) != null);
   }
 
-  static String chooseConstraintName(Table table, List<String> columnNames, String label) {
-    return choose(table, columnNames, label, _ -> false);
+  static String chooseConstraintName(
+      Catalog catalog, Table table, List<String> columnNames, String label) {
+    return choose(catalog, table, columnNames, label, _ -> false);
   }
 
   private static String choose(
-      Table table, List<String> columnNames, String label, Predicate<String> isTaken) {
+      Catalog catalog,
+      Table table,
+      List<String> columnNames,
+      String label,
+      Predicate<String> isTaken) {
     String columns = String.join("_", columnNames);
     String name = join(table.name(), columns, label);
     Set<String> constraintNames =
         table.constraints().stream().map(Constraint::name).collect(Collectors.toSet());
-    for (int suffix = 1; constraintNames.contains(name) || isTaken.test(name); suffix++) {
+    for (int suffix = 1;
+        constraintNames.contains(name)
+            || catalog.hasConstraintName(table.schemaOid(), name)
+            || isTaken.test(name);
+        suffix++) {
       name = join(table.name(), columns, label + suffix);
     }
     return name;

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
@@ -167,7 +168,7 @@ final class IndexDdl {
           position, null, column.name(), column.type(), key.descending(), key.nullsFirst());
     }
     requireImmutable(value, "expression");
-    String name = expression instanceof Expr.FunctionCall call ? call.name().name() : "expr";
+    String name = ColumnNames.deriveIndexColumnName(key.expression());
     ColumnDefinitions.checkType(Column.of(name, value.type()));
     return new Index.Key(
         -1, SqlPrinter.print(expression), name, value.type(), key.descending(), key.nullsFirst());

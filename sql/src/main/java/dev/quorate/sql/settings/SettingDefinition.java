@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record SettingDefinition(
     String name,
     String defaultValue,
-    String valueType, SettingUnit unit,
+    String valueType,
+    SettingUnit unit,
     boolean reported,
     @Nullable BinaryOperator<String> normalizer) {}

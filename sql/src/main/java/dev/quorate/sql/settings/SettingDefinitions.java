@@ -114,10 +114,19 @@ public final class SettingDefinitions {
         "enum",
         (name, value) ->
             SettingValues.normalizeChoice(name, value, List.of("auto", "always", "off")));
-    defineQuantity("statement_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
+    defineQuantity(
+        "statement_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
     defineQuantity("lock_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
-    defineQuantity("log_min_duration_statement", "-1", SettingUnit.MILLISECONDS, SettingValues::normalizeThreshold);
-    defineQuantity("idle_in_transaction_session_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
+    defineQuantity(
+        "log_min_duration_statement",
+        "-1",
+        SettingUnit.MILLISECONDS,
+        SettingValues::normalizeThreshold);
+    defineQuantity(
+        "idle_in_transaction_session_timeout",
+        "0",
+        SettingUnit.MILLISECONDS,
+        SettingValues::normalizeDuration);
     define(
         "default_transaction_isolation",
         "serializable",
@@ -195,8 +204,10 @@ public final class SettingDefinitions {
         "enum",
         choose("auto", "force_generic_plan", "force_custom_plan"));
     define("xmloption", "content", "enum", choose("content", "document"));
-    defineQuantity("maintenance_work_mem", "64MB", SettingUnit.KIBIBYTES, SettingValues::normalizeMemory);
-    defineQuantity("deadlock_timeout", "1s", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
+    defineQuantity(
+        "maintenance_work_mem", "64MB", SettingUnit.KIBIBYTES, SettingValues::normalizeMemory);
+    defineQuantity(
+        "deadlock_timeout", "1s", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
     for (String name :
         List.of(
             "tcp_keepalives_idle",
@@ -261,7 +272,8 @@ public final class SettingDefinitions {
 
   private static void defineQuantity(
       String name, String defaultValue, SettingUnit unit, BinaryOperator<String> normalizer) {
-    BY_NAME.put(name, new SettingDefinition(name, defaultValue, "integer", unit, false, normalizer));
+    BY_NAME.put(
+        name, new SettingDefinition(name, defaultValue, "integer", unit, false, normalizer));
   }
 
   private static void defineText(String name, String defaultValue) {
@@ -280,6 +292,11 @@ public final class SettingDefinitions {
     BY_NAME.put(
         name,
         new SettingDefinition(
-            name, defaultValue, valueType, SettingUnit.NONE, REPORTED_NAMES.contains(name), normalizer));
+            name,
+            defaultValue,
+            valueType,
+            SettingUnit.NONE,
+            REPORTED_NAMES.contains(name),
+            normalizer));
   }
 }

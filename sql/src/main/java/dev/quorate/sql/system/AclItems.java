@@ -57,8 +57,7 @@ final class AclItems {
     acl.grants()
         .forEach((granteeOid, privileges) -> {
           if (granteeOid != acl.ownerOid()) {
-            String grantee =
-                getGranteeName(catalog, granteeOid);
+            String grantee = getGranteeName(catalog, granteeOid);
             items.add(new Item(grantee, formatCodes(privileges.stream()), owner).toString());
           }
         });

@@ -1,6 +1,5 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.settings.SettingUnit;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Relation;
@@ -11,6 +10,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SettingDefinition;
 import dev.quorate.sql.settings.SettingDefinitions;
+import dev.quorate.sql.settings.SettingUnit;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Interval;
@@ -160,23 +160,27 @@ final class DatabaseRows {
     rows.addRow()
         .set("oid", Catalog.DATABASE_OID)
         .set("datname", context.getSession().getDatabaseName())
- .set("datdba", context.getCatalog().getDatabase().acl().ownerOid())
- .set("datacl", AclItems.formatDatabaseAcl(context.getCatalog()));
+        .set("datdba", context.getCatalog().getDatabase().acl().ownerOid())
+        .set("datacl", AclItems.formatDatabaseAcl(context.getCatalog()));
   }
 
   static void writeSettings(ExecutionContext context, CatalogRowBuilder rows) {
     SessionState session = context.getSession();
     for (SettingDefinition definition : SettingDefinitions.listAll()) {
       String name = definition.name();
- SettingUnit unit = definition.unit();
- String value = session.findSetting(name);
+      SettingUnit unit = definition.unit();
+      String value = session.findSetting(name);
       rows.addRow()
-          .set("name", name).set("setting", unit.convertValue(name, value)).set("unit", unit.getSymbol())
+          .set("name", name)
+          .set("setting", unit.convertValue(name, value))
+          .set("unit", unit.getSymbol())
           .set("vartype", definition.valueType())
           .set("context", definition.normalizer() == null ? "internal" : "user")
           .set("source", definition.defaultValue().equals(value) ? "default" : "session")
           .set("boot_val", unit.convertValue(name, definition.defaultValue()))
-          .set("reset_val", unit.convertValue(name, session.getSessionSettings().initial().find(name)));
+          .set(
+              "reset_val",
+              unit.convertValue(name, session.getSessionSettings().initial().find(name)));
     }
   }
 

@@ -30,7 +30,6 @@ final class DefinitionFunctions {
   private static final List<String> ABSENT_OBJECT_PRINTERS =
       List.of(
           "pg_get_triggerdef(oid, bool = false) text",
-          
           "pg_get_partkeydef(oid) text",
           "pg_get_partition_constraintdef(oid) text",
           "pg_get_statisticsobjdef(oid) text",
@@ -63,7 +62,8 @@ final class DefinitionFunctions {
     functions.define(
         "pg_get_viewdef(text, bool = false) text", call -> printView(call, resolveRelation(call)));
     functions.define("pg_get_ruledef(oid, bool = false) text", DefinitionFunctions::printRule);
- functions.define( "pg_get_serial_sequence(text, text) text", DefinitionFunctions::findSerialSequence);
+    functions.define(
+        "pg_get_serial_sequence(text, text) text", DefinitionFunctions::findSerialSequence);
     functions.define(
         "pg_get_userbyid(oid) name",
         call ->

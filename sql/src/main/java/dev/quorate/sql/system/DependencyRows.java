@@ -6,14 +6,12 @@ import static dev.quorate.sql.system.SystemOids.PG_NAMESPACE;
 import static dev.quorate.sql.system.SystemOids.PG_REWRITE;
 import static dev.quorate.sql.system.SystemOids.PG_TYPE;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.ViewDeparser;
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.EnumType;
@@ -27,7 +25,9 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The dependencies of objects, by which clients find owned sequences and order a dump. */
 final class DependencyRows {

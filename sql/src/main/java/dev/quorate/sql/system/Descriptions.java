@@ -1,7 +1,6 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Comment;
 import dev.quorate.sql.catalog.Relation;
 import java.util.List;
@@ -49,7 +48,8 @@ final class Descriptions {
           call -> {
             Relation table =
                 call.getCatalog().findRelation(Catalog.PG_CATALOG_OID, call.getText(1));
-            return table != null && table.oid() == SystemOids.getClassOid(call.getCatalog(), call.getInt(0))
+            return table != null
+                    && table.oid() == SystemOids.getClassOid(call.getCatalog(), call.getInt(0))
                 ? findComment(call, 0)
                 : null;
           });

@@ -1,6 +1,5 @@
 package dev.quorate.sql.system;
 
-import java.util.Locale;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Privilege;
@@ -20,6 +19,7 @@ import dev.quorate.transaction.SequenceState;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,10 @@ final class InformationFunctions {
     }
     functions.define(
         "pg_encoding_to_char(int4) name",
-        call -> call.getInt(0) >= 0 && call.getInt(0) < ENCODING_NAMES.size() ? ENCODING_NAMES.get(call.getInt(0)) : "");
+        call ->
+            call.getInt(0) >= 0 && call.getInt(0) < ENCODING_NAMES.size()
+                ? ENCODING_NAMES.get(call.getInt(0))
+                : "");
     functions.define("pg_char_to_encoding(name) int4", call -> findEncoding(call.getText(0)));
     functions.define("getdatabaseencoding() name", _ -> "UTF8");
     functions.define(

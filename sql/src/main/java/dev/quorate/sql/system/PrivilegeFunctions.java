@@ -1,7 +1,5 @@
 package dev.quorate.sql.system;
 
-import java.util.regex.Pattern;
-import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -9,6 +7,7 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
@@ -22,13 +21,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** {@code has_*_privilege}, {@code pg_has_role} and the functions on {@code aclitem}. */
 final class PrivilegeFunctions {
   private static final int MAX_PRIVILEGE_COUNT = 1_000;
   private static final String GRANT_OPTION = " WITH GRANT OPTION";
-  private static final Pattern ROLE_PRIVILEGE = Pattern.compile("(MEMBER|USAGE)( WITH (ADMIN|GRANT) OPTION)?");
+  private static final Pattern ROLE_PRIVILEGE =
+      Pattern.compile("(MEMBER|USAGE)( WITH (ADMIN|GRANT) OPTION)?");
 
   /** The privileges that every role holds and no ACL stores, by their codes, in code order. */
   private static final List<Map.Entry<String, String>> UNIVERSAL_PRIVILEGES =
@@ -72,11 +73,7 @@ final class PrivilegeFunctions {
         nameOrOid,
         (context, role, object, privileges) ->
             testRelation(context, role, object, privileges, AclItems.TABLE_PRIVILEGES));
-    defineInquiry(
-        functions,
-        "has_sequence_privilege",
-        nameOrOid,
-        PrivilegeFunctions::testSequence);
+    defineInquiry(functions, "has_sequence_privilege", nameOrOid, PrivilegeFunctions::testSequence);
     Inquiry columnInquiry =
         (context, role, object, privileges) ->
             testRelation(context, role, object, privileges, "arwx");
@@ -88,11 +85,7 @@ final class PrivilegeFunctions {
         columnInquiry);
     defineInquiry(functions, "has_schema_privilege", nameOrOid, PrivilegeFunctions::testSchema);
     defineInquiry(functions, "has_database_privilege", nameOrOid, PrivilegeFunctions::testDatabase);
-    defineInquiry(
-        functions,
-        "pg_has_role",
-        List.of("name", "oid"),
-        PrivilegeFunctions::testRole);
+    defineInquiry(functions, "pg_has_role", List.of("name", "oid"), PrivilegeFunctions::testRole);
     functions.define("acldefault(char, oid) aclitem[]", PrivilegeFunctions::createDefaultAcl);
     functions.defineTable(
         "aclexplode(aclitem[]) (grantor oid, grantee oid, privilege_type text, is_grantable bool)",
@@ -159,7 +152,9 @@ final class PrivilegeFunctions {
   private static @Nullable Relation findRelation(ExecutionContext context, Object nameOrOid) {
     return nameOrOid instanceof Long oid
         ? context.getCatalog().find(Relation.class, oid.intValue())
-        : context.createResolver().resolveRelation(Identifiers.parseQualifiedName((String) nameOrOid));
+        : context
+            .createResolver()
+            .resolveRelation(Identifiers.parseQualifiedName((String) nameOrOid));
   }
 
   private static @Nullable Boolean testSequence(

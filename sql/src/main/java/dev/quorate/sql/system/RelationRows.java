@@ -1,6 +1,7 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -16,6 +17,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The rows that describe relations and their columns. */
 final class RelationRows {
@@ -179,6 +181,9 @@ final class RelationRows {
       Column included = catalog.get(Table.class, index.tableOid()).columns().get(position);
       columns.add(Column.of(included.name(), included.type()));
     }
-    return columns;
+    List<String> names = ColumnNames.numberDuplicates(columns.stream().map(Column::name).toList());
+    return IntStream.range(0, names.size())
+        .mapToObj(position -> Column.of(names.get(position), columns.get(position).type()))
+        .toList();
   }
 }

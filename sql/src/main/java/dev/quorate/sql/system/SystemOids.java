@@ -1,12 +1,12 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.EnumType;
-import dev.quorate.sql.catalog.DefaultPrivileges;
-import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
 
 /** The OIDs that PostgreSQL gives to the built-in objects that catalog rows refer to. */
 final class SystemOids {
@@ -38,8 +38,7 @@ final class SystemOids {
       case EnumType _ -> PG_TYPE;
       case DefaultPrivileges _ -> PG_DEFAULT_ACL;
       case Role _ -> PG_AUTHID;
-      case null, default ->
-          oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;
+      case null, default -> oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;
     };
   }
 }

@@ -75,7 +75,7 @@ final class QueryBinder {
         LogicalNode.createProject(query.node(), slots, values), columns, query.lockable());
   }
 
-  /** In a view of cluster version 3, {@code t.*} is the whole row. The upgrade adds a cast. */
+  /** In a view of cluster version 3, {@code t.*} is the whole row. The upgrade rewrites it. */
   private static boolean expandsInValues(Expr element, StatementState statement) {
     if (!element.expandsInList()) {
       return false;

@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.MergedColumnReferences;
@@ -17,7 +19,7 @@ final class ViewMigration {
     ExecutionContext after = context.createExecutionContext();
     for (ViewDefinition view : before.getCatalog().list(ViewDefinition.class)) {
       ViewDefinition migrated =
-          NullIfMigration.rewriteIfValid(view, _ -> migrateView(view, before, after));
+          NullIfMigration.rewriteIfValid(view, _ -> migrateView(keepWholeRows(view), before, after));
       if (!migrated.equals(view)) {
         context.editor.put(migrated);
       }
@@ -34,6 +36,21 @@ final class ViewMigration {
         Trees.rewrite(
             MergedColumnReferences.qualifyInView(view, before), ViewMigration::removeLockOfValues);
     return view.withQuery(SqlPrinter.print(query));
+  }
+
+  /** {@code t.*} in VALUES was the whole row, as it still is in COALESCE. */
+  private static ViewDefinition keepWholeRows(ViewDefinition view) {
+    Query query = Parser.parseQuery(view.query());
+    Query rewritten = Trees.rewrite(query, node -> node instanceof Query.Values values
+        ? new Query.Values(values.rows().stream().map(row -> row.stream().map(ViewMigration::encloseStar).toList()).toList())
+        : node);
+    return rewritten.equals(query) ? view : view.withQuery(SqlPrinter.print(rewritten));
+  }
+
+  private static Expr encloseStar(Expr element) {
+    return element instanceof Expr.Star
+        ? new Expr.Conditional(Expr.ConditionalKind.COALESCE, List.of(element), element.position())
+        : element;
   }
 
   /** The clause locked nothing. */

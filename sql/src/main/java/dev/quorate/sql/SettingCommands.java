@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
@@ -24,11 +25,29 @@ import org.jspecify.annotations.Nullable;
 final class SettingCommands {
   private SettingCommands() {}
 
-  /** Returns whether a value of the setting {@code name} must be checked against the catalog. */
-  static boolean isRoleSetting(String name) {
-    return name.equals("role")
-        || name.equals("session_authorization")
-        || name.equals("session_replication_role");
+  /** Returns the setting that {@code statement} changes, if only the catalog can authorize that. */
+  static @Nullable String findRestrictedSetting(Statement statement) {
+    return switch (statement) {
+      case SessionStatement.SetVariable(String name, List<String> values, _)
+          when SettingDefinitions.needsSuperuser(name) || (isRoleSetting(name) && !values.isEmpty()) -> name;
+      case SessionStatement.Reset(String name) when name != null && SettingDefinitions.needsSuperuser(name) -> name;
+      default -> null;
+    };
+  }
+
+  private static boolean isRoleSetting(String name) {
+    return name.equalsIgnoreCase("role") || name.equalsIgnoreCase("session_authorization");
+  }
+
+  /** Plans a {@code statement} that has a {@linkplain #findRestrictedSetting restricted setting}. */
+  static StatementPlan planRestrictedChange(Statement statement) {
+    String name = Objects.requireNonNull(findRestrictedSetting(statement));
+    return (execution, sink) -> {
+      execution.getSecurity().requireSettable(name);
+      CommandResult result = execute(statement, execution.getSession(), sink);
+      execution.getSecurity().applyRoleSettings();
+      return result;
+    };
   }
 
   static @Nullable List<ResultColumn> getColumns(Statement statement) {

@@ -36,8 +36,7 @@ final class StatementClassifier {
   StatementKind classify(Statement statement) {
     return switch (statement) {
       case TransactionStatement _ -> StatementKind.TRANSACTION_CONTROL;
-      case SessionStatement.SetVariable set
-          when SettingCommands.isRoleSetting(set.name()) && !set.values().isEmpty() ->
+      case SessionStatement _ when SettingCommands.findRestrictedSetting(statement) != null ->
           StatementKind.READ;
       case SessionStatement.Show show when SuperuserPlan.isNeededBy(show) -> StatementKind.READ;
       case SessionStatement.SetVariable _,

@@ -154,12 +154,8 @@ final class StatementCompiler {
       case UtilityStatement.CopyQueryTo copy ->
           new CopyToPlan(binder, copy.query(), copy.options());
       case SessionStatement.Show _ -> new SuperuserPlan();
-      case SessionStatement.SetVariable set ->
-          (execution, sink) -> {
-            CommandResult result = SettingCommands.execute(set, execution.getSession(), sink);
-            execution.getSecurity().applyRoleSettings();
-            return result;
-          };
+      case SessionStatement.SetVariable set -> SettingCommands.planRestrictedChange(set);
+case SessionStatement.Reset reset -> SettingCommands.planRestrictedChange(reset);
       default ->
           throw new IllegalArgumentException(
               "the engine does not plan a statement of kind " + statement.getKind());

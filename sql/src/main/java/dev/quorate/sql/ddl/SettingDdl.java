@@ -19,13 +19,6 @@ import java.util.Set;
 
 /** SET and RESET in ALTER ROLE and ALTER DATABASE, with the privileges of PostgreSQL 15. */
 final class SettingDdl {
-  private static final Set<String> SUPERUSER_SETTING_NAMES =
-      Set.of(
-          "deadlock_timeout",
-          "lc_messages",
-          "log_min_duration_statement",
-          "log_statement",
-          "session_replication_role");
 
   /** Every login reads four records, which must fit well within a session's limit. */
   private static final int MAX_TOTAL_LENGTH = 64 << 10;
@@ -95,8 +88,7 @@ final class SettingDdl {
     // It throws the error that SET or RESET would.
     var _ = SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()).set(name, value, false);
     if (!maySet(context, name)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + "\"");
+      throw SettingDefinitions.createPermissionError(name);
     }
     if (value == null) {
       values.remove(name);
@@ -118,6 +110,6 @@ final class SettingDdl {
   /** A custom setting needs a superuser too. */
   private static boolean maySet(DdlContext context, String name) {
     return context.getCurrentRole().superuser()
-        || (SettingDefinitions.find(name) != null && !SUPERUSER_SETTING_NAMES.contains(name));
+        || (SettingDefinitions.find(name) != null && !SettingDefinitions.needsSuperuser(name));
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.catalog.Table;
@@ -15,8 +16,7 @@ public final class SecurityContext {
   private final ExecutionContext context;
   private final SessionState session;
 
-  /** The settings as of the last {@link #applyRoleSettings}. */
-  private Settings appliedSettings;
+  
 
   /** The role that {@link #checkedSettings} name. A nested statement can change the settings. */
   private @Nullable Role callerRole;
@@ -29,7 +29,6 @@ public final class SecurityContext {
   SecurityContext(ExecutionContext context) {
     this.context = context;
     session = context.getSession();
-    appliedSettings = context.initialSettings;
   }
 
   /** Returns {@code session_user}. */
@@ -85,13 +84,18 @@ public final class SecurityContext {
     }
   }
 
-  /** Throws 42501 during {@link #runAsRole} if the session's user authorizes {@code name}. */
+  /**
+   * Throws 42501 if {@code name} needs a superuser and the current role is none, or during {@link
+   * #runAsRole} if the session's user authorizes it.
+   */
   public void requireSettable(String name) {
-    Role owner = context.findAssumedRole();
-    if (owner != null
+    if (SettingDefinitions.needsSuperuser(name) && !getCurrentRole().superuser()) {
+      throw SettingDefinitions.createPermissionError(name);
+    }
+    if (context.findAssumedRole() != null
         && (name.equalsIgnoreCase("role")
             || name.equalsIgnoreCase("session_authorization")
-            || (name.equalsIgnoreCase("session_replication_role") && !owner.superuser()))) {
+            )) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "cannot set parameter \"" + name + "\" as the owner of a table");
@@ -101,12 +105,7 @@ public final class SecurityContext {
   /** Binds the session to the roles that a change of its settings named, and checks them. */
   public void applyRoleSettings() {
     session.setSessionSettings(session.getSessionSettings().resolveRoles(context.getCatalog()));
-    Role role = checkRoleSettings();
-    // The change needs the current role's privilege, but the value outlasts a later SET ROLE.
-    if (session.getSettings().skipsForeignKeys() && !appliedSettings.skipsForeignKeys()) {
-      requireForeignKeyBypass(role);
-    }
-    appliedSettings = session.getSettings();
+    checkRoleSettings();
   }
 
   /** Checks that the session may use the role that its settings name, and returns that role. */
@@ -127,9 +126,7 @@ public final class SecurityContext {
 
   private void requireForeignKeyBypass(Role role) {
     if (!maySkipForeignKeys(role)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to set parameter \"session_replication_role\"");
+      throw SettingDefinitions.createPermissionError("session_replication_role");
     }
   }
 

@@ -24,6 +24,12 @@ public final class LoginSettings {
       Map<String, String> nodeValues,
       Map<String, String> startupValues,
       Consumer<SqlException> warningHandler) {
+    for (String name : startupValues.keySet()) {
+      if (!user.superuser() && SettingDefinitions.needsSuperuser(name)) {
+        throw SettingDefinitions.createPermissionError(name);
+      }
+    }
+
     Settings settings = new Settings(user.name(), nodeValues, RoleOids.UNRESOLVED);
     for (var entry : SettingDefaults.resolveValues(catalog, user.oid()).entrySet()) {
       try {

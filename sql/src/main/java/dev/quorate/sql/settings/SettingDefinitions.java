@@ -1,5 +1,6 @@
 package dev.quorate.sql.settings;
 
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.type.Resources;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class SettingDefinitions {
           "standard_conforming_strings",
           "TimeZone");
 
+  private static final Set<String> SUPERUSER_NAMES = Set.of("deadlock_timeout", "lc_messages", "log_min_duration_statement", "log_statement", "session_replication_role");
+
   private static final Set<String> UNSUPPORTED_NAMES =
       Resources.readWords(SettingDefinitions.class, "unsupported.txt");
   private static final Map<String, SettingDefinition> BY_NAME =
@@ -54,6 +57,16 @@ public final class SettingDefinitions {
   /** Returns whether {@code name} is a setting of PostgreSQL that has no definition here. */
   static boolean isUnsupported(String name) {
     return UNSUPPORTED_NAMES.contains(name.toLowerCase(Locale.ROOT));
+  }
+
+  /** Returns whether only a superuser may set or reset {@code name}, in any case. */
+  public static boolean needsSuperuser(String name) {
+    SettingDefinition definition = find(name);
+    return definition != null && SUPERUSER_NAMES.contains(definition.name());
+  }
+
+  public static SqlException createPermissionError(String name) {
+    return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + "\"");
   }
 
   /** Returns every setting, in name order. */

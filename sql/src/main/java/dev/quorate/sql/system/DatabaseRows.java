@@ -175,7 +175,7 @@ final class DatabaseRows {
           .set("setting", unit.convertValue(name, value))
           .set("unit", unit.getSymbol())
           .set("vartype", definition.valueType())
-          .set("context", definition.normalizer() == null ? "internal" : "user")
+          .set("context", definition.normalizer() == null ? "internal" : SettingDefinitions.needsSuperuser(definition.name()) ? "superuser" : "user")
           .set("source", definition.defaultValue().equals(value) ? "default" : "session")
           .set("boot_val", unit.convertValue(name, definition.defaultValue()))
           .set(

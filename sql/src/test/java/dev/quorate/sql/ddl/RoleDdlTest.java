@@ -1,5 +1,8 @@
 package dev.quorate.sql.ddl;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.quorate.sql.settings.LoginSettings;
+import dev.quorate.sql.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
@@ -50,6 +53,19 @@ class RoleDdlTest extends DatabaseTest {
   }
 
   @Test
+  void onlyASuperuserCanDisableLoggingAtLogin() {
+    session.execute("CREATE USER clerk");
+
+    assertThat(logInWithoutLogging("quorate").current().get("log_statement")).isEqualTo("none");
+    assertThatThrownBy(() -> logInWithoutLogging("clerk")).hasMessage("permission denied to set parameter \"Log_Statement\"");
+  }
+
+  private SessionSettings logInWithoutLogging(String user) {
+    Catalog catalog = readCatalog();
+    return LoginSettings.create(catalog, catalog.findRole(user), Map.of(), Map.of("Log_Statement", "none"), _ -> {});
+  }
+
+  @Test
   void onlyASuperuserCanDisableForeignKeys() {
     session.execute(
         """
@@ -64,7 +80,7 @@ class RoleDdlTest extends DatabaseTest {
           .isEqualTo("42501");
       assertThat(loader.getSqlState(orphan)).isEqualTo("23503");
 
-      // A startup parameter is not checked when it is set, and the plan is already cached.
+      // A node of an earlier release does not check a startup parameter, and the plan is already cached.
       loader
           .getState()
           .setSessionSettings(

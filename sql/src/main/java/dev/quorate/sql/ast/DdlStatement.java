@@ -166,8 +166,8 @@ public sealed interface DdlStatement extends Statement {
   /** {@code DROP ... IF EXISTS} of a kind of object that cannot be created, such as a TRIGGER. */
   record DropUnsupportedKind(String kind, List<QualifiedName> names) implements DdlStatement {}
 
-  /** {@code CREATE EXTENSION} of an extension that is built in. */
-  record CreateBuiltInExtension() implements DdlStatement {}
+  /** {@code CREATE} or {@code COMMENT} for a built-in extension, which changes nothing. */
+  record BuiltInExtensionCommand(String commandTag) implements DdlStatement {}
 
   record DropOwned(List<String> roles, boolean cascade) implements DdlStatement {}
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
@@ -190,7 +191,7 @@ final class FunctionBinder {
   private ResolvedFunction resolveFunction(Expr.FunctionCall call, List<Scalar> arguments) {
     String schema = call.name().schema();
     String name = call.name().name();
-    if (schema != null && !schema.equals("pg_catalog") && !schema.equals("information_schema")) {
+    if (schema != null && !schema.equals("pg_catalog") && !schema.equals("information_schema") && !name.equals(FunctionRegistry.EXTENSION_FUNCTION)) {
       // No other schema has functions, so the qualified name fails with the usual error.
       name = scope.resolver.resolveSchema(schema).name() + "." + name;
     }

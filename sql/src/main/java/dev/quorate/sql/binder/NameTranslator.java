@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
@@ -41,6 +42,7 @@ public final class NameTranslator {
             switch (node) {
               case TypeName type -> translateType(type);
               case Expr.Cast cast -> translateConstant(cast);
+case Expr.FunctionCall call when call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION) -> Expr.FunctionCall.of(QualifiedName.of(call.name().name()), call.arguments());
               default -> node;
             });
   }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.builtin;
 
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -85,9 +86,13 @@ public final class SessionFunctions implements Extension {
   }
 
   private static List<String> getSchemaNames(ExecutionContext context, boolean includeImplicit) {
-    return context.createResolver().getPathSchemas(includeImplicit).stream()
-        .map(Schema::name)
-        .toList();
+    List<Schema> schemas = context.createResolver().getPathSchemas(includeImplicit);
+    List<String> searchPath = context.getSession().getSettings().getEnvironment().searchPath();
+    // New tables go to the temporary schema if it is first, even before it exists.
+    if (!searchPath.isEmpty() && TemporaryObjects.isSchemaName(searchPath.getFirst()) && schemas.stream().noneMatch(Schema::isTemporary)) {
+      schemas.add(includeImplicit && !searchPath.contains("pg_catalog") ? 1 : 0, TemporaryObjects.SCHEMA);
+    }
+    return schemas.stream().map(Schema::name).toList();
   }
 
   private static @Nullable String getSetting(

@@ -42,7 +42,14 @@ final class ConstraintDdl {
   }
 
   static void add(DdlContext context, Table table, TableConstraint constraint) {
-    if (constraint.name() != null) {
+    if (constraint instanceof TableConstraint.Key key && key.primary()) {
+requireNoPrimaryKey(table);
+}
+if (constraint.name() != null) {
+// A key first creates an index of that name.
+      if (constraint instanceof TableConstraint.Key key && key.existingIndex() == null) {
+context.checkRelationNameIsFree(table.schemaOid(), constraint.name(), false);
+      }
       checkNewName(table, constraint.name());
     }
     switch (constraint) {
@@ -91,9 +98,7 @@ final class ConstraintDdl {
     if (isDeferrable && (definition.primary() || definition.existingIndex() != null)) {
       throw SqlException.unsupported("a deferrable primary key or constraint USING INDEX");
     }
-    if (definition.primary()) {
-      requireNoPrimaryKey(table);
-    }
+    
     Index index =
         definition.existingIndex() == null
             ? defineIndex(context, table, definition)

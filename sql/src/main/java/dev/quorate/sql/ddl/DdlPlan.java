@@ -101,8 +101,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
       case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
-      case DdlStatement.CreateBuiltInExtension _ ->
-          execution.requireSuperuser("create an extension");
+      case DdlStatement.BuiltInExtensionCommand _ ->
+          execution.requireSuperuser("create or comment on an extension");
       case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
       case DdlStatement.AlterSettings alter -> SettingDdl.alter(context, alter);
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
@@ -173,7 +173,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateEnum _ -> "CREATE TYPE";
       case DdlStatement.CreateDatabase _ -> "CREATE DATABASE";
       case DdlStatement.CreateRole _ -> "CREATE ROLE";
-      case DdlStatement.CreateBuiltInExtension _ -> "CREATE EXTENSION";
+      case DdlStatement.BuiltInExtensionCommand command -> command.commandTag();
       case DdlStatement.AlterRole _ -> "ALTER ROLE";
       case DdlStatement.AlterSettings alter -> "ALTER " + alter.kind();
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();

@@ -21,22 +21,23 @@ final class ObjectLookup {
   private ObjectLookup() {}
 
   static CatalogObject resolve(DdlContext context, ObjectKind kind, QualifiedName name) {
-    return Objects.requireNonNull(find(context, kind, name, false));
+    return Objects.requireNonNull(find(context, kind, name, false, getMissingState(kind)));
   }
 
   /** Returns an object that the current role controls, or null if {@code ifExists} skips it. */
   static @Nullable CatalogObject findOwned(
       DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
-    CatalogObject object = find(context, kind, name, ifExists);
-    requireControl(context, object);
+    CatalogObject object = find(context, kind, name, ifExists, getMissingState(kind));
+requireControl(context, object);
     return object;
   }
 
   /** Is {@link #findOwned}, except that the owner of a schema may drop every object in it. */
   static @Nullable CatalogObject findDroppable(
       DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
-    CatalogObject object = find(context, kind, name, ifExists);
-    Schema schema = findSchemaOf(context, object);
+    SqlState missingState = kind == ObjectKind.INDEX ? SqlState.UNDEFINED_OBJECT : getMissingState(kind);
+CatalogObject object = find(context, kind, name, ifExists, missingState);
+Schema schema = findSchemaOf(context, object);
     if (schema == null
         || schema.isSystem()
         || !context.getCatalog().isMember(context.getCurrentRole(), schema.acl().ownerOid())) {
@@ -67,8 +68,7 @@ final class ObjectLookup {
     }
   }
 
-  private static @Nullable CatalogObject find(
-      DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
+  private static @Nullable CatalogObject find(DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists, SqlState missingState) {
     Catalog catalog = context.getCatalog();
     NameResolver resolver = context.createResolver();
     String kindName = kind.name().toLowerCase(Locale.ROOT);
@@ -89,7 +89,7 @@ final class ObjectLookup {
       }
       context.skipOrThrow(
           ifExists,
-          new SqlException(getMissingState(kind), kindName + " \"" + name + "\" does not exist"));
+          new SqlException(missingState, kindName + " \"" + name + "\" does not exist"));
     } else if (object instanceof Relation relation
         && !NameResolver.getKindName(relation).equals(kindName)) {
       throw new SqlException(
@@ -110,7 +110,7 @@ final class ObjectLookup {
 
   private static SqlState getMissingState(ObjectKind kind) {
     return switch (kind) {
-      case TABLE, VIEW, SEQUENCE -> SqlState.UNDEFINED_TABLE;
+      case TABLE, VIEW, SEQUENCE, INDEX -> SqlState.UNDEFINED_TABLE;
       case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
       case DATABASE -> SqlState.INVALID_CATALOG_NAME;
       default -> SqlState.UNDEFINED_OBJECT;

@@ -1,5 +1,8 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.expression.Parameter;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
@@ -136,7 +139,7 @@ final class InsertPlanner {
             rows.toArray(Scalar[][]::new),
             getTargetIndexes(),
             defaults,
-            getEvaluationOrder(query),
+            getEvaluationOrder(query, rows),
             TableWriter.forInsert(expressions),
             conflictHandler,
             firstSlot,
@@ -162,15 +165,19 @@ final class InsertPlanner {
 
   /**
    * As in PostgreSQL, a single row of VALUES is evaluated in the order of the table's columns. The
-   * row of any other source is evaluated as it is written, before the defaults.
+   * row of any other source is evaluated as it is written, before the defaults. Constants come first, so that an invalid one draws no sequence value.
    */
-  private int[] getEvaluationOrder(@Nullable Query query) {
+  private int[] getEvaluationOrder(@Nullable Query query, List<Scalar[]> rows) {
     boolean hasSource =
         query != null
             && !(query.body() instanceof Query.Values values && values.rows().size() == 1);
     IntStream written =
-        hasSource ? targetPositions.stream().mapToInt(Integer::intValue) : IntStream.empty();
+        hasSource ? targetPositions.stream().mapToInt(Integer::intValue) : IntStream.range(0, rows.getFirst().length).filter(index -> isConstant(rows.getFirst()[index])).map(targetPositions::get);
     return IntStream.concat(written, IntStream.range(0, defaults.length)).distinct().toArray();
+  }
+
+  private static boolean isConstant(Scalar value) {
+    return !Scalars.anyMatch(value, node -> node.getOwnVolatility() != Volatility.IMMUTABLE && !(node instanceof Parameter));
   }
 
   /** Binds the statement of a MERGE action, and returns a value for every column. */
@@ -333,7 +340,7 @@ final class InsertPlanner {
       }
       return requireImmediate(candidates);
     }
-    TableExpressions userText = TableExpressions.forUserText(context, table);
+    TableExpressions userText = TableExpressions.forUserText(context, table, target.getName());
     Set<Scalar> keys =
         Set.copyOf(clause.indexKeys().stream().map(userText::compileIndexKey).toList());
     Scalar predicate =

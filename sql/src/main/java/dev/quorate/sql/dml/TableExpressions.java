@@ -29,20 +29,25 @@ public final class TableExpressions {
   private final Scope rowScope;
 
   public TableExpressions(ExecutionContext context, Table table) {
-    this(table, context.forStoredExpressions());
+    this(table, table.name(), context.forStoredExpressions());
   }
 
-  private TableExpressions(Table table, ExecutionContext context) {
+  private TableExpressions(Table table, String referenceName, ExecutionContext context) {
     this.table = table;
     this.context = context;
     NameResolver resolver = context.createResolver();
     binder = DmlPlanner.createBinder(context, resolver, List.of());
-    rowScope = binder.createScope().withTable(binder.bindTable(table, table.name()));
+    rowScope = binder.createScope().withTable(binder.bindTable(table, referenceName));
   }
 
   /** Returns a compiler of expressions that are not stored yet, with the session's settings. */
   public static TableExpressions forUserText(ExecutionContext context, Table table) {
-    return new TableExpressions(table, context);
+    return forUserText(context, table, table.name());
+  }
+
+  /** The text calls the table {@code referenceName}. */
+  static TableExpressions forUserText(ExecutionContext context, Table table, String referenceName) {
+    return new TableExpressions(table, referenceName, context);
   }
 
   /** See {@link Binder#findContextualLiterals}. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable set of functions and operators. */
 public final class FunctionRegistry {
+  /** PostgreSQL has this function in the extension uuid-ossp, which can be in any schema. */
+  public static final String EXTENSION_FUNCTION = "uuid_generate_v4";
+
   /** Collects the overloads of a registry. */
   public static final class Builder {
     private final List<FunctionDefinition> definitions = new ArrayList<>();

@@ -243,7 +243,8 @@ final class DmlParser {
     String name = tokens.parseName();
     List<Expr> subscripts = new ArrayList<>();
     while (tokens.accept("[")) {
-      subscripts.add(ExpressionParser.parseExpression(tokens));
+      tokens.refuse(":", "assignment to an array slice");
+subscripts.add(ExpressionParser.parseExpression(tokens));
       tokens.refuse(":", "assignment to an array slice");
       tokens.expect("]");
     }

@@ -58,7 +58,9 @@ final class ObjectParser {
   private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS =
       Set.of("domain", "extension", "function", "policy", "procedure", "trigger");
 
-  private ObjectParser() {}
+  private static final Set<String> BUILT_IN_EXTENSIONS = Set.of("pg_stat_statements", "uuid-ossp");
+
+private ObjectParser() {}
 
   static DdlStatement parseReindex(TokenStream tokens) {
     tokens.expect("reindex");
@@ -78,7 +80,7 @@ final class ObjectParser {
     SqlException unsupported = tokens.createUnsupportedError("CREATE EXTENSION");
     tokens.expect("extension");
     tokens.accept("if", "not", "exists");
-    if (!tokens.parseName().equals("pg_stat_statements")) {
+    if (!BUILT_IN_EXTENSIONS.contains(tokens.parseName())) {
       throw unsupported;
     }
     tokens.accept("with");
@@ -88,7 +90,7 @@ final class ObjectParser {
         tokens.parseWordOrString();
       }
     }
-    return new DdlStatement.CreateBuiltInExtension();
+    return new DdlStatement.BuiltInExtensionCommand("CREATE EXTENSION");
   }
 
   /** Parses the kind of the object that {@code command} acts on. */
@@ -184,6 +186,16 @@ final class ObjectParser {
 
   static DdlStatement parseComment(TokenStream tokens) {
     tokens.expect("comment", "on");
+    if (tokens.isAt("extension") && BUILT_IN_EXTENSIONS.contains(tokens.peek(1).text())) {
+      tokens.expect("extension");
+      tokens.parseName();
+      tokens.expect("is");
+      if (!tokens.accept("null")) {
+        tokens.parseString();
+      }
+      return new DdlStatement.BuiltInExtensionCommand("COMMENT");
+    }
+
     ObjectKind kind;
     QualifiedName name;
     String member = null;

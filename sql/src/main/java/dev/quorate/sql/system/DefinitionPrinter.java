@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
@@ -24,7 +25,6 @@ import java.util.stream.Stream;
 
 /** Prints catalog objects as the SQL that would create them under the session's search path. */
 final class DefinitionPrinter {
-  private static final String EXTENSION_FUNCTION = "uuid_generate_v4";
 
   private final ExecutionContext context;
   private final Catalog catalog;
@@ -138,7 +138,7 @@ final class DefinitionPrinter {
                 node instanceof SelectItem item
                         && item.alias() == null
                         && isNamedAfterExtensionCall(item.expression())
-                    ? new SelectItem(item.expression(), EXTENSION_FUNCTION)
+                    ? new SelectItem(item.expression(), FunctionRegistry.EXTENSION_FUNCTION)
                     : node);
     return Trees.rewrite(
         aliased,
@@ -152,7 +152,7 @@ final class DefinitionPrinter {
     return expression instanceof Expr.Cast cast
         ? isNamedAfterExtensionCall(cast.operand())
         : expression instanceof Expr.FunctionCall call
-            && call.name().name().equals(EXTENSION_FUNCTION);
+            && call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION);
   }
 
   private String printForeignKey(Table table, Constraint.ForeignKey key) {

@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
@@ -10,6 +9,7 @@ import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.SettingDefinition;
 import dev.quorate.sql.settings.SettingDefinitions;
@@ -29,8 +29,12 @@ final class SettingCommands {
   static @Nullable String findRestrictedSetting(Statement statement) {
     return switch (statement) {
       case SessionStatement.SetVariable(String name, List<String> values, _)
-          when SettingDefinitions.needsSuperuser(name) || (isRoleSetting(name) && !values.isEmpty()) -> name;
-      case SessionStatement.Reset(String name) when name != null && SettingDefinitions.needsSuperuser(name) -> name;
+          when SettingDefinitions.needsSuperuser(name)
+              || (isRoleSetting(name) && !values.isEmpty()) ->
+          name;
+      case SessionStatement.Reset(String name)
+          when name != null && SettingDefinitions.needsSuperuser(name) ->
+          name;
       default -> null;
     };
   }
@@ -39,7 +43,9 @@ final class SettingCommands {
     return name.equalsIgnoreCase("role") || name.equalsIgnoreCase("session_authorization");
   }
 
-  /** Plans a {@code statement} that has a {@linkplain #findRestrictedSetting restricted setting}. */
+  /**
+   * Plans a {@code statement} that has a {@linkplain #findRestrictedSetting restricted setting}.
+   */
   static StatementPlan planRestrictedChange(Statement statement) {
     String name = Objects.requireNonNull(findRestrictedSetting(statement));
     return (execution, sink) -> {

@@ -155,7 +155,7 @@ final class StatementCompiler {
           new CopyToPlan(binder, copy.query(), copy.options());
       case SessionStatement.Show _ -> new SuperuserPlan();
       case SessionStatement.SetVariable set -> SettingCommands.planRestrictedChange(set);
-case SessionStatement.Reset reset -> SettingCommands.planRestrictedChange(reset);
+      case SessionStatement.Reset reset -> SettingCommands.planRestrictedChange(reset);
       default ->
           throw new IllegalArgumentException(
               "the engine does not plan a statement of kind " + statement.getKind());

@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
@@ -19,6 +18,7 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.ResolvedFunction;
 import dev.quorate.sql.type.DataType;
@@ -191,7 +191,10 @@ final class FunctionBinder {
   private ResolvedFunction resolveFunction(Expr.FunctionCall call, List<Scalar> arguments) {
     String schema = call.name().schema();
     String name = call.name().name();
-    if (schema != null && !schema.equals("pg_catalog") && !schema.equals("information_schema") && !name.equals(FunctionRegistry.EXTENSION_FUNCTION)) {
+    if (schema != null
+        && !schema.equals("pg_catalog")
+        && !schema.equals("information_schema")
+        && !name.equals(FunctionRegistry.EXTENSION_FUNCTION)) {
       // No other schema has functions, so the qualified name fails with the usual error.
       name = scope.resolver.resolveSchema(schema).name() + "." + name;
     }

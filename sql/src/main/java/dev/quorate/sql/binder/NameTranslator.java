@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
@@ -9,6 +8,7 @@ import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
@@ -42,7 +42,9 @@ public final class NameTranslator {
             switch (node) {
               case TypeName type -> translateType(type);
               case Expr.Cast cast -> translateConstant(cast);
-case Expr.FunctionCall call when call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION) -> Expr.FunctionCall.of(QualifiedName.of(call.name().name()), call.arguments());
+              case Expr.FunctionCall call
+                  when call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION) ->
+                  Expr.FunctionCall.of(QualifiedName.of(call.name().name()), call.arguments());
               default -> node;
             });
   }

@@ -1,7 +1,7 @@
 package dev.quorate.sql.builtin;
 
-import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionContext;
@@ -89,8 +89,11 @@ public final class SessionFunctions implements Extension {
     List<Schema> schemas = context.createResolver().getPathSchemas(includeImplicit);
     List<String> searchPath = context.getSession().getSettings().getEnvironment().searchPath();
     // New tables go to the temporary schema if it is first, even before it exists.
-    if (!searchPath.isEmpty() && TemporaryObjects.isSchemaName(searchPath.getFirst()) && schemas.stream().noneMatch(Schema::isTemporary)) {
-      schemas.add(includeImplicit && !searchPath.contains("pg_catalog") ? 1 : 0, TemporaryObjects.SCHEMA);
+    if (!searchPath.isEmpty()
+        && TemporaryObjects.isSchemaName(searchPath.getFirst())
+        && schemas.stream().noneMatch(Schema::isTemporary)) {
+      schemas.add(
+          includeImplicit && !searchPath.contains("pg_catalog") ? 1 : 0, TemporaryObjects.SCHEMA);
     }
     return schemas.stream().map(Schema::name).toList();
   }

@@ -60,11 +60,17 @@ public final class Catalog {
     systemRelations.forEach(relation -> maps.index(relation, true));
     for (CatalogObject object :
         List.of(
-            new Role(BOOTSTRAP_ROLE_OID, BOOTSTRAP_ROLE_NAME, true, true, true, null, List.of()),
             new Role(
-                READ_ALL_DATA_ROLE_OID, "pg_read_all_data", false, false, false, null, List.of()),
-            new Role(
-                WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data", false, false, false, null, List.of()),
+                BOOTSTRAP_ROLE_OID,
+                BOOTSTRAP_ROLE_NAME,
+                true,
+                true,
+                true,
+                null,
+                List.of(),
+                List.of()),
+            Role.createGroup(READ_ALL_DATA_ROLE_OID, "pg_read_all_data"),
+            Role.createGroup(WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data"),
             new DatabaseDefinition(
                 DATABASE_OID, Identifiers.DATABASE_NAME, Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
             new Schema(PG_CATALOG_OID, "pg_catalog", usable),
@@ -310,6 +316,7 @@ public final class Catalog {
   public boolean isSubjectToRowSecurity(Role role, Acl acl) {
     return acl.rowSecurity().contains(Acl.RowSecurity.ENABLED)
         && !role.superuser()
+        && !role.attributes().contains(Role.Attribute.BYPASSRLS)
         && (acl.rowSecurity().contains(Acl.RowSecurity.FORCED) || !isMember(role, acl.ownerOid()));
   }
 

@@ -1,5 +1,8 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +20,21 @@ public record Role(
     boolean canLogin,
     boolean canCreateRole,
     @Nullable String passwordVerifier,
-    List<Integer> memberOf)
+    List<Integer> memberOf,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Attribute> attributes)
     implements CatalogObject {
+  /** An attribute of cluster version 4. The first two permit only what does not exist here. */
+  public enum Attribute {
+    CREATEDB,
+    REPLICATION,
+    BYPASSRLS
+  }
+
+  /** Returns a role with no attribute, password or membership. */
+  public static Role createGroup(int oid, String name) {
+    return new Role(oid, name, false, false, false, null, List.of(), List.of());
+  }
 
   /**
    * Marks a bootstrap role whose password was removed, for which null means the configured one. It

@@ -43,12 +43,12 @@ final class ConstraintDdl {
 
   static void add(DdlContext context, Table table, TableConstraint constraint) {
     if (constraint instanceof TableConstraint.Key key && key.primary()) {
-requireNoPrimaryKey(table);
-}
-if (constraint.name() != null) {
-// A key first creates an index of that name.
+      requireNoPrimaryKey(table);
+    }
+    if (constraint.name() != null) {
+      // A key first creates an index of that name.
       if (constraint instanceof TableConstraint.Key key && key.existingIndex() == null) {
-context.checkRelationNameIsFree(table.schemaOid(), constraint.name(), false);
+        context.checkRelationNameIsFree(table.schemaOid(), constraint.name(), false);
       }
       checkNewName(table, constraint.name());
     }
@@ -98,7 +98,7 @@ context.checkRelationNameIsFree(table.schemaOid(), constraint.name(), false);
     if (isDeferrable && (definition.primary() || definition.existingIndex() != null)) {
       throw SqlException.unsupported("a deferrable primary key or constraint USING INDEX");
     }
-    
+
     Index index =
         definition.existingIndex() == null
             ? defineIndex(context, table, definition)

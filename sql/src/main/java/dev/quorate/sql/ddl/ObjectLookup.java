@@ -28,16 +28,17 @@ final class ObjectLookup {
   static @Nullable CatalogObject findOwned(
       DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
     CatalogObject object = find(context, kind, name, ifExists, getMissingState(kind));
-requireControl(context, object);
+    requireControl(context, object);
     return object;
   }
 
   /** Is {@link #findOwned}, except that the owner of a schema may drop every object in it. */
   static @Nullable CatalogObject findDroppable(
       DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
-    SqlState missingState = kind == ObjectKind.INDEX ? SqlState.UNDEFINED_OBJECT : getMissingState(kind);
-CatalogObject object = find(context, kind, name, ifExists, missingState);
-Schema schema = findSchemaOf(context, object);
+    SqlState missingState =
+        kind == ObjectKind.INDEX ? SqlState.UNDEFINED_OBJECT : getMissingState(kind);
+    CatalogObject object = find(context, kind, name, ifExists, missingState);
+    Schema schema = findSchemaOf(context, object);
     if (schema == null
         || schema.isSystem()
         || !context.getCatalog().isMember(context.getCurrentRole(), schema.acl().ownerOid())) {
@@ -68,7 +69,12 @@ Schema schema = findSchemaOf(context, object);
     }
   }
 
-  private static @Nullable CatalogObject find(DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists, SqlState missingState) {
+  private static @Nullable CatalogObject find(
+      DdlContext context,
+      ObjectKind kind,
+      QualifiedName name,
+      boolean ifExists,
+      SqlState missingState) {
     Catalog catalog = context.getCatalog();
     NameResolver resolver = context.createResolver();
     String kindName = kind.name().toLowerCase(Locale.ROOT);
@@ -88,8 +94,7 @@ Schema schema = findSchemaOf(context, object);
         resolver.resolveSchema(name.schema());
       }
       context.skipOrThrow(
-          ifExists,
-          new SqlException(missingState, kindName + " \"" + name + "\" does not exist"));
+          ifExists, new SqlException(missingState, kindName + " \"" + name + "\" does not exist"));
     } else if (object instanceof Relation relation
         && !NameResolver.getKindName(relation).equals(kindName)) {
       throw new SqlException(

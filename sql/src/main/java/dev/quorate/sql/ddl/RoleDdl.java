@@ -5,11 +5,15 @@ import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Roles and their memberships. */
@@ -17,9 +21,7 @@ final class RoleDdl {
   private RoleDdl() {}
 
   static void create(DdlContext context, DdlStatement.CreateRole statement) {
-    Role role =
-        new Role(
-            context.editor.allocateId(), statement.name(), false, false, false, null, List.of());
+    Role role = Role.createGroup(context.editor.allocateId(), statement.name());
     requireAdministrator(context, role);
     checkNewName(context, role.name());
     applyOptions(context, role, statement.options());
@@ -54,7 +56,8 @@ final class RoleDdl {
             role.canLogin(),
             role.canCreateRole(),
             role.passwordVerifier(),
-            role.memberOf()));
+            role.memberOf(),
+            role.attributes()));
   }
 
   static void drop(DdlContext context, Role role) {
@@ -114,6 +117,7 @@ final class RoleDdl {
     boolean canLogin = old.canLogin();
     boolean canCreateRole = old.canCreateRole();
     String verifier = old.passwordVerifier();
+    Set<Role.Attribute> attributes = new TreeSet<>(old.attributes());
     for (Option option : options) {
       context.checkInterrupt();
       switch (option.name()) {
@@ -127,13 +131,20 @@ final class RoleDdl {
         case "valid_until" ->
             requireDefault(option.getText().equalsIgnoreCase("infinity"), "VALID UNTIL");
         case "admin" -> throw SqlException.unsupported("ADMIN OPTION");
-        // CREATEDB, REPLICATION and BYPASSRLS permit only what does not exist here.
+        case "createdb", "replication", "bypassrls" -> applyAttribute(context, option, attributes);
         default -> {}
       }
     }
     Role role =
         new Role(
-            old.oid(), old.name(), isSuperuser, canLogin, canCreateRole, verifier, old.memberOf());
+            old.oid(),
+            old.name(),
+            isSuperuser,
+            canLogin,
+            canCreateRole,
+            verifier,
+            old.memberOf(),
+            List.copyOf(attributes));
     if (isSuperuser && !old.superuser()) {
       requireAdministrator(context, role);
     }
@@ -150,6 +161,19 @@ final class RoleDdl {
             joins ? context.resolveRole(name) : current,
             joins ? current : context.resolveRole(name),
             true);
+      }
+    }
+  }
+
+  private static void applyAttribute(
+      DdlContext context, Option option, Set<Role.Attribute> attributes) {
+    Role.Attribute attribute = Role.Attribute.valueOf(option.name().toUpperCase(Locale.ROOT));
+    boolean isChanged =
+        option.getBoolean() ? attributes.add(attribute) : attributes.remove(attribute);
+    if (isChanged) {
+      context.getCatalog().requireClusterVersion(ClusterVersion.V4, attribute.name());
+      if (attribute != Role.Attribute.CREATEDB) {
+        context.createExecutionContext().requireSuperuser("change the attribute " + attribute);
       }
     }
   }
@@ -181,7 +205,8 @@ final class RoleDdl {
             member.canLogin(),
             member.canCreateRole(),
             member.passwordVerifier(),
-            List.copyOf(memberOf)));
+            List.copyOf(memberOf),
+            member.attributes()));
   }
 
   private static void requireRemovable(DdlContext context, Role role) {

@@ -15,7 +15,6 @@ import dev.quorate.sql.settings.Settings;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 
 /** SET and RESET in ALTER ROLE and ALTER DATABASE, with the privileges of PostgreSQL 15. */
 final class SettingDdl {

@@ -1,11 +1,11 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.MergedColumnReferences;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.List;
@@ -19,7 +19,8 @@ final class ViewMigration {
     ExecutionContext after = context.createExecutionContext();
     for (ViewDefinition view : before.getCatalog().list(ViewDefinition.class)) {
       ViewDefinition migrated =
-          NullIfMigration.rewriteIfValid(view, _ -> migrateView(keepWholeRows(view), before, after));
+          NullIfMigration.rewriteIfValid(
+              view, _ -> migrateView(keepWholeRows(view), before, after));
       if (!migrated.equals(view)) {
         context.editor.put(migrated);
       }
@@ -41,9 +42,16 @@ final class ViewMigration {
   /** {@code t.*} in VALUES was the whole row, as it still is in COALESCE. */
   private static ViewDefinition keepWholeRows(ViewDefinition view) {
     Query query = Parser.parseQuery(view.query());
-    Query rewritten = Trees.rewrite(query, node -> node instanceof Query.Values values
-        ? new Query.Values(values.rows().stream().map(row -> row.stream().map(ViewMigration::encloseStar).toList()).toList())
-        : node);
+    Query rewritten =
+        Trees.rewrite(
+            query,
+            node ->
+                node instanceof Query.Values values
+                    ? new Query.Values(
+                        values.rows().stream()
+                            .map(row -> row.stream().map(ViewMigration::encloseStar).toList())
+                            .toList())
+                    : node);
     return rewritten.equals(query) ? view : view.withQuery(SqlPrinter.print(rewritten));
   }
 

@@ -1,8 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.expression.Parameter;
-import dev.quorate.sql.function.Volatility;
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
@@ -25,9 +22,12 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Implications;
+import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -165,19 +165,26 @@ final class InsertPlanner {
 
   /**
    * As in PostgreSQL, a single row of VALUES is evaluated in the order of the table's columns. The
-   * row of any other source is evaluated as it is written, before the defaults. Constants come first, so that an invalid one draws no sequence value.
+   * row of any other source is evaluated as it is written, before the defaults. Constants come
+   * first, so that an invalid one draws no sequence value.
    */
   private int[] getEvaluationOrder(@Nullable Query query, List<Scalar[]> rows) {
     boolean hasSource =
         query != null
             && !(query.body() instanceof Query.Values values && values.rows().size() == 1);
     IntStream written =
-        hasSource ? targetPositions.stream().mapToInt(Integer::intValue) : IntStream.range(0, rows.getFirst().length).filter(index -> isConstant(rows.getFirst()[index])).map(targetPositions::get);
+        hasSource
+            ? targetPositions.stream().mapToInt(Integer::intValue)
+            : IntStream.range(0, rows.getFirst().length)
+                .filter(index -> isConstant(rows.getFirst()[index]))
+                .map(targetPositions::get);
     return IntStream.concat(written, IntStream.range(0, defaults.length)).distinct().toArray();
   }
 
   private static boolean isConstant(Scalar value) {
-    return !Scalars.anyMatch(value, node -> node.getOwnVolatility() != Volatility.IMMUTABLE && !(node instanceof Parameter));
+    return !Scalars.anyMatch(
+        value,
+        node -> node.getOwnVolatility() != Volatility.IMMUTABLE && !(node instanceof Parameter));
   }
 
   /** Binds the statement of a MERGE action, and returns a value for every column. */

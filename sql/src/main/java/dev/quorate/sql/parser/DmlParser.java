@@ -244,7 +244,7 @@ final class DmlParser {
     List<Expr> subscripts = new ArrayList<>();
     while (tokens.accept("[")) {
       tokens.refuse(":", "assignment to an array slice");
-subscripts.add(ExpressionParser.parseExpression(tokens));
+      subscripts.add(ExpressionParser.parseExpression(tokens));
       tokens.refuse(":", "assignment to an array slice");
       tokens.expect("]");
     }

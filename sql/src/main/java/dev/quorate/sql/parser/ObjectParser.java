@@ -60,7 +60,7 @@ final class ObjectParser {
 
   private static final Set<String> BUILT_IN_EXTENSIONS = Set.of("pg_stat_statements", "uuid-ossp");
 
-private ObjectParser() {}
+  private ObjectParser() {}
 
   static DdlStatement parseReindex(TokenStream tokens) {
     tokens.expect("reindex");

@@ -1,12 +1,12 @@
 package dev.quorate.sql.runtime;
 
-import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.settings.RoleReference;
+import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.settings.Settings;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class SecurityContext {
   private final ExecutionContext context;
   private final SessionState session;
-
-  
 
   /** The role that {@link #checkedSettings} name. A nested statement can change the settings. */
   private @Nullable Role callerRole;
@@ -93,9 +91,7 @@ public final class SecurityContext {
       throw SettingDefinitions.createPermissionError(name);
     }
     if (context.findAssumedRole() != null
-        && (name.equalsIgnoreCase("role")
-            || name.equalsIgnoreCase("session_authorization")
-            )) {
+        && (name.equalsIgnoreCase("role") || name.equalsIgnoreCase("session_authorization"))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "cannot set parameter \"" + name + "\" as the owner of a table");

@@ -1,7 +1,7 @@
 package dev.quorate.sql.settings;
 
-import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.Resources;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +33,13 @@ public final class SettingDefinitions {
           "standard_conforming_strings",
           "TimeZone");
 
-  private static final Set<String> SUPERUSER_NAMES = Set.of("deadlock_timeout", "lc_messages", "log_min_duration_statement", "log_statement", "session_replication_role");
+  private static final Set<String> SUPERUSER_NAMES =
+      Set.of(
+          "deadlock_timeout",
+          "lc_messages",
+          "log_min_duration_statement",
+          "log_statement",
+          "session_replication_role");
 
   private static final Set<String> UNSUPPORTED_NAMES =
       Resources.readWords(SettingDefinitions.class, "unsupported.txt");
@@ -66,7 +72,8 @@ public final class SettingDefinitions {
   }
 
   public static SqlException createPermissionError(String name) {
-    return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + "\"");
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + "\"");
   }
 
   /** Returns every setting, in name order. */

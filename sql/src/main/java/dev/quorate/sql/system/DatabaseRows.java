@@ -19,6 +19,7 @@ import dev.quorate.sql.type.ZoneAbbreviations;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.Locale;
 
 /** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
 final class DatabaseRows {
@@ -93,6 +94,9 @@ final class DatabaseRows {
           .set("rolcreaterole", role.canCreateRole())
           .set("rolcanlogin", role.canLogin())
           .set("rolpassword", role.findPasswordVerifier());
+      for (Role.Attribute attribute : role.attributes()) {
+        rows.set("rol" + attribute.name().toLowerCase(Locale.ROOT), true);
+      }
     }
   }
 
@@ -175,7 +179,11 @@ final class DatabaseRows {
           .set("setting", unit.convertValue(name, value))
           .set("unit", unit.getSymbol())
           .set("vartype", definition.valueType())
-          .set("context", definition.normalizer() == null ? "internal" : SettingDefinitions.needsSuperuser(definition.name()) ? "superuser" : "user")
+          .set(
+              "context",
+              definition.normalizer() == null
+                  ? "internal"
+                  : SettingDefinitions.needsSuperuser(definition.name()) ? "superuser" : "user")
           .set("source", definition.defaultValue().equals(value) ? "default" : "session")
           .set("boot_val", unit.convertValue(name, definition.defaultValue()))
           .set(

@@ -1,6 +1,5 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
@@ -14,6 +13,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;

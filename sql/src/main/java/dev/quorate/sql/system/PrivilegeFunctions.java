@@ -144,9 +144,7 @@ final class PrivilegeFunctions {
         call.arguments()[0] instanceof String name
             ? name.equals("public") ? null : resolveRole(call.getCatalog(), name)
             : call.findObject(Role.class);
-    return role != null
-        ? role
-        : new Role(Acl.PUBLIC, "public", false, false, false, null, List.of());
+    return role != null ? role : Role.createGroup(Acl.PUBLIC, "public");
   }
 
   private static @Nullable Relation findRelation(ExecutionContext context, Object nameOrOid) {

@@ -1,12 +1,12 @@
 package dev.quorate.sql.ddl;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.quorate.sql.settings.LoginSettings;
-import dev.quorate.sql.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.settings.LoginSettings;
 import dev.quorate.sql.settings.SessionSettings;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -57,12 +57,14 @@ class RoleDdlTest extends DatabaseTest {
     session.execute("CREATE USER clerk");
 
     assertThat(logInWithoutLogging("quorate").current().get("log_statement")).isEqualTo("none");
-    assertThatThrownBy(() -> logInWithoutLogging("clerk")).hasMessage("permission denied to set parameter \"Log_Statement\"");
+    assertThatThrownBy(() -> logInWithoutLogging("clerk"))
+        .hasMessage("permission denied to set parameter \"Log_Statement\"");
   }
 
   private SessionSettings logInWithoutLogging(String user) {
     Catalog catalog = readCatalog();
-    return LoginSettings.create(catalog, catalog.findRole(user), Map.of(), Map.of("Log_Statement", "none"), _ -> {});
+    return LoginSettings.create(
+        catalog, catalog.findRole(user), Map.of(), Map.of("Log_Statement", "none"), _ -> {});
   }
 
   @Test
@@ -80,7 +82,8 @@ class RoleDdlTest extends DatabaseTest {
           .isEqualTo("42501");
       assertThat(loader.getSqlState(orphan)).isEqualTo("23503");
 
-      // A node of an earlier release does not check a startup parameter, and the plan is already cached.
+      // A node of an earlier release does not check a startup parameter, and the plan is already
+      // cached.
       loader
           .getState()
           .setSessionSettings(

@@ -53,10 +53,11 @@ class Version4MigrationTest {
   @Test
   void starInTheValuesOfAnOldViewStaysTheWholeRow() {
     String query = "SELECT v.column1::text FROM a, LATERAL (VALUES (%s)) v";
-    assertThat(session.getSqlState("CREATE VIEW whole AS " + query.formatted("a.*"))).isEqualTo("0A000");
+    assertThat(session.getSqlState("CREATE VIEW whole AS " + query.formatted("a.*")))
+        .isEqualTo("0A000");
     session.execute("CREATE VIEW whole AS " + query.formatted("a"));
     int oid = Integer.parseInt(session.query("SELECT 'whole'::regclass::oid").getFirst());
-CatalogRecords.replaceText(database, oid, "VALUES (a)", "VALUES (a.*)");
+    CatalogRecords.replaceText(database, oid, "VALUES (a)", "VALUES (a.*)");
     assertThat(session.query("TABLE whole")).containsExactly("(2,abc)");
 
     database.raiseClusterVersion();

@@ -1,6 +1,6 @@
 # In a failover, a waiter can get a lock before its holder's replay
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), once, as part of [another bug](write-after-lock-wait-misses-commit.md). The simulator reproduces it.
 
@@ -14,5 +14,13 @@ The holder then commits. The history is still strictly serializable.
 | Grant no lock until every node has replayed its transactions | A slow node would stop all writes, beyond the three seconds |
 | Fail a replay if another transaction has had one of its locks | Most open transactions on hot rows would get 40001, although the promise is a replay unless a reply would differ |
 | Replicate locks | Each lock would wait for a log sync |
+| Check the granted locks in `LockStamps` | It has no modes, and its 524,288 slots are overwritten within seconds under load. Stamping rollbacks and table locks would cost every transaction |
 
-**Test.** `LockFenceTest.readAfterARollbackInAFailoverSeesTheCommit` is expected to fail.
+**Fix.** A replay gets 40001 if a lock *that a coordinator had granted* has since been held in a conflicting mode. Deferred writes, the default on hot rows, held none and still replay.
+`LockHistory` records releases only after a term starts or a channel is lost, until its 8 MB table is full. A replay that it cannot answer fails.
+A coordinator that revokes locks logs that under `ReservedKeys.LOCK_REVOCATION`, since its successor would otherwise assume that they had lasted to the end of the term.
+
+**Limits.** The check needs cluster version 4. A successor knows only what was logged, so it misses a conflicting holder of the previous term in two cases that each need a lost channel
+and then a crash: that holder committed nothing and the crash came within one log sync of the revocation; or the transaction's `COMMIT` or replay had failed, that reply was lost, and the replay now succeeds.
+
+**Test.** `ReplayExclusionTest`, `LockHistoryTest`, and `LockFenceTest.holderDoesNotCommitAfterItsWaiterHasHadTheLockInAFailover`, which now accepts the holder's 40001.

@@ -62,4 +62,16 @@ public interface CoordinatedTransaction extends Transaction {
 
   /** Lets the memory budget shed the transaction. It must precede the first statement. */
   void setMemoryConsumer(MemoryConsumer consumer);
+
+  /**
+   * Precedes a rollback that the session does not know of, and may answer with a replay. {@code
+   * startMicros} is the transaction's start time. It is thread-safe, and needs cluster version 4.
+   */
+  void recordLockRevocation(long startMicros);
+
+  /**
+   * In a replay that has just taken the locks that it lost in {@code grantingTerm}, returns true
+   * only if no other transaction has held one of them in a conflicting mode meanwhile.
+   */
+  boolean isExclusionIntact(long startMicros, long grantingTerm);
 }

@@ -147,6 +147,13 @@ public final class LocalBackend implements Backend {
         });
   }
 
+  /** See {@link CoordinatedTransaction#recordLockRevocation}. */
+  public void recordLockRevocation() {
+    if (transaction instanceof CoordinatedTransaction open) {
+      open.recordLockRevocation(session.getTransactionTimestamp());
+    }
+  }
+
   /** Starts a read-write transaction on this node's replica. A rollback request ends it. */
   public LocalTransaction beginLocalTransaction() {
     LocalTransaction local = services.database().beginLocal();

@@ -93,6 +93,10 @@ final class Replayer {
   private CompletableFuture<Reply> runRemainingSteps() {
     for (; stepIndex < replay.answered().size(); stepIndex++) {
       CompletableFuture<Reply> pending = runAnsweredStep(replay.answered().get(stepIndex));
+      Request.GrantedSteps granted = replay.grantedSteps();
+      if (granted != null && stepIndex == granted.stepCount() - 1) {
+        pending = pending.thenApply(reply -> checkExclusion(reply, granted.term()));
+      }
       if (!pending.isDone() || pending.resultNow().error() != null) {
         return pending.thenCompose(this::continueAfter);
       }
@@ -101,6 +105,13 @@ final class Replayer {
     return last == null
         ? completedFuture(createConfirmation())
         : runLastStep(hasLostInsertionRace ? last.withLostLock() : last);
+  }
+
+  private Reply checkExclusion(Reply reply, long grantingTerm) {
+    return reply.error() != null
+            || transaction.isExclusionIntact(session.getTransactionTimestamp(), grantingTerm)
+        ? reply
+        : Reply.createFailure(Status.FAILED, Reply.LOST_LOCK_ERROR);
   }
 
   private CompletableFuture<Reply> continueAfter(Reply reply) {

@@ -42,6 +42,14 @@ public record Reply(
               "could not serialize access: a concurrent transaction changed the result of an earlier statement")
           .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
 
+  /** Says that a replay would break the mutual exclusion of a lock. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // Likewise.
+  public static final SqlException LOST_LOCK_ERROR =
+      new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the transaction lost its locks with its coordinator, and another transaction may have held them since")
+          .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
+
   /** The tag of a statement that reached its row limit; the client gets PortalSuspended. */
   public static final String SUSPENDED_TAG = "SUSPENDED";
 

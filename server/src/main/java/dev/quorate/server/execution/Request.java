@@ -29,10 +29,15 @@ public sealed interface Request {
    * reply is {@link Reply.Status#ABORTED}.
    *
    * @param transactionId the transaction's ID, which this request assigns if it is the first
+   * @param grantedSteps null unless a lost transaction had run some of {@code answered}
    * @param last the step whose reply is this request's. If there is none, or the reply is the
    *     expected one, the reply has {@link Reply.Confirmation}.
    */
-  record Replay(long transactionId, List<ReplayStep> answered, @Nullable ReplayStep last)
+  record Replay(
+      long transactionId,
+      List<ReplayStep> answered,
+      @Nullable GrantedSteps grantedSteps,
+      @Nullable ReplayStep last)
       implements Request {
     @Override
     public boolean mayCommit() {
@@ -46,6 +51,12 @@ public sealed interface Request {
    */
   record AllocateSequenceValues(
       LocalTransaction.SequenceDemand demand, long term, long schemaVersion) implements Request {}
+
+  /**
+   * The first {@code stepCount} answered steps of a {@link Replay}, whose locks the coordinator of
+   * {@code term} had granted. The replay fails if one has had a conflicting holder since.
+   */
+  record GrantedSteps(int stepCount, long term) {}
 
   /** Analyzes a statement without running it; the reply has its {@link Reply.Analysis}. */
   record Describe(StatementSource source) implements Request {}

@@ -135,6 +135,10 @@ final class ForwardedSession {
     backend.interrupt(reason);
   }
 
+  void recordLockRevocation() {
+    backend.recordLockRevocation();
+  }
+
   void close() {
     isClosed = true;
     backend.close();

@@ -83,6 +83,9 @@ final class ForwardingServer extends FrameChannel {
   @Override
   void handleClose() {
     router.removeServer(this);
+    if (router.supportsExclusionCheck()) {
+      sessions.values().forEach(ForwardedSession::recordLockRevocation);
+    }
     List<ForwardedSession> orphans = List.copyOf(sessions.values());
     sessions.clear();
     orphans.forEach(ForwardedSession::close);

@@ -11,6 +11,10 @@ import java.util.List;
 
 /** Encodes the requests of local execution. */
 final class ReplayCodec {
+  // The flags of a replay. The second needs cluster version 4.
+  private static final int HAS_LAST_STEP = 1;
+  private static final int HAS_GRANTED_STEPS = 2;
+
   // The flags of a step.
   private static final int HAS_OWN_SETTINGS = 1;
   private static final int HAS_ACCESS_LOG = 2;
@@ -25,7 +29,12 @@ final class ReplayCodec {
     for (ReplayStep step : replay.answered()) {
       writeStep(output, step, state);
     }
-    output.writeBoolean(replay.last() != null);
+    Request.GrantedSteps granted = replay.grantedSteps();
+    output.writeByte(
+        (replay.last() == null ? 0 : HAS_LAST_STEP) | (granted == null ? 0 : HAS_GRANTED_STEPS));
+    if (granted != null) {
+      output.writeInt(granted.stepCount()).writeLong(granted.term());
+    }
     if (replay.last() != null) {
       writeStep(output, replay.last(), state);
     }
@@ -37,8 +46,14 @@ final class ReplayCodec {
     for (int count = input.readInt(); count > 0; count--) {
       answered.add(readStep(input, state));
     }
+    int flags = input.readByte();
     return new Request.Replay(
-        transactionId, answered, input.readBoolean() ? readStep(input, state) : null);
+        transactionId,
+        answered,
+        (flags & HAS_GRANTED_STEPS) != 0
+            ? new Request.GrantedSteps(input.readInt(), input.readLong())
+            : null,
+        (flags & HAS_LAST_STEP) != 0 ? readStep(input, state) : null);
   }
 
   static void writeDraw(ByteBuf output, Request.AllocateSequenceValues draw) {

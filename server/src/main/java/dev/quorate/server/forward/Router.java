@@ -134,6 +134,11 @@ public final class Router implements Routes {
   }
 
   @Override
+  public boolean supportsExclusionCheck() {
+    return node.getClusterVersion().isAtLeast(ClusterVersion.V4);
+  }
+
+  @Override
   public boolean isReplicaLagging() {
     return services.database().isLagging() || node.isDiskStalled();
   }

@@ -1,6 +1,7 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,9 @@ public interface Routes {
 
   /** Returns whether every member understands {@link Request.Execute#PAUSE_AT_ROW_LIMIT}. */
   boolean supportsPause();
+
+  /** Returns whether every member understands {@link Request.GrantedSteps}. */
+  boolean supportsExclusionCheck();
 
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();

@@ -324,7 +324,7 @@ final class CoordinatorLink {
         call.scope == Scope.RECORD && record.hasUnsentSteps() ? record.getUnsentSteps() : List.of();
     Request request =
         needsReplay(call)
-            ? new Request.Replay(transactionId, answered, call.step)
+            ? new Request.Replay(transactionId, answered, record.getGrantedSteps(), call.step)
             : requireNonNull(call.step).request();
     Route target = requireNonNull(route, "route");
     CompletableFuture<Reply> pending = getBackend().submit(request);
@@ -366,6 +366,7 @@ final class CoordinatorLink {
     } else if (isFirst
         && requireNonNull(reply.error()).getState().getCode().startsWith("40")
         && !FailoverBacklog.isRefusal(reply.error())
+        && !Objects.equals(reply.error().getMessage(), Reply.LOST_LOCK_ERROR.getMessage())
         && call.conflictCount++ < MAX_CONFLICT_RETRY_COUNT) {
       // A deadlock or a conflict within this one request, whose locks no client has relied on.
       return recover(call, reply);
@@ -409,6 +410,9 @@ final class CoordinatorLink {
       return aborted
           .thenCompose(_ -> awaitRouteIfIsolated())
           .thenApply(_ -> commitsInSteps ? createPartialBuildReply() : failure);
+    }
+    if (route != null && routes.supportsExclusionCheck()) {
+      record.markSentAsGranted(route.getTerm());
     }
     state = State.UNOPENED;
     transactionId = 0;

@@ -187,7 +187,10 @@ final class LocalExecution {
   /** Runs a request that {@link #tryAdmitRequest} has accepted. */
   CompletableFuture<Result> run(Request request) {
     ReplayStep step = ReplayStep.of(request, session);
-    if (!link.getRecord().hasRoomFor(step) || link.isOpenOnStalledNode()) {
+    // A transaction that has lost its locks takes them again before others have had them.
+    if (!link.getRecord().hasRoomFor(step)
+        || link.isOpenOnStalledNode()
+        || link.hasLostTransaction()) {
       return completedFuture(new HandedOver(step));
     }
     if (request == Step.CREATE_SAVEPOINT) {

@@ -11,6 +11,7 @@ import dev.quorate.transaction.MemoryUse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answered requests of one transaction, in order. The coordinator's transaction has run a
@@ -27,6 +28,7 @@ final class ReplayRecord {
       MemoryBudget.PROCESS.createReservation(MemoryUse.SPILLABLE, null);
   private final List<ReplayStep> steps = new ArrayList<>();
   private int sentCount;
+  private Request.@Nullable GrantedSteps grantedSteps;
   private long sizeBytes;
   private int savepointCount;
   private boolean isReplayable = true;
@@ -117,7 +119,20 @@ final class ReplayRecord {
     return List.copyOf(steps.subList(sentCount, steps.size()));
   }
 
+  /** Precedes {@link #markAllUnsent}, if the coordinator of {@code term} ran the sent steps. */
+  void markSentAsGranted(long term) {
+    if (sentCount > 0) {
+      grantedSteps = new Request.GrantedSteps(sentCount, term);
+    }
+  }
+
+  /** Returns the unsent steps whose locks a lost transaction held, or null. */
+  Request.@Nullable GrantedSteps getGrantedSteps() {
+    return grantedSteps;
+  }
+
   void markAllSent() {
+    grantedSteps = null;
     sentCount = steps.size();
     hasDeferredRowLocks = false;
   }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session that has had a lock sees the commit of its previous holder, on any replica. */
 class LockFenceTest extends ScriptedClusterTest {
@@ -151,10 +150,7 @@ class LockFenceTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A successor grants a lock before the replay of its previous holder",
-      withExceptions = AssertionError.class)
-  void readAfterARollbackInAFailoverSeesTheCommit() {
+  void holderDoesNotCommitAfterItsWaiterHasHadTheLockInAFailover() {
     ClientConnection holder = connect(2);
     ClientConnection session = connect(FOLLOWER);
     createTables(holder);
@@ -169,8 +165,8 @@ class LockFenceTest extends ScriptedClusterTest {
     cluster.loop.runFor(REQUEST_MICROS);
     electSuccessor(false);
 
-    assertThat(holder.awaitLastReply(commit)).contains("C(COMMIT)");
-    assertThat(session.awaitLastReply(read)).contains("D(1) C(SELECT 1)");
+    assertThat(List.of(holder.awaitLastReply(commit), session.awaitLastReply(read)))
+        .isIn(List.of("C(COMMIT)", "D(1) C(SELECT 1)"), List.of("E(40001)", "C(SELECT 0)"));
   }
 
   @ParameterizedTest

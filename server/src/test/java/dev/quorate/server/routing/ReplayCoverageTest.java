@@ -59,6 +59,7 @@ class ReplayCoverageTest extends ScriptedClusterTest {
 
   @Test
   void tableLockIsTakenAgainAndOrdersSequenceValues() {
+    allowReplayAfterOtherLockHolders();
     session.query("BEGIN; LOCK TABLE item; INSERT INTO item (writer) VALUES ('second')");
     failOver(true);
     queryInOtherSession("INSERT INTO item (writer) VALUES ('first')");

@@ -104,6 +104,7 @@ class SequenceOrderTest extends ScriptedClusterTest {
   @CsvSource({"false, C(COMMIT)", "true, E(40001)"})
   void secondFailoverFailsAnInsertOnlyIfItsKeyHadALaterHolder(
       boolean hasLaterHolder, String expectedReply) {
+    allowReplayAfterOtherLockHolders();
     other.query(INSERT_KEY + DELETE_KEY);
     session.query("SET quorate.local_execution = off");
     session.query("BEGIN; " + INSERT_KEY + APPEND_SECOND + " RETURNING id");
@@ -159,6 +160,7 @@ class SequenceOrderTest extends ScriptedClusterTest {
 
   @Test
   void valueFollowsTheLockOfAViewInAFailover() {
+    allowReplayAfterOtherLockHolders();
     session.query("CREATE VIEW locked_stream AS TABLE stream FOR UPDATE");
     session.query("BEGIN; TABLE locked_stream; " + APPEND_SECOND);
     failOver(true);

@@ -31,6 +31,7 @@ class SequenceRewindTest extends ScriptedClusterTest {
     session.query("SET quorate.local_execution = " + mode);
     session.query("BEGIN; " + INSERT);
     if (failsBefore) {
+      allowReplayAfterOtherLockHolders();
       failOver(true);
     }
     queryInOtherSession(REPAIR + "; " + INSERT);

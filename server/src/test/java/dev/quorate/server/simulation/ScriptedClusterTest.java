@@ -1,5 +1,6 @@
 package dev.quorate.server.simulation;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -52,5 +53,10 @@ public abstract class ScriptedClusterTest {
         cluster.getNode(3 - cluster.getCoordinatorNode().id),
         keepsTail ? cluster.getTermLog().getTailLength() : 0);
     cluster.announceTerm();
+  }
+
+  /** From version 4 on, a replay fails if one of its granted locks may have had another holder. */
+  protected final void allowReplayAfterOtherLockHolders() {
+    cluster.version = ClusterVersion.V3;
   }
 }

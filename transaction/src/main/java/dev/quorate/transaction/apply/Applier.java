@@ -65,6 +65,7 @@ public final class Applier {
   private AppliedSnapshot snapshot;
   private long lastLsn;
   private long lastTerm;
+  private long previousTerm;
   private long configurationLsn;
   private byte[] configuration;
   private long schemaVersion;
@@ -89,6 +90,11 @@ public final class Applier {
   /** Returns the result of the last {@link #write}. The caller owns the reference to its rows. */
   public AppliedSnapshot getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the term of the event before the last opening event that was added, or 0. */
+  public long getPreviousTerm() {
+    return previousTerm;
   }
 
   public DeletionStamps getDeletionStamps() {
@@ -127,6 +133,7 @@ public final class Applier {
         }
       }
       case OPENING -> {
+        previousTerm = lastTerm;
         buffers.clear();
         unstagedCost = 0;
         commitCount = 0;

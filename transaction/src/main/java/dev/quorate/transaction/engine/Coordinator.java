@@ -12,6 +12,7 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.Transaction;
@@ -64,6 +65,7 @@ public final class Coordinator implements AutoCloseable {
   final Sequences sequences;
   final FencedIds fencedIds = new FencedIds();
   final LockStamps lockStamps;
+  final LostLocks lostLocks;
 
   /** Only workers take it, since encoding one event can take tens of milliseconds. */
   final Object bulkLogMutex = new Object();
@@ -91,6 +93,7 @@ public final class Coordinator implements AutoCloseable {
       RowStore store,
       AppliedSnapshot applied,
       DeletionStamps deletions,
+      long previousTerm,
       MemoryLimits limits) {
     this.log = log;
     this.commitClock = commitClock;
@@ -101,6 +104,13 @@ public final class Coordinator implements AutoCloseable {
     rows = new RowTable(() -> transactions.values().stream().map(transaction -> transaction.locks));
     history = new History(applied, rows, limits);
     sequences = new Sequences(history, change -> commitInternal(Payload.COMMIT, List.of(change)));
+    lostLocks =
+        new LostLocks(
+            term,
+            previousTerm,
+            applied.rows().get(ReservedKeys.LOCK_REVOCATION),
+            rows.lockHistory,
+            change -> commitInternal(Payload.COMMIT, List.of(change)));
   }
 
   public long getTerm() {

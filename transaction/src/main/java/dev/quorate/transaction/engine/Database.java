@@ -175,7 +175,14 @@ public final class Database implements AutoCloseable {
     }
     closeCoordinator();
     coordinator =
-        new Coordinator(log, commitClock, store, snapshot, applier.getDeletionStamps(), limits);
+        new Coordinator(
+            log,
+            commitClock,
+            store,
+            snapshot,
+            applier.getDeletionStamps(),
+            applier.getPreviousTerm(),
+            limits);
     return coordinator;
   }
 

@@ -224,6 +224,16 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
+  public void recordLockRevocation(long startMicros) {
+    coordinator.lostLocks.recordRevocation(locks, startMicros);
+  }
+
+  @Override
+  public boolean isExclusionIntact(long startMicros, long grantingTerm) {
+    return coordinator.lostLocks.isExclusionIntact(locks, startMicros, grantingTerm);
+  }
+
+  @Override
   public void expectCommit() {
     statements.expectCommit();
   }

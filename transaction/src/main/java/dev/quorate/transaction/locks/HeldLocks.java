@@ -74,6 +74,19 @@ public final class HeldLocks {
     entries.forEach(entry -> action.accept(entry.key));
   }
 
+  /** See {@link LockOwner#mayHaveOtherHolderAfter}. */
+  boolean mayHaveOtherHolderAfter(int epoch) {
+    for (Lock entry : entries) {
+      synchronized (entry) {
+        int modes = entry.getHeldModes(owner);
+        if (modes != 0 && table.lockHistory.mayHaveConflictAfter(entry.key, modes, epoch)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   public Position getPosition() {
     return new Position(entries.size(), upgrades.size());
   }
@@ -115,19 +128,25 @@ public final class HeldLocks {
    * Restores the row locks of {@code position}, and passes each weakened key to {@code onReleased}.
    */
   public void rollBackTo(Position position, Consumer<Key> onReleased) {
+    Consumer<Lock> releaseListener =
+        entry -> {
+          table.recordRelease(entry, owner);
+          onReleased.accept(entry.key);
+        };
     while (upgrades.size() > position.upgradeCount()) {
       Upgrade upgrade = upgrades.removeLast();
       if (isRowLock(upgrade.entry())) {
-        onReleased.accept(upgrade.entry().key);
+        releaseListener.accept(upgrade.entry());
         table.downgrade(upgrade.entry(), owner, upgrade.previousModes());
       }
     }
-    releaseRowLocks(position.lockCount(), _ -> true, onReleased);
+    releaseRowLocks(position.lockCount(), _ -> true, releaseListener);
     statementStart = getPosition();
   }
 
   void releaseAll() {
     for (Lock entry : entries) {
+      table.recordRelease(entry, owner);
       table.release(entry, owner);
     }
     entries.clear();
@@ -143,12 +162,12 @@ public final class HeldLocks {
     neededModes.put(entry, modes);
   }
 
-  private void releaseRowLocks(int firstIndex, Predicate<Lock> filter, Consumer<Key> onReleased) {
+  private void releaseRowLocks(int firstIndex, Predicate<Lock> filter, Consumer<Lock> onReleased) {
     List<Lock> later = entries.subList(firstIndex, entries.size());
     List<Lock> kept = new ArrayList<>();
     for (Lock entry : later) {
       if (isRowLock(entry) && filter.test(entry)) {
-        onReleased.accept(entry.key);
+        onReleased.accept(entry);
         table.release(entry, owner);
         memory.add(-getHeapSize(entry));
       } else {

@@ -14,7 +14,7 @@ public final class LockGroup {
   /** The request that a member is waiting for. Deadlock detection reads it from other threads. */
   volatile Lock.@Nullable Request request;
 
-  final int processId;
+  public final int processId;
   private final LongConsumer waitListener;
   private long waitStartNanos;
 

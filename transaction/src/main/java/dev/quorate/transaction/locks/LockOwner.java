@@ -43,6 +43,9 @@ public final class LockOwner {
 
   final long transactionId;
 
+  /** The epoch of {@link #markLost}. Its locks do not count as held in later ones. */
+  volatile int lastHeldEpoch = Integer.MAX_VALUE;
+
   private final LockTable<?> table;
   private final StatementControl control;
   private final MemoryAccount memory;
@@ -362,6 +365,22 @@ public final class LockOwner {
     acquire(key, LockModes.FAIR_SHARE);
   }
 
+  /** Precedes a release that the client has not asked for, and returns the epoch that it ends. */
+  public int markLost() {
+    int epoch = table.lockHistory.endEpoch();
+    lastHeldEpoch = epoch;
+    return epoch;
+  }
+
+  /** Returns false only if none of its locks was held in a conflicting mode after {@code epoch}. */
+  public boolean mayHaveOtherHolderAfter(int epoch) {
+    return held.mayHaveOtherHolderAfter(epoch)
+        || Arrays.stream(writtenTableIds, 0, writtenTableCount)
+            .anyMatch(tableId ->
+                table.lockHistory.mayHaveConflictAfter(
+                    getTableKey(tableId), LockModes.INTENT_WRITE, epoch));
+  }
+
   /** Returns whether {@link #releaseAll} has begun. */
   boolean isReleased() {
     return isReleased;
@@ -374,6 +393,10 @@ public final class LockOwner {
     held.releaseAll();
     List<Lock> moved;
     synchronized (this) {
+      for (int index = 0; index < writtenTableCount && table.lockHistory.isRecording(); index++) {
+        table.lockHistory.recordRelease(
+            getTableKey(writtenTableIds[index]), LockModes.INTENT_WRITE, lastHeldEpoch);
+      }
       writtenTableCount = 0;
       moved = movedEntries;
     }

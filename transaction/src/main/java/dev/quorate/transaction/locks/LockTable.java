@@ -44,6 +44,8 @@ public abstract class LockTable<E extends Lock> {
 
   final RangeClaims claims = new RangeClaims();
 
+  public final LockHistory lockHistory = new LockHistory();
+
   private final ConcurrentHashMap<Key, E> entries = new ConcurrentHashMap<>(1 << 15);
 
   /** Serializes detection, so that a cycle has one victim. Taken before any entry's monitor. */
@@ -100,6 +102,17 @@ public abstract class LockTable<E extends Lock> {
           entry.grant(owner, mode);
           return entry;
         }
+      }
+    }
+  }
+
+  /**
+   * Precedes the release or downgrade of a lock on which the client of {@code owner} has relied.
+   */
+  void recordRelease(Lock entry, LockOwner owner) {
+    if (lockHistory.isRecording()) {
+      synchronized (entry) {
+        lockHistory.recordRelease(entry.key, entry.getHeldModes(owner), owner.lastHeldEpoch);
       }
     }
   }

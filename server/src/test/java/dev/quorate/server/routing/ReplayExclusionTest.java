@@ -1,0 +1,95 @@
+package dev.quorate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.simulation.ClientConnection;
+import dev.quorate.server.simulation.ScriptedClusterTest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replay fails if a lock that its transaction had been granted has had a conflicting holder. */
+class ReplayExclusionTest extends ScriptedClusterTest {
+  private ClientConnection holder;
+
+  @BeforeEach
+  void createTables() {
+    holder = connect(FOLLOWER);
+    holder.query("CREATE TABLE item (id int PRIMARY KEY, total int); CREATE TABLE event (id int)");
+    holder.query("INSERT INTO item VALUES (1, 0), (2, 0)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT FROM item WHERE id = 1 FOR UPDATE | SELECT FROM item FOR KEY SHARE | E(40001)
+          SELECT FROM item WHERE id = 1 FOR UPDATE | SELECT FROM item WHERE id = 2 FOR UPDATE | C(COMMIT)
+          SELECT FROM item FOR SHARE | BEGIN; SAVEPOINT s; DELETE FROM item; ROLLBACK TO s; END | E(40001)
+          SELECT FROM item FOR SHARE | SELECT FROM item FOR SHARE | C(COMMIT)
+          SELECT FROM item FOR KEY SHARE | UPDATE item SET total = total + 1 | C(COMMIT)
+          UPDATE item SET total = 1 WHERE id = 1 RETURNING id | UPDATE item SET total = 2 | E(40001)
+          UPDATE item SET total = 1 WHERE id = 1 RETURNING id | BEGIN; LOCK item IN SHARE MODE; END | E(40001)
+          LOCK item IN SHARE MODE | UPDATE item SET total = 2 | E(40001)
+          LOCK item IN SHARE MODE | BEGIN; LOCK item IN SHARE MODE; END | C(COMMIT)
+          """)
+  void replayFailsOnlyAfterAConflictingHolder(
+      String lockSql, String otherSql, String expectedReply) {
+    for (String mode : List.of("off", "always")) {
+      holder.query("SET quorate.local_execution = " + mode);
+      for (Runnable fault : List.<Runnable>of(() -> failOver(true), this::closeChannels)) {
+        assertThat(holder.query("BEGIN; " + lockSql)).doesNotContain("E(");
+        fault.run();
+        assertThat(queryInOtherSession(otherSql)).doesNotContain("E(");
+        assertThat(holder.query("INSERT INTO event VALUES (1); COMMIT"))
+            .as(mode)
+            .isEqualTo(expectedReply);
+        holder.query("ROLLBACK");
+      }
+    }
+    cluster.assertIdle();
+  }
+
+  @Test
+  void deferredWriteIsReplayedAfterAnotherHolder() {
+    holder.query("SET quorate.local_execution = always");
+    holder.query("BEGIN; SELECT FROM item WHERE id = 2 FOR UPDATE");
+    holder.query("UPDATE item SET total = total + 1 WHERE id = 1");
+    failOver(true);
+    queryInOtherSession("UPDATE item SET total = total + 1 WHERE id = 1");
+    assertThat(holder.query("COMMIT; SELECT total FROM item WHERE id = 1")).startsWith("D(2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayFailsIfAnEarlierCoordinatorKnewTheOtherHolder(boolean losesOnlyChannel) {
+    holder.query("BEGIN; SELECT FROM item FOR UPDATE; INSERT INTO event VALUES (1)");
+    if (losesOnlyChannel) {
+      closeChannels();
+    } else {
+      failOver(true);
+    }
+    queryInOtherSession("UPDATE item SET total = 1");
+    failOver(true);
+    assertThat(holder.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void transactionIsReplayedAfterEachOfSeveralLosses() {
+    holder.query("SET quorate.local_execution = off; BEGIN; SELECT FROM item FOR UPDATE");
+    for (Runnable fault :
+        List.<Runnable>of(
+            () -> failOver(true), () -> failOver(true), this::closeChannels, this::closeChannels)) {
+      fault.run();
+      assertThat(holder.query("SELECT FROM item")).isEqualTo("D() D() C(SELECT 2)");
+    }
+  }
+
+  private void closeChannels() {
+    List.copyOf(cluster.connections).forEach(connection -> connection.serverEnd.closeNow());
+  }
+}

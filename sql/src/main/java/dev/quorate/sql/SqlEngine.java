@@ -393,6 +393,7 @@ public final class SqlEngine {
    */
   public void finishTransaction(SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
+    transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     DeferredChecks.checkAll(context);
     if (hasCommitActions(session) && transaction.hasEffects()) {
       TemporaryDdl.runCommitActions(context, catalogStore);

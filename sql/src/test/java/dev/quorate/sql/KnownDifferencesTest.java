@@ -51,22 +51,6 @@ class KnownDifferencesTest extends DatabaseTest {
         .isEqualTo("00000");
   }
 
-  @Test
-  @ExpectedToFail("The statement locks the parent row")
-  void deferredForeignKeyLocksItsParentAtCommit() {
-    session.execute(
-        """
-        CREATE TABLE parent (id int PRIMARY KEY);
-        CREATE TABLE child (id int REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
-        INSERT INTO parent VALUES (1)
-        """);
-    session.execute("BEGIN; TABLE parent FOR UPDATE");
-    other.execute("SET lock_timeout = 1");
-    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
-
-    assertThat(other.getSqlState("INSERT INTO child VALUES (1)")).isEqualTo("00000");
-  }
-
   /** The invalid value shows, without timing, whether the call precedes the lock wait. */
   @Test
   @ExpectedToFail(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The constraint checks that wait for the commit of a session's transaction.
  *
  * <p>A check tests the data as it is then. It is removed only if the write that left it is undone,
- * or a rewrite checks all rows.
+ * a rewrite checks all rows, or SET CONSTRAINTS has run a foreign key's check.
  */
 public final class DeferredChecks implements SessionState.Resource {
   /**
@@ -112,10 +112,13 @@ public final class DeferredChecks implements SessionState.Resource {
                 + "\" has pending constraint checks");
       }
     }
-    ConstraintId id = new ConstraintId(table.oid(), constraint.oid());
-    List<PendingCheck> discarded = pending.remove(id);
-    if (discarded != null) {
-      session.addUndoAction(() -> pending.put(id, discarded));
+    getInstance(session).removeChecks(session, new ConstraintId(table.oid(), constraint.oid()));
+  }
+
+  private void removeChecks(SessionState session, ConstraintId id) {
+    List<PendingCheck> removed = checksByConstraint.remove(id);
+    if (removed != null) {
+      session.addUndoAction(() -> checksByConstraint.put(id, removed));
     }
   }
 
@@ -173,17 +176,23 @@ public final class DeferredChecks implements SessionState.Resource {
   }
 
   private void check(ExecutionContext context, boolean includesDeferred) {
-    checksByConstraint.forEach((id, checks) -> {
-      Table table = context.getCatalog().find(Table.class, id.tableOid());
-      if (table != null) {
-        for (Constraint constraint : table.constraints()) {
-          if (constraint.oid() == id.constraintOid()
-              && (includesDeferred || !isDeferred(context.getSession(), table, constraint))) {
-            runChecks(context, table, constraint, checks);
+    new LinkedHashMap<>(checksByConstraint)
+        .forEach((id, checks) -> {
+          Table table = context.getCatalog().find(Table.class, id.tableOid());
+          if (table != null) {
+            for (Constraint constraint : table.constraints()) {
+              if (constraint.oid() == id.constraintOid()
+                  && (includesDeferred || !isDeferred(context.getSession(), table, constraint))) {
+                runChecks(context, table, constraint, checks);
+                // Every child row leaves a check, so each SET CONSTRAINTS must run only the new
+                // ones.
+                if (!includesDeferred && constraint instanceof Constraint.ForeignKey) {
+                  removeChecks(context.getSession(), id);
+                }
+              }
+            }
           }
-        }
-      }
-    });
+        });
   }
 
   private static void runChecks(

@@ -40,6 +40,12 @@ import org.jspecify.annotations.Nullable;
  * of the statement, or a {@link PendingCheck} if the constraint is deferred.
  */
 final class ForeignKeyEnforcer {
+  /**
+   * Past this part of its size limit, a transaction locks existing parents at once, and defers only
+   * the checks of missing ones. A check for every row would reduce the size of a load that fits.
+   */
+  private static final double MAX_DEFERRAL_SIZE_FRACTION = 0.05;
+
   /** A parent's key that is gone; {@code newParentRow} is null if the row was deleted. */
   private record Removal(
       ForeignKeyEnforcer enforcer, Reference reference, Object @Nullable [] newParentRow)
@@ -97,11 +103,23 @@ final class ForeignKeyEnforcer {
     Reference reference = mapping.fromChildRow(context, child.row());
     if (reference == null) {
       mapping.checkNulls(context, child.row());
-    } else if (!lockParent(context, reference)) {
+      return;
+    }
+    // A deferred check locks the parent row when it runs. Until then, the table lock keeps the
+    // definition of the parent, which the values of the check depend on.
+    boolean isDeferred =
+        DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint);
+    boolean waitsForCommit =
+        isDeferred
+            && context.getSession().isInTransactionBlock()
+            && context.getTransaction().getUsedSizeFraction() < MAX_DEFERRAL_SIZE_FRACTION;
+    if (waitsForCommit) {
+      context.getTransaction().lockTable(mapping.parent.oid(), TableLockMode.WRITE);
+    }
+    if (waitsForCommit || !lockParent(context, reference)) {
       ChildRow row = mapping.constraint.validated() ? null : new ChildRow(child.key(), null);
       addCheck(context, reference, new PendingCheck(reference.values(), true, row));
-    } else if (context.repeatsParentChecks()
-        && !DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
+    } else if (context.repeatsParentChecks() && !isDeferred) {
       context
           .getAfterEvents()
           .addEndAction(

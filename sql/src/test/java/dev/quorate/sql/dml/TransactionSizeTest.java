@@ -37,6 +37,28 @@ class TransactionSizeTest extends DatabaseTest {
   }
 
   @Test
+  void deferredForeignKeyBarelyReducesTheRowsThatFit() {
+    session.execute("INSERT INTO document VALUES (1)");
+
+    assertThat(countChildrenThatFit("INITIALLY DEFERRED"))
+        .isGreaterThan(countChildrenThatFit("NOT DEFERRABLE") * 97 / 100);
+  }
+
+  private int countChildrenThatFit(String timing) {
+    session.execute(
+        "CREATE TABLE page (document_id int REFERENCES document " + timing + "); BEGIN");
+    int rowCount = 0;
+    String sqlState;
+    do {
+      sqlState = session.getSqlState("INSERT INTO page SELECT 1 FROM generate_series(1, 100)");
+      rowCount += 100;
+    } while (sqlState.equals("00000"));
+    assertThat(sqlState).isIn("53200", "54000");
+    session.execute("ROLLBACK; DROP TABLE page");
+    return rowCount;
+  }
+
+  @Test
   void sizeThatAnEarlierReleaseDocumentedCommits() {
     int rowCount = insertWideRows(140_000_000);
 

@@ -20,7 +20,7 @@ enum SqlKind {
   CONTROL,
   /** May commit, or leave state in the session that a new connection would lack. */
   SESSION,
-  /** Is {@link #SESSION}, and that state includes a cursor. */
+  /** May commit, and leaves a cursor in the session that a new connection would lack. */
   HOLDABLE_CURSOR;
 
   private static final Pattern FIRST_WORDS = Pattern.compile("[\\s(]*+(\\w*+)\\s*+(\\w*+)");

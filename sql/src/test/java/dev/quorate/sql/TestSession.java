@@ -117,7 +117,9 @@ public final class TestSession implements AutoCloseable {
     return copyIn(script, new byte[0]);
   }
 
-  /** Is {@link #execute}, with {@code data} as the input of COPY. */
+  /**
+   * Executes {@code script} with {@code data} as the input of COPY, and returns the last result.
+   */
   public Result copyIn(String script, byte[] data) {
     Result result = new Result();
     for (SqlStatement statement : database.getEngine().parse(script)) {

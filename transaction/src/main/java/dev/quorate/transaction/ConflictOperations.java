@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ConflictOperations extends KeyReader, KeyWriter, StatementOperations {
   /**
-   * Is {@link #lockAndReread} for the target of a statement, rather than for a constraint. At READ
-   * COMMITTED, it follows the row and not the key: it returns null and keeps no lock if the row was
-   * deleted or has moved to another key.
+   * Locks a statement's target row, which it read as {@code snapshotValue}, and returns the newest
+   * value. At READ COMMITTED, it follows the row and not the key: it returns null and keeps no lock
+   * if the row was deleted or has moved to another key.
    */
   default byte @Nullable [] lockTarget(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
@@ -21,7 +21,8 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
-   * Is {@link #lockTarget} that at READ COMMITTED also follows the row to another key.
+   * Locks a statement's target row and returns its newest version, or null if it is gone. At READ
+   * COMMITTED it follows the row to another key.
    *
    * @param mayLock is asked before each lock; the row is skipped if it refuses the key
    */
@@ -36,8 +37,8 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
-   * Is {@link #tryLock} for the snapshot's row of {@code key}. At READ COMMITTED, the lock of a
-   * deleted row ends with the statement, unless another request needs it.
+   * Tries to lock the snapshot's row of {@code key} without waiting. At READ COMMITTED, the lock of
+   * a deleted row ends with the statement, unless another request needs it.
    */
   default boolean tryLockRow(byte[] key, LockMode mode) {
     return tryLock(key, mode);
@@ -54,8 +55,8 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
-   * Is {@link #lockTarget} for a key that the statement has not read. At READ COMMITTED, a key that
-   * the snapshot lacks is neither locked nor waited for.
+   * Locks a target row that the statement has not read, and returns its newest value or null. At
+   * READ COMMITTED, a key that the snapshot lacks is neither locked nor waited for.
    */
   default byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
     return getForUpdate(key, mode, revealedMask);
@@ -70,8 +71,9 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
   }
 
   /**
-   * Is {@link #getForUpdate} for a key that a constraint requires. At READ COMMITTED, an insertion
-   * that is not committed is not waited for, and an absent key does not stay locked.
+   * Locks a {@code key} that a constraint requires, and returns its newest value or null. At READ
+   * COMMITTED, an insertion that is not committed is not waited for, and an absent key does not
+   * stay locked.
    */
   default byte @Nullable [] lockIfPresent(byte[] key, LockMode mode) {
     return getForUpdate(key, mode, ColumnMasks.NONE);
@@ -85,19 +87,19 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return get(key, ColumnMasks.NONE);
   }
 
-  /** Is {@link #delete} for a row that the next write stores under another key. */
+  /** Deletes {@code key}. The next write must store the same row under its new key. */
   default void deleteForMove(byte[] key) {
     delete(key);
   }
 
-  /** Is {@link #refreshSnapshot}, except that a READ COMMITTED statement keeps its snapshot. */
+  /** Calls {@link #refreshSnapshot}, unless the statement runs at READ COMMITTED. */
   default void refreshSerializableSnapshot() {
     refreshSnapshot();
   }
 
   /**
-   * Is {@link #refreshSerializableSnapshot}, except that a transaction without writes keeps its
-   * snapshot, instead of failing, if the reads of its earlier statements no longer hold.
+   * Refreshes a SERIALIZABLE snapshot. If the reads of earlier statements no longer hold, a
+   * transaction without writes keeps its snapshot instead of failing.
    */
   default void refreshSnapshotUnlessStaleReader() {
     refreshSerializableSnapshot();

@@ -10,7 +10,7 @@ public interface KeyReader {
   /** Reads {@code key}; a concurrent change to a column in {@code columnMask} is a conflict. */
   byte @Nullable [] get(byte[] key, long columnMask);
 
-  /** Is {@link #get} without recording the read, for SKIP LOCKED. */
+  /** Returns the snapshot's value of {@code key}, or null. The read is not recorded. */
   byte @Nullable [] getWithoutValidation(byte[] key);
 
   /**

@@ -16,8 +16,9 @@ public interface KeyWriter {
   byte @Nullable [] getForUpdate(byte[] key, LockMode mode, long revealedMask);
 
   /**
-   * Is {@link #getForUpdate} for a key whose {@code snapshotValue} the running statement has read,
-   * which saves reading it again. It returns {@code snapshotValue} itself or a newer value.
+   * Locks {@code key} as {@link #getForUpdate} does, and returns {@code snapshotValue} itself or a
+   * newer value. The running statement must have read {@code snapshotValue}, which saves reading it
+   * again.
    */
   byte @Nullable [] lockAndReread(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask);

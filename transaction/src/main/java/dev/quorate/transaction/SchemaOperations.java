@@ -19,7 +19,7 @@ public interface SchemaOperations {
   void lockSchema();
 
   /**
-   * Is {@link #lockSchema} for a statement that cannot be rerun. Its plan stays in use unless a
+   * Takes the schema lock for a statement that cannot be rerun. Its plan stays in use unless a
    * schema change has altered what it has recorded, so it must look up what it is going to change.
    */
   void lockSchemaKeepingPlan();

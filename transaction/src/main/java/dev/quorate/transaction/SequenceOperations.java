@@ -14,9 +14,8 @@ public interface SequenceOperations {
   long nextSequenceValue(long sequenceId, SequenceRange range);
 
   /**
-   * Is {@link #nextSequenceValue} from a block of {@code cacheSize} values that only this session
-   * uses. The block is lost with the term, at {@link #setSequenceState}, and with {@code
-   * discardsCache}.
+   * Returns the next value from a block of {@code cacheSize} values that only this session uses.
+   * The block is lost with the term, at {@link #setSequenceState}, and with {@code discardsCache}.
    */
   long nextCachedSequenceValue(
       long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache);

@@ -30,7 +30,10 @@ public interface TermLog {
    */
   @Nullable CompletableFuture<?> getBackpressure();
 
-  /** Is {@link #getBackpressure} for large transactions, which also yield to a catch-up. */
+  /**
+   * Returns a future that a large transaction must wait for before it appends, or null. It also
+   * covers a replica's catch-up.
+   */
   default @Nullable CompletableFuture<?> getBulkBackpressure() {
     return getBackpressure();
   }

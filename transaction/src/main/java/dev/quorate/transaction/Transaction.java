@@ -71,8 +71,8 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   void rollbackToSavepoint(int savepoint);
 
   /**
-   * Is {@link #rollbackToSavepoint}, on another thread if it has much to undo. The transaction must
-   * not be used until the result has completed.
+   * Rolls back to {@code savepoint}, on another thread if there is much to undo. The transaction
+   * must not be used until the result has completed.
    */
   default CompletableFuture<?> startRollbackToSavepoint(int savepoint) {
     rollbackToSavepoint(savepoint);

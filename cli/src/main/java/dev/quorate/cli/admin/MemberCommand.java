@@ -103,7 +103,8 @@ public final class MemberCommand {
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException, InterruptedException {
     if (oldNodeId == newNodeId) {
-      throw new IllegalArgumentException("the new node needs an ID of its own");
+      throw new IllegalArgumentException(
+          "OLD and NEW must be different node IDs, but both are " + newNodeId);
     }
     NodeStatus status;
     try (AdminConnection connection = cluster.connect()) {
@@ -149,6 +150,11 @@ public final class MemberCommand {
     return status.members().stream()
         .filter(member -> member.nodeId() == nodeId)
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("node " + nodeId + " is not a member"));
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "node %d is not a member; the members are %s"
+                    .formatted(
+                        nodeId,
+                        status.members().stream().map(NodeStatus.Member::nodeId).toList())));
   }
 }

@@ -96,7 +96,7 @@ final class DatabasePair implements AutoCloseable {
     return difference.isEmpty();
   }
 
-  /** Is {@link #compare} for the statement that {@code query} returns in each database. */
+  /** Runs the statement that {@code query} returns in each database, and records any difference. */
   void compareGenerated(String query) {
     String sql = fetchText(quorate, query);
     StatementResult.execute(postgres, fetchText(postgres, query))

@@ -85,7 +85,7 @@ final class ClientInput {
     return peek(0);
   }
 
-  /** Is {@link #peek()} for the message that has {@code index} others before it. */
+  /** Returns the unconsumed message at {@code index}, or null if it has not arrived whole. */
   @Nullable FrontendMessage peek(int index) {
     while (decoded.size() <= headIndex + index) {
       FrontendMessage message = decodeNext();
@@ -111,7 +111,7 @@ final class ClientInput {
     }
   }
 
-  /** Is {@link #peek()} for a session that does nothing until a whole message has arrived. */
+  /** Returns the next message without consuming it, or requests more input and returns null. */
   @Nullable FrontendMessage peekOrResumeReading() {
     FrontendMessage message = peek();
     if (message == null) {

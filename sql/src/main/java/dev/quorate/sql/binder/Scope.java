@@ -61,7 +61,7 @@ public final class Scope {
     return new Scope(statement, resolver, this, new QueryLevel(), List.of(), Clause.FROM);
   }
 
-  /** Is {@link #withTable} for the RETURNING of an INSERT, which also has {@code xmax}. */
+  /** Returns the scope of an INSERT's RETURNING: this one, {@code table} and {@code xmax}. */
   public Scope withInsertedRow(BoundTable table, @Nullable Slot xmax) {
     Scope scope = withTable(table);
     if (xmax != null) {

@@ -118,7 +118,7 @@ public final class Catalog {
     return kind.isInstance(object) ? kind.cast(object) : null;
   }
 
-  /** Is {@link #find} for an OID that this catalog refers to. */
+  /** Returns the object with {@code oid}, which must exist in this catalog. */
   public <T extends CatalogObject> T get(Class<T> kind, int oid) {
     T object = find(kind, oid);
     if (object == null) {

@@ -28,10 +28,10 @@ public final class CatalogReads {
   /** No schema has this name, so it can stand for all of them. */
   private static final String ANY_SCHEMA = "";
 
-  /** Is {@link #ANY_SCHEMA} for a row's other columns, such as its privileges and its row count. */
+  /** A pseudo-schema for a row's other columns, such as its privileges and its row count. */
   private static final String ROW_PROPERTIES = "pg_properties";
 
-  /** Is {@link #ANY_SCHEMA} for one row of {@code pg_namespace}. */
+  /** A pseudo-schema for the rows of {@code pg_namespace}. */
   private static final String SCHEMA_ROW = "pg_namespace";
 
   /** With a schema's name appended, is {@link #ANY_SCHEMA} for one row of {@code pg_class}. */

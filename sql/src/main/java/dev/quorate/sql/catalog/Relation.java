@@ -30,7 +30,7 @@ public interface Relation extends CatalogObject {
     return -1;
   }
 
-  /** Is {@link #findColumn}, but throws 42703 if there is none. */
+  /** Returns the position of the column called {@code name}, or throws 42703. */
   default int resolveColumn(String name) {
     int position = findColumn(name);
     if (position < 0) {

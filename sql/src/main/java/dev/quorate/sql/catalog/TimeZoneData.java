@@ -66,7 +66,10 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
         .toList();
   }
 
-  /** Is {@link #listDifferingIndexes} for the generated columns and the checks of tables. */
+  /**
+   * Returns the tables of {@code catalog} with a generated column or a check for which this data
+   * differs from {@code other}.
+   */
   public List<Table> listDifferingTables(Catalog catalog, TimeZoneData other) {
     return catalog.list(Table.class).stream().filter(table -> differsFor(table, other)).toList();
   }

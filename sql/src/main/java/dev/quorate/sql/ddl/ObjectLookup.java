@@ -32,7 +32,10 @@ final class ObjectLookup {
     return object;
   }
 
-  /** Is {@link #findOwned}, except that the owner of a schema may drop every object in it. */
+  /**
+   * Returns the object {@code name}, or null if it is missing and {@code ifExists} is set. The
+   * current role must own the object or its schema.
+   */
   static @Nullable CatalogObject findDroppable(
       DdlContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {
     SqlState missingState =

@@ -67,8 +67,8 @@ final class StorageBuilder {
   }
 
   /**
-   * Is {@link #rewriteTable} for a {@code newTable} that differs in its keys alone, so that rows
-   * are copied without being encoded again.
+   * Copies the rows of {@code oldTable} without encoding them again. {@code newTable} must differ
+   * only in its keys.
    */
   static void changePrimaryKey(DdlContext context, Table oldTable, Table newTable) {
     if (context.isKnownEmpty(oldTable)) {

@@ -48,7 +48,7 @@ public final class IndexWriter {
   /** Null if the index is {@link IndexState#TRUSTED}. */
   private final @Nullable UntrustedIndex untrusted;
 
-  /** Is {@link #untrusted}, and is also set for an invalid index, whose entries may be stale. */
+  /** Null unless the index is untrusted or invalid, in which case its entries may be stale. */
   private final @Nullable UntrustedIndex duplicateFinder;
 
   private final boolean hasOtherTimeZoneRules;
@@ -176,7 +176,7 @@ public final class IndexWriter {
     return entryCount == 2;
   }
 
-  /** Is {@link #checkDuplicates} for one {@code row}, unless the constraint is deferred. */
+  /** Throws 23505 if {@code row} has a duplicate, or queues the check of a deferred constraint. */
   public void checkOrDeferDuplicate(ExecutionContext context, Object[] row) {
     context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(row));
     checkOrDeferDuplicates(context, List.<Object[]>of(row));
@@ -191,9 +191,9 @@ public final class IndexWriter {
   }
 
   /**
-   * Is {@link #computeEntry} for a row that is already stored. A row whose entry cannot be computed
-   * can precede an invalid index, or come from an earlier release. It has no entry, and {@code
-   * errorHandler} gets the reason.
+   * Returns the entry of a stored {@code row}, or null if it has none. A row whose entry cannot be
+   * computed can precede an invalid index, or come from an earlier release. It has no entry, and
+   * {@code errorHandler} gets the reason.
    */
   public @Nullable Entry computeStoredEntry(
       ExecutionContext context, Object[] row, byte[] locator, Consumer<SqlException> errorHandler) {

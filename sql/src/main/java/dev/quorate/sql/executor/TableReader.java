@@ -26,7 +26,7 @@ public record TableReader(
     return keySlot + 1;
   }
 
-  /** Is {@link #loadRow} for the current row of {@code rows}, and copies only what is read. */
+  /** Loads the current row of {@code rows} into {@code frame}, and copies only what is read. */
   void loadCurrentRow(KeyCursor rows, Object[] frame) {
     if (readsKey) {
       frame[keySlot] = rows.getKey();
@@ -43,7 +43,7 @@ public record TableReader(
     loadRowWithoutReserving(key, value, frame);
   }
 
-  /** Is {@link #loadRow} for a frame that does not outlive the caller. */
+  /** Loads a row without reserving memory, so {@code frame} must not outlive the caller. */
   void loadRowWithoutReserving(byte[] key, byte[] value, Object[] frame) {
     frame[keySlot] = key;
     loadValue(value, frame);

@@ -110,7 +110,10 @@ public final class Scalars {
     return values;
   }
 
-  /** Is {@link Values#reserveRow} for the {@code value} of {@code scalar}, unless it is shared. */
+  /**
+   * Reserves memory for {@code value}, unless {@code scalar} only shares an existing one. Returns
+   * the {@code rowBytes} for the row's next value.
+   */
   public static long reserveRow(long rowBytes, Scalar scalar, @Nullable Object value) {
     return scalar instanceof Slot || scalar instanceof Constant || scalar instanceof Parameter
         ? rowBytes

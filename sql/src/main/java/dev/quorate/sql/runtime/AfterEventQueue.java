@@ -25,7 +25,7 @@ public final class AfterEventQueue {
     endBatches = addToBatch(endBatches, action, item);
   }
 
-  /** Is {@link #addEndAction} for an action that writes nothing, and follows all the others. */
+  /** Schedules {@code action}, which must write nothing, to follow all end actions. */
   public <T> void addFinalAction(EndAction<T> action, T item) {
     finalBatches = addToBatch(finalBatches, action, item);
   }

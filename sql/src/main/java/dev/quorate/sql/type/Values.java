@@ -41,7 +41,7 @@ public final class Values {
     return newRowBytes;
   }
 
-  /** Is {@link #estimateBytes} in a time that does not grow with the number of elements. */
+  /** Estimates the size of {@code value}, in a time that does not grow with its element count. */
   public static long estimateBytesBySampling(@Nullable Object value) {
     return switch (value) {
       case String text -> text.length();

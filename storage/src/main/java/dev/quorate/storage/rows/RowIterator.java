@@ -131,7 +131,7 @@ public final class RowIterator implements AutoCloseable {
     };
   }
 
-  /** Is {@link #findRow}, and records the range that it crossed if that was costly. */
+  /** Moves to the next row, if any, and records the range that it crossed if that was costly. */
   private boolean findRowAndReport(byte @Nullable [] previousKey) {
     timedStepCount++;
     openedSegmentCount = 0;

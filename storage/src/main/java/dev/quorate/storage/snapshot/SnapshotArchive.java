@@ -66,7 +66,10 @@ public final class SnapshotArchive {
     moveToArchive(directory, target, listener, false);
   }
 
-  /** Is {@link #moveToArchive}, with a mark if {@code excludesOlderReaders}. */
+  /**
+   * Writes and deletes the files in {@code directory}. With {@code excludesOlderReaders}, releases
+   * before cluster version 3 refuse the archive.
+   */
   public static void moveToArchive(
       Path directory, OutputStream target, ProgressListener listener, boolean excludesOlderReaders)
       throws IOException {

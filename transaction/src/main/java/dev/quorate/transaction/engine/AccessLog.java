@@ -33,11 +33,11 @@ final class AccessLog {
     LOCK_WRITTEN,
     WRITE,
     /**
-     * Is {@link #READ} of an earlier statement's write. No snapshot vouches for the value: that
-     * statement may write other keys on the coordinator.
+     * Reads an earlier statement's write. No snapshot vouches for the value: that statement may
+     * write other keys on the coordinator.
      */
     READ_BUFFERED,
-    /** Is {@link #LOCK} of an earlier statement's write; likewise. */
+    /** Locks an earlier statement's write, for whose value no snapshot vouches either. */
     LOCK_BUFFERED
   }
 

@@ -147,7 +147,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
     return readLocked(current, entry, snapshotValue, mode, revealedMask);
   }
 
-  /** Is {@link #get} for a key that had {@code knownValue} at {@code knownLsn} of this term. */
+  /** Reads {@code key}, which had {@code knownValue} at {@code knownLsn} of this term. */
   byte @Nullable [] repeatRead(
       byte[] key, long columnMask, byte @Nullable [] knownValue, long knownLsn) {
     Key hashedKey = new Key(key);
@@ -158,7 +158,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
     return knownValue;
   }
 
-  /** Is {@link #getForUpdate} for a key as in {@link #repeatRead}. */
+  /**
+   * Locks {@code key}, which had {@code knownValue} at {@code knownLsn} of this term, and returns
+   * its newest value.
+   */
   byte @Nullable [] repeatLock(
       byte[] key, LockMode mode, long revealedMask, byte @Nullable [] knownValue, long knownLsn) {
     Snapshot current = getStatements().startOperation();

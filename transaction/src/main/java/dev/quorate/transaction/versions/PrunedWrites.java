@@ -40,7 +40,7 @@ final class PrunedWrites {
     }
   }
 
-  /** Is {@link #recordCommit} for the commits up to {@code last}, as if they wrote every table. */
+  /** Records the commits up to {@code last} as if they wrote every table. */
   void skipCommits(Commit last) {
     skippedSequence = last.sequence;
     if (!alterationSequences.isEmpty()) {

@@ -352,7 +352,9 @@ public final class Snapshot {
     }
   }
 
-  /** Is {@link #getNewest} that leaves the position where it is, and needs no lock. */
+  /**
+   * Returns the newest committed value of {@code key}. It needs no lock, and keeps the position.
+   */
   public byte @Nullable [] peekNewest(
       byte[] key, @Nullable RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
     Version version = entry == null ? null : entry.findCommitted(history.getLast());
@@ -403,7 +405,7 @@ public final class Snapshot {
     stale |= position.schemaVersion != oldSchemaVersion;
   }
 
-  /** Is {@link #advance}, but a schema change matters only if it altered a table that was used. */
+  /** Moves to the newest commit. A schema change conflicts only if it altered a table in use. */
   public void advancePastSchemaChanges() {
     if (!tryAdvancePastSchemaChanges()) {
       throw createSerializationFailure();
@@ -422,7 +424,7 @@ public final class Snapshot {
     return true;
   }
 
-  /** Is {@link #advancePastSchemaChanges}, after which the attempt counts as planned there. */
+  /** Advances past schema changes, after which the attempt counts as planned on the new schema. */
   public void adoptNewestSchema() {
     advancePastSchemaChanges();
     attemptSchemaVersion = position.schemaVersion;

@@ -47,7 +47,10 @@ public final class View extends ReferenceCounted {
     return count <= frozen.size() ? frozen.subList(0, (int) count) : null;
   }
 
-  /** Is {@link #getCommitsUpTo}, but may omit commits that write no key in {@code range}. */
+  /**
+   * Returns the commits after {@link #base} up to {@code snapshot}, or null if any is gone. It may
+   * omit those that write no key in {@code range}.
+   */
   @Nullable List<Commit> findWritersUpTo(Commit snapshot, KeyWords.Range range) {
     List<Commit> commits = new ArrayList<>();
     for (Commit commit = base; commit.sequence < snapshot.sequence; ) {

@@ -1,8 +1,8 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import java.util.List;
@@ -13,9 +13,8 @@ import java.util.Set;
  *
  * @param expiryTimestamp when to plan again, because the tables may have grown since
  * @param readIds the tables and other parts of the catalog that it uses; see {@code CatalogReads}
+ * @param effects all that it may do, also through views, defaults and foreign-key actions
  * @param hasScans whether it can read many rows, so that a custom plan may be better
- * @param needsCoordinator whether it reads a sequence, whose exact position no replica has, or a
- *     view that locks rows or calls a function that writes
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
  * @param sizeBytes what planning allocated, which bounds what the plan retains
@@ -27,9 +26,9 @@ record CompiledStatement(
     long expiryTimestamp,
     long[] readIds,
     Set<Integer> tableOids,
-    List<Query> viewQueries,
+    PlanEffects effects,
+    RowEffects rowEffects,
     boolean hasScans,
-    boolean needsCoordinator,
     boolean dependsOnConstants,
     List<TypedLiteral> sessionLiterals,
     LengthPredictor lengthPredictor,

@@ -1,8 +1,6 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.TransactionStatement;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
@@ -13,6 +11,8 @@ import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DeferredChecks;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
@@ -40,7 +40,6 @@ import dev.quorate.transaction.WouldBlockException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,11 +75,9 @@ public final class SqlEngine {
       List<Extension> extensions) {
     FunctionRegistry.Builder functions = FunctionRegistry.createBuilder();
     WindowFunction.register(functions);
-    Set<String> writingFunctionNames = new HashSet<>();
     List<Relation> relations = new ArrayList<>();
     for (Extension extension : BuiltInExtensions.prependTo(extensions)) {
       extension.defineFunctions(functions);
-      writingFunctionNames.addAll(extension.getWritingFunctionNames());
       relations.addAll(extension.getRelations());
     }
     environment =
@@ -92,7 +89,7 @@ public final class SqlEngine {
             context -> readNewestCatalog(context, readerFactory),
             new UnindexedRowScans());
     catalogStore = new CatalogStore(relations);
-    classifier = new StatementClassifier(writingFunctionNames, environment.functions());
+    classifier = new StatementClassifier(environment.functions());
   }
 
   /** Parses the text of a simple query into zero or more statements without parameters. */
@@ -234,31 +231,23 @@ public final class SqlEngine {
   /** Returns whether {@code statement} is a query whose execution has no effect but its rows. */
   public boolean isPureQuery(
       SqlStatement statement, SessionState session, Transaction transaction) {
-    return statement.getSyntaxTree() instanceof Query query
-        && statement.getKind() == StatementKind.READ
-        && classifier.isPure(query)
-        && getPlan(statement, createContext(session, transaction)).viewQueries().stream()
-            .allMatch(view -> !isWriting(view) && classifier.isPure(view));
+    if (!statement.isQueryWithoutWrites()) {
+      return false;
+    }
+    PlanEffects effects = findEffects(statement, session, transaction);
+    return !effects.needsCoordinator() && !effects.contains(Effect.CALLS_VOLATILE_FUNCTION);
+  }
+
+  /** Returns the effects of the plan of {@code statement}. */
+  public PlanEffects findEffects(
+      SqlStatement statement, SessionState session, Transaction transaction) {
+    return getPlan(statement, createContext(session, transaction)).effects();
   }
 
   /** Finds the effects of the rows of {@code query}, those in its views included. */
   public RowEffects findRowEffects(
       SqlStatement query, SessionState session, Transaction transaction) {
-    CompiledStatement compiled = getPlan(query, createContext(session, transaction));
-    if (compiled.needsCoordinator()
-        && compiled.viewQueries().stream()
-            .anyMatch(view -> SqlStatement.countRowEffectCalls(view) > 0)) {
-      return RowEffects.ANYWHERE;
-    }
-    if (!query.hasEffectsForEachRow()) {
-      return RowEffects.NONE;
-    }
-    boolean locksRows =
-        !Trees.findAll(List.of(query.getSyntaxTree(), compiled.viewQueries()), Query.Locking.class)
-            .isEmpty();
-    return query.hasEffectsOnlyInOutputs() && !locksRows
-        ? RowEffects.IN_OUTPUTS
-        : RowEffects.ANYWHERE;
+    return getPlan(query, createContext(session, transaction)).rowEffects();
   }
 
   /**
@@ -339,7 +328,9 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
-    if (compiled.needsCoordinator()
+    session.addPlanEffects(compiled.effects());
+    if (compiled.effects().needsCoordinator()
+        && statement.getKind() == StatementKind.READ
         && !session.isReadOnly()
         && !(transaction instanceof LocalTransaction)) {
       // The session moves the statement to the coordinator, which it can only before any output.
@@ -400,8 +391,8 @@ public final class SqlEngine {
     }
   }
 
-  boolean isWriting(Query query) {
-    return classifier.classify(query) == StatementKind.WRITE;
+  StatementClassifier getClassifier() {
+    return classifier;
   }
 
   /**
@@ -478,7 +469,7 @@ public final class SqlEngine {
             Parser.parseScript(sql).stream()
                 .map(parsed ->
                     new SqlStatement(
-                        parsed, classifier.classify(parsed.statement()), typeOids.clone()))
+                        parsed, classifier.findEffects(parsed.statement()), typeOids.clone()))
                 .toList());
   }
 }

@@ -1,24 +1,22 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.ast.DataStatement;
-import dev.quorate.sql.ast.DdlStatement;
-import dev.quorate.sql.ast.Expr;
-import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.ReplaceableLiterals;
 import dev.quorate.sql.parser.StatementNormalizer;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.Settings;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +26,9 @@ public final class SqlStatement {
   private static final int MAX_PLAN_COUNT = 16;
 
   private static final CompiledStatement[] NO_PLANS = {};
-  private static final Pattern ROW_EFFECT_CALL =
-      Pattern.compile("(?i)\\b(nextval|setval|pg_(try_)?advisory_\\w+)\"?\\s*\\(");
-  private static final Pattern IRREVERSIBLE_CALL =
-      Pattern.compile("(?i)\\b(setval|pg_cancel_backend|pg_terminate_backend)\"?\\s*\\(");
 
   private final ParsedStatement parsed;
+  private final PlanEffects syntacticEffects;
   private final StatementKind kind;
   private final int[] declaredTypeOids;
 
@@ -46,14 +41,16 @@ public final class SqlStatement {
   /** Computed on first use, since only a {@link LiteralTemplate} needs it. */
   private volatile @Nullable BitSet replaceableLiterals;
 
-  private @Nullable LockDeferral lockDeferral;
+  private final LockDeferral lockDeferral;
 
   /** 0 until its first use. */
   private volatile long queryId;
 
-  SqlStatement(ParsedStatement parsed, StatementKind kind, int[] declaredTypeOids) {
+  SqlStatement(ParsedStatement parsed, PlanEffects syntacticEffects, int[] declaredTypeOids) {
     this.parsed = parsed;
-    this.kind = kind;
+    this.syntacticEffects = syntacticEffects;
+    kind = StatementClassifier.findKind(parsed.statement(), syntacticEffects);
+    lockDeferral = new LockDeferral(syntacticEffects);
     this.declaredTypeOids = declaredTypeOids;
   }
 
@@ -75,13 +72,16 @@ public final class SqlStatement {
     return getSyntaxTree() instanceof DataStatement;
   }
 
+  /**
+   * Returns the effects that follow from the syntax tree and the built-in functions, and so are the
+   * same on every node. A plan's effects include them; see {@link SessionState#getPlanEffects}.
+   */
+  public PlanEffects getSyntacticEffects() {
+    return syntacticEffects;
+  }
+
   public LockDeferral getLockDeferral() {
-    LockDeferral deferral = lockDeferral;
-    if (deferral == null) {
-      deferral = new LockDeferral(getSyntaxTree(), kind);
-      lockDeferral = deferral;
-    }
-    return deferral;
+    return lockDeferral;
   }
 
   /** See {@link StatementNormalizer#computeQueryId}. */
@@ -105,72 +105,10 @@ public final class SqlStatement {
     };
   }
 
-  /**
-   * Returns whether this is a query that names no table or view, so that any snapshot serves it.
-   */
-  public boolean isQueryWithoutTables() {
-    return getSyntaxTree() instanceof Query query
-        && Trees.findAll(query, FromItem.Relation.class).isEmpty()
-        && !getLockDeferral().hasNestedWrite();
-  }
-
-  /** Returns false for a query that leaves no row lock or transaction-level advisory lock. */
-  public boolean mayTakeTransactionLock() {
-    return !isQueryWithoutTables()
-        || mayCallRowWritingFunction()
-        || Trees.findAll(getSyntaxTree(), Expr.FunctionCall.class).stream()
-            .anyMatch(call -> call.name().name().contains("advisory_xact_lock"));
-  }
-
-  public boolean mayChangeSchema() {
-    return getSyntaxTree() instanceof DdlStatement
-        || getSyntaxTree() instanceof UtilityStatement.Do;
-  }
-
-  /**
-   * Returns whether the text calls a function whose effect no rollback undoes. It searches the text
-   * instead of the tree, which lacks the statements of a DO block.
-   */
-  public boolean mayHaveIrreversibleEffect() {
-    return IRREVERSIBLE_CALL.matcher(getText()).find();
-  }
-
   /** Returns whether this is a query without a data-modifying WITH. */
   public boolean isQueryWithoutWrites() {
     return getSyntaxTree() instanceof Query
-        && (kind == StatementKind.READ || !getLockDeferral().hasNestedWrite());
-  }
-
-  /**
-   * Returns whether the text may call a function that writes rows, as none of PostgreSQL's does.
-   */
-  public boolean mayCallRowWritingFunction() {
-    return Trees.findAll(getSyntaxTree(), Expr.FunctionCall.class).stream()
-        .anyMatch(call -> call.name().name().startsWith("quorate_"));
-  }
-
-  /**
-   * Returns whether this is a query whose text may draw a value or take an advisory lock for each
-   * row.
-   */
-  boolean hasEffectsForEachRow() {
-    return kind == StatementKind.WRITE
-        && getSyntaxTree() instanceof Query query
-        && ROW_EFFECT_CALL.matcher(getText()).find()
-        && !Trees.findAll(query, FromItem.class).isEmpty();
-  }
-
-  /** Returns whether a query that {@link #hasEffectsForEachRow} has none in finding a row. */
-  boolean hasEffectsOnlyInOutputs() {
-    return getSyntaxTree() instanceof Query query
-        && query.body() instanceof Query.Select select
-        && countRowEffectCalls(select.items()) == countRowEffectCalls(query);
-  }
-
-  static long countRowEffectCalls(Object tree) {
-    return Trees.findAll(tree, Expr.FunctionCall.class).stream()
-        .filter(call -> ROW_EFFECT_CALL.matcher(call.name().name() + "(").matches())
-        .count();
+        && !syntacticEffects.contains(Effect.WRITES_UNCOUNTED_ROWS);
   }
 
   public int getParameterCount() {

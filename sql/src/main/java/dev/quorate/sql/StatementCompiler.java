@@ -18,6 +18,7 @@ import dev.quorate.sql.ddl.Maintenance;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
@@ -68,6 +69,9 @@ final class StatementCompiler {
       // An error, such as that of a missing table, and a description are results too.
       CatalogReads.record(context.getTransaction(), resolver.getReadIds());
     }
+    PlanEffects directEffects =
+        statement.getSyntacticEffects().union(binder.getEffectCollector().getDirectEffects());
+    PlanEffects indirectEffects = binder.getEffectCollector().computeIndirectEffects();
     boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
     // A thousand times as long as planning took, so that planning again costs at most 0.1%.
     long lifetimeMicros =
@@ -83,9 +87,11 @@ final class StatementCompiler {
             : Long.MAX_VALUE,
         resolver.getReadIds(),
         Set.copyOf(resolver.getUsedTableOids()),
-        List.copyOf(binder.getViewQueries()),
+        directEffects.union(indirectEffects),
+        engine
+            .getClassifier()
+            .findRowEffects(statement.getSyntaxTree(), directEffects, indirectEffects),
         binder.hasScans() && !(plan instanceof ExplainPlan || plan instanceof DdlPlan),
-        binder.readsSequence() || binder.getViewQueries().stream().anyMatch(engine::isWriting),
         !binder.bindsParametersAsLiterals() || usesIndexExpressions(resolver),
         binder.findContextualLiterals(statement.getSyntaxTree()).stream()
             .filter(literal -> literal.dependsOnSession(context))

@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -54,23 +55,36 @@ final class AdminFunctions implements Extension {
     define(
         builder,
         "quorate_status() text",
-        _ -> Json.format(awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status")));
-    define(builder, "quorate_switchover() int4", _ -> switchOver(Member.NO_NODE));
-    define(builder, "quorate_switchover(int4) int4", arguments -> switchOver(getNodeId(arguments)));
+        _ -> Json.format(awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status")),
+        Effect.ADMINISTERS_CLUSTER,
+        Effect.READS_NODE_STATUS);
+    define(
+        builder,
+        "quorate_switchover() int4",
+        _ -> switchOver(Member.NO_NODE),
+        Effect.ADMINISTERS_CLUSTER);
+    define(
+        builder,
+        "quorate_switchover(int4) int4",
+        arguments -> switchOver(getNodeId(arguments)),
+        Effect.ADMINISTERS_CLUSTER);
     define(
         builder,
         "quorate_add_learner(int4, text) bool",
         arguments ->
             changeMembership(
-                new AdminRequest.AddLearner(getNodeId(arguments), (String) arguments[1])));
+                new AdminRequest.AddLearner(getNodeId(arguments), (String) arguments[1])),
+        Effect.ADMINISTERS_CLUSTER);
     define(
         builder,
         "quorate_promote_learner(int4) bool",
-        arguments -> changeMembership(new AdminRequest.Promote(getNodeId(arguments))));
+        arguments -> changeMembership(new AdminRequest.Promote(getNodeId(arguments))),
+        Effect.ADMINISTERS_CLUSTER);
     define(
         builder,
         "quorate_remove_member(int4) bool",
-        arguments -> changeMembership(new AdminRequest.Remove(getNodeId(arguments))));
+        arguments -> changeMembership(new AdminRequest.Remove(getNodeId(arguments))),
+        Effect.ADMINISTERS_CLUSTER);
     define(
         builder,
         "quorate_start_verification() int8",
@@ -144,17 +158,20 @@ final class AdminFunctions implements Extension {
   static void define(
       FunctionRegistry.Builder builder,
       String signature,
-      Function<Object[], @Nullable Object> body) {
-    defineWithContext(builder, signature, (_, arguments) -> body.apply(arguments));
+      Function<Object[], @Nullable Object> body,
+      Effect... effects) {
+    defineWithContext(builder, signature, (_, arguments) -> body.apply(arguments), effects);
   }
 
   static void defineWithContext(
       FunctionRegistry.Builder builder,
       String signature,
-      BiFunction<ExecutionContext, Object[], @Nullable Object> body) {
+      BiFunction<ExecutionContext, Object[], @Nullable Object> body,
+      Effect... effects) {
     builder
         .define(signature)
         .markVolatile()
+        .addEffects(effects)
         .asNary((functionContext, arguments) -> {
           ExecutionContext context = ExecutionContext.from(functionContext);
           return runOperation(context, () -> body.apply(context, arguments));

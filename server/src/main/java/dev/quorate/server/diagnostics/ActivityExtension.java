@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -82,18 +83,28 @@ final class ActivityExtension implements Extension {
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
-    define(builder, "pg_cancel_backend(int4) bool", (context, id) -> signal(context, id, false));
-    define(builder, "pg_terminate_backend(int4) bool", (context, id) -> signal(context, id, true));
+    define(
+        builder,
+        "pg_cancel_backend(int4) bool",
+        (context, id) -> signal(context, id, false),
+        Effect.PREVENTS_RETRY);
+    define(
+        builder,
+        "pg_terminate_backend(int4) bool",
+        (context, id) -> signal(context, id, true),
+        Effect.PREVENTS_RETRY);
     define(builder, "pg_blocking_pids(int4) int4[]", this::listBlockers);
   }
 
   private static void define(
       FunctionRegistry.Builder builder,
       String declaration,
-      BiFunction<ExecutionContext, Integer, Object> body) {
+      BiFunction<ExecutionContext, Integer, Object> body,
+      Effect... effects) {
     builder
         .define(declaration)
         .markVolatile()
+        .addEffects(effects)
         .asUnary((context, processId) ->
             body.apply(ExecutionContext.from(context), ((Long) processId).intValue()));
   }

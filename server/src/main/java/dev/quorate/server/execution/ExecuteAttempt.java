@@ -13,6 +13,7 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.dml.WriterExclusion;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.Notice;
@@ -116,7 +117,7 @@ final class ExecuteAttempt extends ResultEncoder {
 
   /** The session's node finds a call in the text by itself, but none in a view or a default. */
   private void announceEffect() {
-    if (!isEffectAnnounced && !statement.mayHaveIrreversibleEffect()) {
+    if (!isEffectAnnounced && !statement.getSyntacticEffects().contains(Effect.PREVENTS_RETRY)) {
       running.announceStart();
     }
     isEffectAnnounced = true;

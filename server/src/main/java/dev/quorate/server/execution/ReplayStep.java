@@ -1,6 +1,7 @@
 package dev.quorate.server.execution;
 
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
@@ -118,7 +119,7 @@ public record ReplayStep(
   /** Returns whether its execution may have excluded other writers from a row that exists. */
   public boolean mayLockStoredRows() {
     SqlStatement statement = request.findStatement();
-    return (statement != null && statement.getLockDeferral().mayLockStoredRows())
+    return (statement != null && statement.getSyntacticEffects().contains(Effect.LOCKS_STORED_ROWS))
         || VolatileValues.findMarker(volatileValues, VolatileValues.VIEW_LOCK_MARKER) != 0;
   }
 

@@ -7,6 +7,7 @@ import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
@@ -190,7 +191,11 @@ final class Replayer {
               // An access log does not tell a locking clause from the lock of a write.
               if (accessLog != null
                   && !isBarrierWaived
-                  && execute.source().resolve(engine).getLockDeferral().hasLockingClause()) {
+                  && execute
+                      .source()
+                      .resolve(engine)
+                      .getSyntacticEffects()
+                      .contains(Effect.LOCKS_READ_ROWS)) {
                 transaction.dependOnLockHolders();
               }
               if (accessLog != null

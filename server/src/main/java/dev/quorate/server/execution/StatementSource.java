@@ -2,7 +2,7 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.effect.Effect;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,7 @@ public record StatementSource(
   }
 
   static boolean commitsInSteps(SqlStatement statement) {
-    return statement.getSyntaxTree() instanceof DdlStatement.CreateIndex index
-        && index.concurrently();
+    return statement.getSyntacticEffects().contains(Effect.COMMITS_IN_STEPS);
   }
 
   SqlStatement resolve(SqlEngine engine) {

@@ -9,6 +9,7 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.forward.FrameChannel.FrameType;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import io.netty.buffer.ByteBuf;
@@ -228,7 +229,7 @@ final class RemoteBackend implements Backend {
         request instanceof Request.Replay replay && replay.last() != null
             ? replay.last().request().findStatement()
             : request.findStatement();
-    return statement != null && statement.mayHaveIrreversibleEffect();
+    return statement != null && statement.getSyntacticEffects().contains(Effect.PREVENTS_RETRY);
   }
 
   /**

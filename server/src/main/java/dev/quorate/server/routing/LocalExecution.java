@@ -13,6 +13,8 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SequenceValues;
@@ -213,7 +215,8 @@ final class LocalExecution {
       return completedFuture(new HandedOver(step));
     }
     SqlStatement statement = requireNonNull(request.findStatement());
-    if (statement.getKind() == StatementKind.READ || !statement.getLockDeferral().isAllowed()) {
+    if (statement.getKind() == StatementKind.READ
+        || !mayDeferLocks(statement.getSyntacticEffects())) {
       return completedFuture(new Forwarded(step));
     }
     rebuildCount++;
@@ -285,7 +288,9 @@ final class LocalExecution {
             // With other rows it may write and still give this reply, so it counts as a write.
             boolean writesRows =
                 effects.writesRows()
-                    || requireNonNull(request.findStatement()).getLockDeferral().hasNestedWrite();
+                    || requireNonNull(request.findStatement())
+                        .getSyntacticEffects()
+                        .contains(Effect.WRITES_UNCOUNTED_ROWS);
             ReplayStep executed =
                 addValues(step, values, effects)
                     .withResult(ReplyDigest.of(reply), effects.accessLog(), writesRows);
@@ -364,7 +369,7 @@ final class LocalExecution {
     boolean reportsLock =
         statement.getKind() == StatementKind.WRITE
             && effects.readsRows()
-            && !(effects.writesRows() && statement.getLockDeferral().isAllowed());
+            && !(effects.writesRows() && mayDeferLocks(statement.getSyntacticEffects()));
     boolean followsRowLock =
         effects.locksStoredRow()
             // A rebuilt write can have an older value than the coordinator's, with the same reply.
@@ -391,8 +396,15 @@ final class LocalExecution {
     record.addUnsent(
         step,
         effects.locksStoredRow()
-            || (effects.locksKeys() && statement.getLockDeferral().mayLockStoredRows()));
+            || (effects.locksKeys()
+                && statement.getSyntacticEffects().contains(Effect.LOCKS_STORED_ROWS)));
     return new Answered(reply);
+  }
+
+  /** Returns false if the reply reports the outcome of a lock request. */
+  private static boolean mayDeferLocks(PlanEffects effects) {
+    return !effects.contains(Effect.LOCKS_READ_ROWS)
+        && !effects.contains(Effect.REVEALS_INSERT_CONFLICT);
   }
 
   private ReplayStep addValues(ReplayStep step, long[] values, StatementEffects effects) {

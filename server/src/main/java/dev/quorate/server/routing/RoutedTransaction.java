@@ -17,6 +17,8 @@ import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls;
@@ -515,7 +517,12 @@ public final class RoutedTransaction {
     boolean mayEndAtOnce =
         link.isUnopened()
             && statement != null
-            && !statement.mayTakeTransactionLock()
+            && statement.isQueryWithoutWrites()
+            && !statement
+                .getSyntacticEffects()
+                .containsAny(
+                    PlanEffects.of(
+                        Effect.READS_RELATIONS, Effect.WRITES_ROWS, Effect.TAKES_TRANSACTION_LOCK))
             && !request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     return link.send(ReplayStep.of(forwarded, session))
         .thenCompose(reply -> {
@@ -578,9 +585,11 @@ public final class RoutedTransaction {
         && statement.isDataStatement()
         && (session.isSerializable()
             ? statement.getKind() == StatementKind.WRITE
-                && statement.isQueryWithoutTables()
+                && (statement.isQueryWithoutWrites()
+                    && !statement.getSyntacticEffects().contains(Effect.READS_RELATIONS))
                 // Its writes would commit without a validation of the stale reads.
-                && !(state == State.STALE && statement.mayCallRowWritingFunction())
+                && !(state == State.STALE
+                    && statement.getSyntacticEffects().contains(Effect.WRITES_ROWS))
             : statement.getKind() == StatementKind.WRITE || link.holdsSessionLocks());
   }
 
@@ -611,9 +620,10 @@ public final class RoutedTransaction {
     boolean mayWriteNoRows =
         statement == null
             || statement.getKind() == StatementKind.READ
-            || statement.isQueryWithoutTables()
             || (statement.isQueryWithoutWrites()
-                && !statement.getLockDeferral().mayLockStoredRows())
+                && !statement.getSyntacticEffects().contains(Effect.READS_RELATIONS))
+            || (statement.isQueryWithoutWrites()
+                && !statement.getSyntacticEffects().contains(Effect.LOCKS_STORED_ROWS))
             || statement.getSyntaxTree() instanceof UtilityStatement.Do;
     if (!mayWriteNoRows || link.getRecord().hasWrites() || !link.isUnopened()) {
       leaveLocalState(State.FORWARDED);

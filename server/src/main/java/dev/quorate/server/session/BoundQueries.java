@@ -6,6 +6,8 @@ import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.pgwire.FrontendMessage.Signal;
 import dev.quorate.pgwire.FrontendMessage.Target;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +74,8 @@ final class BoundQueries {
   }
 
   private CompletableFuture<Void> postpone(Portal portal) {
-    SqlStatement statement = requireNonNull(portal.prepared.getStatement());
-    return statement.isQueryWithoutTables() || statement.mayCallRowWritingFunction()
+    PlanEffects effects = requireNonNull(portal.prepared.getStatement()).getSyntacticEffects();
+    return !effects.contains(Effect.READS_RELATIONS) || effects.contains(Effect.WRITES_ROWS)
         ? CompletableFuture.completedFuture(null)
         : dispatcher.pendingPortals.addUnstarted(portal);
   }

@@ -14,6 +14,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
@@ -268,7 +269,9 @@ final class SessionCommands {
             cursor.cursorRestart = () -> startCursor(cursor, declare, false);
             session.portals.addPending(cursor);
           }
-          if (declare.hold() || query.isPureQuery() || !statement.isQueryWithoutTables()) {
+          if (declare.hold()
+              || query.isPureQuery()
+              || statement.getSyntacticEffects().contains(Effect.READS_RELATIONS)) {
             return startCursor(cursor, declare, isAlone);
           }
           // It needs no snapshot, so its side effects can wait for a FETCH.
@@ -284,7 +287,7 @@ final class SessionCommands {
   }
 
   private static void checkCursorQuery(SessionStatement.DeclareCursor declare, SqlStatement query) {
-    if (query.getLockDeferral().hasNestedWrite()) {
+    if (!query.isQueryWithoutWrites()) {
       throw SqlException.unsupported("DECLARE CURSOR with a data-modifying statement in WITH");
     }
     if ((declare.hold() || declare.scroll()) && !declare.query().locking().isEmpty()) {

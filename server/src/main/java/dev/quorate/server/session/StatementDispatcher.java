@@ -18,6 +18,7 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.settings.Settings;
@@ -297,7 +298,7 @@ final class StatementDispatcher {
       return Steps.runAfter(described, () -> resume(portal, options.rowLimit()));
     }
     portal.completedTag = getInitialTag(statement);
-    if (statement.mayChangeSchema()) {
+    if (statement.getSyntacticEffects().contains(Effect.CHANGES_SCHEMA)) {
       hasUnconfirmedSchemaChange = true;
       schemaChangeCount++;
     }

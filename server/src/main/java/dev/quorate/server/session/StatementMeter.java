@@ -8,6 +8,7 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.parser.StatementNormalizer;
 import dev.quorate.sql.settings.Settings;
@@ -131,7 +132,7 @@ final class StatementMeter {
     return switch (loggedKinds) {
       case "all" -> true;
       case "mod" -> statement.getKind() == StatementKind.WRITE;
-      case "ddl" -> statement.mayChangeSchema();
+      case "ddl" -> statement.getSyntacticEffects().contains(Effect.CHANGES_SCHEMA);
       default -> false;
     };
   }

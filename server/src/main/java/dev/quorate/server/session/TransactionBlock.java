@@ -9,6 +9,7 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.TransactionStatement.Modes;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -143,7 +144,7 @@ final class TransactionBlock {
 
   /** Precedes the execution of {@code statement} in the open transaction. */
   void recordWrites(SqlStatement statement) {
-    if (statement.mayChangeSchema()) {
+    if (statement.getSyntacticEffects().contains(Effect.CHANGES_SCHEMA)) {
       writeScope = WriteScope.SCHEMA;
     } else if (writeScope == WriteScope.NONE && statement.getKind() == StatementKind.WRITE) {
       writeScope = WriteScope.ROWS;

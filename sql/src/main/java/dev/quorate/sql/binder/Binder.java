@@ -332,6 +332,10 @@ public final class Binder {
     return planner.hasEstimatedSizes();
   }
 
+  public EffectCollector getEffectCollector() {
+    return statement.effects;
+  }
+
   /** Returns whether the statement has FOR UPDATE or a weaker form, in a subquery or view too. */
   public boolean locksRows() {
     return statement.locksRows;
@@ -357,16 +361,6 @@ public final class Binder {
 
   public boolean removesParents() {
     return statement.removesParents;
-  }
-
-  /** Returns the definitions of the views that the statement reads, directly or not. */
-  public List<Query> getViewQueries() {
-    return statement.viewQueries;
-  }
-
-  /** Returns whether the statement selects from a sequence, in a view too. */
-  public boolean readsSequence() {
-    return statement.readsSequence;
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.ComputedScan;
@@ -109,7 +110,7 @@ final class FromBinder {
           case ViewDefinition view -> bindView(view, referenceName);
           case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
           case Sequence sequence -> {
-            statement.readsSequence = true;
+            statement.effects.add(Effect.READS_SEQUENCE);
             yield bindComputed(sequence, referenceName, context -> readSequence(sequence, context));
           }
           default -> throw new IllegalStateException("relation " + name + " has no rows");
@@ -135,6 +136,7 @@ final class FromBinder {
   }
 
   private Result bindComputed(Relation relation, String name, VirtualTable.RowSource rowSource) {
+    statement.effects.add(Effect.PREVENTS_REPLAY);
     List<Slot> slots = new ArrayList<>();
     for (Column column : relation.columns()) {
       slots.add(statement.slots.allocate(column.type(), name + "." + column.name()));
@@ -168,10 +170,10 @@ final class FromBinder {
     statement.planSize.addText(view.query());
     Query definition = Parser.parseQuery(view.query());
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
-    statement.viewQueries.add(definition);
     viewScope.level.tree = definition;
     BoundQuery query =
-        statement.literals.bindStoredText(() -> QueryBinder.bindQuery(definition, viewScope));
+        statement.effects.collectIndirect(() ->
+            statement.literals.bindStoredText(() -> QueryBinder.bindQuery(definition, viewScope)));
     List<BoundColumn> columns = new ArrayList<>();
     for (Column column : view.columns()) {
       Scalar value = query.columns().get(columns.size()).value();

@@ -207,7 +207,10 @@ final class FunctionBinder {
             SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
       }
     }
-    return statement.functions.resolveFunction(name, Scalars.getTypes(arguments), argumentNames);
+    ResolvedFunction function =
+        statement.functions.resolveFunction(name, Scalars.getTypes(arguments), argumentNames);
+    statement.effects.addAll(function.effects());
+    return function;
   }
 
   private static void rejectAggregateClauses(Expr.FunctionCall call) {

@@ -3,6 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.planner.BoundTable;
@@ -39,6 +40,7 @@ final class LockingBinder {
         RowLock lock = new RowLock(table, toLockMode(clause.strength()), clause.waitPolicy(), null);
         locks.merge(table, lock, LockingBinder::mergeLocks);
         scope.statement.locksRows = true;
+        scope.statement.effects.addAll(PlanEffects.LOCKING_READ);
       }
     }
     return List.copyOf(locks.values());

@@ -1,7 +1,6 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.DataStatement;
-import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.error.SqlException;
@@ -62,10 +61,7 @@ final class StatementState {
   boolean definesView;
   boolean locksRows;
   boolean removesParents;
-  final List<Query> viewQueries = new ArrayList<>();
-
-  /** Whether a FROM item is a sequence. */
-  boolean readsSequence;
+  final EffectCollector effects = new EffectCollector();
 
   /** Whether parameters are bound as constants with the values of the running execution. */
   boolean inlinesParameters;

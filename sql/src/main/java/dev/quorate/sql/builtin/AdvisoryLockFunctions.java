@@ -1,13 +1,12 @@
 package dev.quorate.sql.builtin;
 
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.LockMode;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 
 /** The {@code pg_advisory_*} functions. Their locks are cluster-wide. */
 public final class AdvisoryLockFunctions implements Extension {
@@ -16,7 +15,7 @@ public final class AdvisoryLockFunctions implements Extension {
     Object run(AdvisoryLocks locks, ExecutionContext context, AdvisoryLocks.Request request);
   }
 
-  private record Variant(String resultType, Operation operation) {}
+  private record Variant(String resultType, Effect effect, Operation operation) {}
 
   private static final String SHARED_SUFFIX = "_shared";
   private static final String UNLOCK_ALL = "pg_advisory_unlock_all";
@@ -28,22 +27,29 @@ public final class AdvisoryLockFunctions implements Extension {
         "pg_advisory_lock",
         new Variant(
             "void",
+            Effect.CHANGES_SESSION_LOCKS,
             (locks, context, request) -> toVoid(locks.lockForSession(context, request, true))));
     variantsByName.put(
         "pg_try_advisory_lock",
         new Variant(
-            "bool", (locks, context, request) -> locks.lockForSession(context, request, false)));
+            "bool",
+            Effect.CHANGES_SESSION_LOCKS,
+            (locks, context, request) -> locks.lockForSession(context, request, false)));
     variantsByName.put(
         "pg_advisory_xact_lock",
         new Variant(
             "void",
+            Effect.TAKES_TRANSACTION_LOCK,
             (locks, context, request) -> toVoid(locks.lockForTransaction(context, request, true))));
     variantsByName.put(
         "pg_try_advisory_xact_lock",
         new Variant(
             "bool",
+            Effect.TAKES_TRANSACTION_LOCK,
             (locks, context, request) -> locks.lockForTransaction(context, request, false)));
-    variantsByName.put("pg_advisory_unlock", new Variant("bool", AdvisoryLocks::unlock));
+    variantsByName.put(
+        "pg_advisory_unlock",
+        new Variant("bool", Effect.CHANGES_SESSION_LOCKS, AdvisoryLocks::unlock));
   }
 
   @Override
@@ -55,6 +61,7 @@ public final class AdvisoryLockFunctions implements Extension {
     builder
         .define(UNLOCK_ALL + "() void")
         .markVolatile()
+        .addEffects(Effect.CHANGES_SESSION_LOCKS)
         .asNary((context, _) -> {
           ExecutionContext execution = ExecutionContext.from(context);
           getLocks(execution).unlockAll(execution);
@@ -62,19 +69,12 @@ public final class AdvisoryLockFunctions implements Extension {
         });
   }
 
-  @Override
-  public Set<String> getWritingFunctionNames() {
-    Set<String> names = new HashSet<>(variantsByName.keySet());
-    variantsByName.keySet().forEach(name -> names.add(name + SHARED_SUFFIX));
-    names.add(UNLOCK_ALL);
-    return names;
-  }
-
   private static void define(
       FunctionRegistry.Builder builder, String name, Variant variant, LockMode mode) {
     builder
         .define(name + "(int8) " + variant.resultType())
         .markVolatile()
+        .addEffects(variant.effect())
         .asUnary((context, key) ->
             run(
                 name,
@@ -85,6 +85,7 @@ public final class AdvisoryLockFunctions implements Extension {
     builder
         .define(name + "(int4, int4) " + variant.resultType())
         .markVolatile()
+        .addEffects(variant.effect())
         .asBinary((context, high, low) ->
             run(
                 name,

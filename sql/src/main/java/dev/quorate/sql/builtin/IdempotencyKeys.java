@@ -1,6 +1,7 @@
 package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -13,7 +14,6 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +45,16 @@ public final class IdempotencyKeys implements Extension {
     builder
         .define("quorate_set_idempotency_key(text) xid8")
         .markVolatile()
+        .addEffects(
+            Effect.WRITES_ROWS, Effect.TAKES_TRANSACTION_LOCK, Effect.ASSIGNS_TRANSACTION_ID)
         .acceptNulls()
         .asNary((context, arguments) ->
             claimKey(ExecutionContext.from(context), (String) arguments[0]));
+    // The queries lock, to learn of a transaction that holds the key and has not yet ended.
     builder
         .define("quorate_idempotency_status(text) text")
         .markVolatile()
+        .addEffects(Effect.TAKES_TRANSACTION_LOCK)
         .asUnary((context, key) ->
             getStatus(
                 ExecutionContext.from(context).getTransaction(),
@@ -58,18 +62,12 @@ public final class IdempotencyKeys implements Extension {
     builder
         .define("quorate_idempotency_xact_id(text) xid8")
         .markVolatile()
+        .addEffects(Effect.TAKES_TRANSACTION_LOCK)
         .asUnary((context, key) ->
             waitForOwner(
                 ExecutionContext.from(context).getTransaction(),
                 encodeKey(ExecutionContext.from(context), (String) key),
                 LockMode.SHARE));
-  }
-
-  /** The queries lock, to learn of a transaction that holds the key and has not yet ended. */
-  @Override
-  public Set<String> getWritingFunctionNames() {
-    return Set.of(
-        "quorate_set_idempotency_key", "quorate_idempotency_status", "quorate_idempotency_xact_id");
   }
 
   private long claimKey(ExecutionContext context, @Nullable String text) {

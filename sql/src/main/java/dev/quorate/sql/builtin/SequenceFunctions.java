@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
@@ -16,7 +17,6 @@ import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.TransactionException;
-import java.util.Set;
 
 /** {@code nextval}, {@code currval}, {@code lastval} and {@code setval}. */
 public final class SequenceFunctions implements Extension {
@@ -25,6 +25,7 @@ public final class SequenceFunctions implements Extension {
     builder
         .define("nextval(regclass) int8")
         .markReplayableVolatile()
+        .addEffects(Effect.CHANGES_SEQUENCE)
         .asUnary((context, oid) -> getNextValue(ExecutionContext.from(context), (Long) oid));
     builder
         .define("currval(regclass) int8")
@@ -37,22 +38,19 @@ public final class SequenceFunctions implements Extension {
     builder
         .define("setval(regclass, int8) int8")
         .markVolatile()
+        .addEffects(Effect.CHANGES_SEQUENCE, Effect.PREVENTS_RETRY)
         .asBinary((context, oid, value) ->
             setValue(ExecutionContext.from(context), (Long) oid, (Long) value, true));
     builder
         .define("setval(regclass, int8, bool) int8")
         .markVolatile()
+        .addEffects(Effect.CHANGES_SEQUENCE, Effect.PREVENTS_RETRY)
         .asNary((context, arguments) ->
             setValue(
                 ExecutionContext.from(context),
                 (Long) arguments[0],
                 (Long) arguments[1],
                 (Boolean) arguments[2]));
-  }
-
-  @Override
-  public Set<String> getWritingFunctionNames() {
-    return Set.of("nextval", "setval");
   }
 
   /**

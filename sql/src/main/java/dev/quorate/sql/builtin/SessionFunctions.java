@@ -2,6 +2,7 @@ package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionContext;
@@ -67,6 +68,7 @@ public final class SessionFunctions implements Extension {
     builder
         .define("set_config(text, text, bool) text")
         .markVolatile()
+        .addEffects(Effect.CHANGES_SETTINGS)
         .acceptNulls()
         .asNary(SessionFunctions::setConfig);
     builder

@@ -1,5 +1,6 @@
 package dev.quorate.sql.builtin;
 
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionContext;
@@ -7,7 +8,6 @@ import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.Transaction;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Transaction IDs and the outcome query. */
@@ -18,16 +18,12 @@ public final class TransactionFunctions implements Extension {
     defineFamily(builder, "int8", "txid_current", "txid_status");
   }
 
-  @Override
-  public Set<String> getWritingFunctionNames() {
-    return Set.of("pg_current_xact_id", "txid_current");
-  }
-
   private static void defineFamily(
       FunctionRegistry.Builder builder, String idType, String currentName, String statusName) {
     builder
         .define(currentName + "() " + idType)
         .markReplayableVolatile()
+        .addEffects(Effect.ASSIGNS_TRANSACTION_ID)
         .asNary((context, _) -> revealId(ExecutionContext.from(context), currentName));
     builder
         .define(currentName + "_if_assigned() " + idType)

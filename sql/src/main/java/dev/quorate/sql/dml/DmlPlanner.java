@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Operator;
@@ -90,6 +91,12 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
   private BoundTable bindTarget(Binder binder, FromItem.Relation target, Privilege privilege) {
     Table table =
         requireWritableTable(resolver, resolver.resolveRelation(target.name()), privilege);
+    binder
+        .getEffectCollector()
+        .addIndirect(() ->
+            binder.removesParents()
+                ? ForeignKeyEffects.findActionEffects(context, table)
+                : PlanEffects.NONE);
     return binder.bindTable(table, target.getReferenceName());
   }
 
@@ -103,7 +110,8 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
 
   private QueryPlan planUpdate(
       Binder binder, Scope scope, BoundTable table, DataStatement.Update update) {
-    TableExpressions expressions = new TableExpressions(context, table.getTable());
+    TableExpressions expressions =
+        new TableExpressions(context, table.getTable()).reportEffectsTo(binder);
     Binder.Target target = binder.bindTarget(scope, table, update.from(), update.where());
     Binder.Outputs returning = binder.bindReturning(update.returning(), target.scope());
     int firstSlot = table.getFirstSlot();
@@ -137,7 +145,9 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
       Binder binder, Scope scope, BoundTable table, DataStatement.Delete delete) {
     Binder.Target target = binder.bindTarget(scope, table, delete.using(), delete.where());
     Binder.Outputs returning = binder.bindReturning(delete.returning(), target.scope());
-    RowDeleter deleter = TableWriter.forDelete(new TableExpressions(context, table.getTable()));
+    RowDeleter deleter =
+        TableWriter.forDelete(
+            new TableExpressions(context, table.getTable()).reportEffectsTo(binder));
     binder.recordWrite(deleter.removesParents());
     Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
     Modify.RowAction action =

@@ -72,7 +72,7 @@ final class InsertPlanner {
     this.target = target;
     this.insert = insert;
     table = target.getTable();
-    expressions = new TableExpressions(context, table);
+    expressions = new TableExpressions(context, table).reportEffectsTo(binder);
     defaults = new Scalar[table.columns().size()];
     for (DataStatement.TargetColumn column : insert.columns()) {
       int position = Assignments.resolveColumn(table, column);

@@ -34,7 +34,7 @@ final class MergePlanner {
     this.resolver = resolver;
     this.binder = binder;
     this.target = target;
-    expressions = new TableExpressions(context, target.getTable());
+    expressions = new TableExpressions(context, target.getTable()).reportEffectsTo(binder);
   }
 
   /** Returns the privilege on the target that {@code action} needs. */

@@ -11,6 +11,8 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
@@ -38,6 +40,17 @@ public final class TableExpressions {
     NameResolver resolver = context.createResolver();
     binder = DmlPlanner.createBinder(context, resolver, List.of());
     rowScope = binder.createScope().withTable(binder.bindTable(table, referenceName));
+  }
+
+  /** Adds the effects of all that this compiles to the statement of {@code statementBinder}. */
+  public TableExpressions reportEffectsTo(Binder statementBinder) {
+    statementBinder.getEffectCollector().addIndirect(this::getEffects);
+    return this;
+  }
+
+  /** Returns the effects of the expressions compiled so far. None of them can read a view. */
+  public PlanEffects getEffects() {
+    return binder.getEffectCollector().getDirectEffects();
   }
 
   /** Returns a compiler of expressions that are not stored yet, with the session's settings. */
@@ -109,6 +122,9 @@ public final class TableExpressions {
   public Scalar compileDefault(int position) {
     Column column = table.columns().get(position);
     if (column.isIdentity()) {
+      binder
+          .getEffectCollector()
+          .addAll(PlanEffects.of(Effect.CHANGES_SEQUENCE, Effect.CALLS_VOLATILE_FUNCTION));
       return new IdentityValue(
           column.type(),
           Objects.requireNonNull(getCatalog().findOwnedSequence(table.oid(), position)));

@@ -39,7 +39,7 @@ final class BinaryFunctions {
     for (String name : List.of("gen_random_uuid", "uuid_generate_v4")) {
       registry
           .define(name + "() uuid")
-          .markReplayableVolatile()
+          .markValueGenerator()
           .asNary((context, _) -> generateUuid(context));
     }
     registry.define("encode(bytea, text) text").as(BinaryFunctions::encode);

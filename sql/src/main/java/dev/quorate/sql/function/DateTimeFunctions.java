@@ -33,7 +33,7 @@ final class DateTimeFunctions {
         .asNary((context, _) -> context.getStatementTimestamp());
     registry
         .define("clock_timestamp() timestamptz")
-        .markReplayableVolatile()
+        .markValueGenerator()
         .asNary(
             (context, _) -> context.getVolatileValue(VolatileSource.CLOCK, DateTimes::readClock));
     for (String type : List.of("date", "timestamp", "timestamptz")) {

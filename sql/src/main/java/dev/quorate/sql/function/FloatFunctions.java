@@ -45,7 +45,7 @@ final class FloatFunctions {
     registerTrigonometry(registry);
     registry
         .define("random() float8")
-        .markReplayableVolatile()
+        .markValueGenerator()
         .asNary((context, _) ->
             Double.longBitsToDouble(
                 context.getVolatileValue(

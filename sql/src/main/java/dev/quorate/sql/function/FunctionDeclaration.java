@@ -1,5 +1,7 @@
 package dev.quorate.sql.function;
 
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.function.FunctionDefinition.Kind;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
@@ -42,7 +44,7 @@ public final class FunctionDeclaration {
   private final Consumer<FunctionDefinition> registry;
   private Volatility volatility = Volatility.IMMUTABLE;
   private boolean isStrict = true;
-  private boolean forbidsReplay;
+  private PlanEffects effects = PlanEffects.NONE;
   private @Nullable Comparison comparison;
   private boolean isLeakproof;
 
@@ -62,13 +64,23 @@ public final class FunctionDeclaration {
 
   /** A statement that calls the function runs once, and in a read-write transaction not locally. */
   public FunctionDeclaration markVolatile() {
-    forbidsReplay = true;
-    return markReplayableVolatile();
+    return markReplayableVolatile().addEffects(Effect.PREVENTS_REPLAY);
   }
 
-  /** Is {@link #markVolatile} for a function that a replay either repeats or detects as changed. */
+  /** Declares a volatile function that a replay either repeats or detects as changed. */
   public FunctionDeclaration markReplayableVolatile() {
+    return markValueGenerator().addEffects(Effect.CALLS_VOLATILE_FUNCTION);
+  }
+
+  /** Declares a volatile function without effects, whose values a replay is supplied with. */
+  public FunctionDeclaration markValueGenerator() {
     return withVolatility(Volatility.VOLATILE);
+  }
+
+  /** Declares effects that every statement which may call the function then has. */
+  public FunctionDeclaration addEffects(Effect... addedEffects) {
+    effects = effects.union(PlanEffects.of(addedEffects));
+    return this;
   }
 
   /** Makes the function receive null arguments. It must take them as an array. */
@@ -135,10 +147,13 @@ public final class FunctionDeclaration {
             signature,
             kind,
             volatility,
+            effects,
             isStrict && kind != Kind.AGGREGATE,
             isLeakproof,
             comparison,
-            forbidsReplay ? factory.andThen(FunctionDeclaration::guardAgainstReplay) : factory));
+            effects.contains(Effect.PREVENTS_REPLAY)
+                ? factory.andThen(FunctionDeclaration::guardAgainstReplay)
+                : factory));
   }
 
   private static Implementation guardAgainstReplay(Implementation implementation) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.function;
 
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +15,7 @@ public record FunctionDefinition(
     Signature signature,
     Kind kind,
     Volatility volatility,
+    PlanEffects effects,
     boolean isStrict,
     boolean isLeakproof,
     @Nullable Comparison comparison,

@@ -236,6 +236,7 @@ final class OverloadResolver {
                 resultType,
                 signature.resultName(),
                 volatility,
+                definition.effects(),
                 definition.isStrict(),
                 definition.isLeakproof(),
                 code,

@@ -1,5 +1,6 @@
 package dev.quorate.sql.function;
 
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.type.DataType;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ public record ResolvedFunction(
     DataType resultType,
     String resultName,
     Volatility volatility,
+    PlanEffects effects,
     boolean isStrict,
     boolean isLeakproof,
     Implementation implementation,

@@ -3,17 +3,11 @@ package dev.quorate.sql.runtime;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.function.FunctionRegistry;
 import java.util.List;
-import java.util.Set;
 
 /** Functions and relations that an engine is created with. */
 public interface Extension {
   /** Defines functions. The context that they receive is an {@link ExecutionContext}. */
   default void defineFunctions(FunctionRegistry.Builder builder) {}
-
-  /** Returns the names of the functions that need a read-write transaction on the coordinator. */
-  default Set<String> getWritingFunctionNames() {
-    return Set.of();
-  }
 
   /** Returns {@link VirtualTable}s and views, with OIDs below 16384. */
   default List<Relation> getRelations() {

@@ -2,6 +2,7 @@ package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.TemporaryObjectOwner;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DateTimes;
@@ -44,6 +45,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
 
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
+  private PlanEffects planEffects = PlanEffects.NONE;
   private @Nullable Runnable effectListener;
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
   private long coordinatorTransactionId;
@@ -152,6 +154,21 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   /** Returns whether running the transaction again would repeat an effect. */
   public boolean hasIrreversibleEffect() {
     return hasIrreversibleEffect;
+  }
+
+  /**
+   * Returns the effects of the plans that this node has started since {@link #clearPlanEffects}.
+   */
+  public PlanEffects getPlanEffects() {
+    return planEffects;
+  }
+
+  public void addPlanEffects(PlanEffects effects) {
+    planEffects = planEffects.union(effects);
+  }
+
+  public void clearPlanEffects() {
+    planEffects = PlanEffects.NONE;
   }
 
   /** Sets what {@link #announceEffect} runs, for one attempt at a statement. */

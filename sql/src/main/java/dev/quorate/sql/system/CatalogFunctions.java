@@ -3,6 +3,7 @@ package dev.quorate.sql.system;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogReads;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.function.FunctionDeclaration;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Signature;
@@ -62,8 +63,8 @@ final class CatalogFunctions {
   }
 
   /** Defines a function that uses the transaction, which parallel plans must not call. */
-  void defineVolatile(String declaration, Body body) {
-    register(builder.define(declaration).markVolatile(), body);
+  void defineVolatile(String declaration, Body body, Effect... effects) {
+    register(builder.define(declaration).markVolatile().addEffects(effects), body);
   }
 
   void defineAcceptingNulls(String declaration, Body body) {

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionDefinition;
@@ -86,7 +87,9 @@ final class InformationFunctions {
             call.getCatalog().findSchema("pg_temp") == null ? 0L : Catalog.TEMPORARY_SCHEMA_OID);
     functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
     functions.defineVolatile(
-        "pg_sequence_last_value(regclass) int8", InformationFunctions::findLastValue);
+        "pg_sequence_last_value(regclass) int8",
+        InformationFunctions::findLastValue,
+        Effect.READS_SEQUENCE);
     defineTables(functions);
   }
 

@@ -66,12 +66,6 @@ public final class SystemCatalogs implements Extension {
     SystemObjectNames.defineFunctions(functions);
   }
 
-  /** A replica has only the end of a sequence's reserved values. */
-  @Override
-  public Set<String> getWritingFunctionNames() {
-    return Set.of("pg_sequence_last_value");
-  }
-
   @Override
   public List<Relation> getRelations() {
     return RELATIONS;

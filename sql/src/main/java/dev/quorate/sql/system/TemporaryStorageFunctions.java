@@ -7,13 +7,13 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.ddl.TemporaryDdl;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.Types;
 import java.util.List;
-import java.util.Set;
 
 /** Lists the claims of {@link TemporaryStorage}, and frees those of sessions that have ended. */
 public final class TemporaryStorageFunctions implements Extension {
@@ -32,6 +32,7 @@ public final class TemporaryStorageFunctions implements Extension {
     builder
         .define(FREE_DISCARDED_FUNCTION + "() void")
         .markReplayableVolatile()
+        .addEffects(Effect.WRITES_ROWS)
         .asNary((context, _) -> {
           ExecutionContext execution = ExecutionContext.from(context);
           execution.requireBlocking();
@@ -47,13 +48,9 @@ public final class TemporaryStorageFunctions implements Extension {
     builder
         .define(FREE_FUNCTION + "(int4, int4) bool")
         .markVolatile()
+        .addEffects(Effect.WRITES_ROWS)
         .asBinary((context, processId, id) ->
             free(ExecutionContext.from(context), (Long) processId, (Long) id));
-  }
-
-  @Override
-  public Set<String> getWritingFunctionNames() {
-    return Set.of(FREE_FUNCTION, FREE_DISCARDED_FUNCTION);
   }
 
   @Override

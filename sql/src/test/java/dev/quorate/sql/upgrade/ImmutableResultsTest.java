@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.Cast;
 import dev.quorate.sql.function.CastContext;
@@ -102,6 +103,7 @@ class ImmutableResultsTest {
                   Types.UNKNOWN,
                   "",
                   Volatility.IMMUTABLE,
+                  PlanEffects.NONE,
                   definition.isStrict(),
                   definition.isLeakproof(),
                   code,

@@ -27,6 +27,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The simple and extended query protocols: turns a session's input into steps, one at a time. */
 final class MessageHandler {
+  /**
+   * The position in a cycle, which lasts from a message to the next ReadyForQuery. COPY FROM reads
+   * its data within one step; a subprotocol that exchanges messages between steps needs a state.
+   */
+  private enum State {
+    /** The ReadyForQuery that completes the login is due. */
+    LOGIN,
+    IDLE,
+    /** Messages are handled until Sync. */
+    EXTENDED_QUERY,
+    /** An error has occurred, and messages are discarded until Sync. */
+    SKIPPING_UNTIL_SYNC,
+    /** ReadyForQuery is due once the simple query, if any, and its implicit transaction have ended. */
+    ENDING_CYCLE,
+    /** As {@link #ENDING_CYCLE}, but the pending cancel also applies to the next cycle. */
+    ENDING_CYCLE_KEEPING_CANCEL;
+
+    boolean isReadyDue() {
+      return this == LOGIN || this == ENDING_CYCLE || this == ENDING_CYCLE_KEEPING_CANCEL;
+    }
+  }
+
   static final int DESCRIBE_PORTAL =
       Request.Execute.DESCRIBE_ROWS | Request.Execute.DESCRIBE_NO_DATA;
 
@@ -38,25 +60,10 @@ final class MessageHandler {
   private final StatementDispatcher dispatcher;
   private final ParameterReporter reporter;
 
-  /** The statements that remain of the current simple query. */
-  private Iterator<SqlStatement> script = Collections.emptyIterator();
+  private State state = State.LOGIN;
 
-  private boolean isScriptMultiStatement;
-
-  /** Whether the current simple query has reached its last statement, and that is SAVEPOINT. */
-  private boolean isEndingWithSavepoint;
-
-  /** Whether the pending cancel also applies to the next cycle. */
-  private boolean keepsCancel;
-
-  /**
-   * Whether ReadyForQuery is due once {@link #script} is empty and its transaction has ended. The
-   * first one completes the login.
-   */
-  private boolean isReadyDue = true;
-
-  private boolean isSkippingUntilSync;
-  private boolean isCycleOpen;
+  /** Null unless the cycle has parsed a Query message, and has had no error. */
+  private @Nullable SimpleQuery simpleQuery;
 
   /** Whether the current message executes the newest portal, and that has its own plan. */
   private boolean isExecutingLastBind;
@@ -71,7 +78,7 @@ final class MessageHandler {
 
   /** Returns whether a message has been read since the last ReadyForQuery. */
   boolean isCycleOpen() {
-    return isCycleOpen;
+    return state != State.IDLE && state != State.LOGIN;
   }
 
   /**
@@ -79,23 +86,22 @@ final class MessageHandler {
    * the cancel goes to that statement, if its first message has arrived.
    */
   void recordCancel() {
-    keepsCancel = isEndingWithSavepoint && input.hasStatementStarted();
+    if (simpleQuery != null && simpleQuery.isEndingWithSavepoint() && input.hasStatementStarted()) {
+      state = State.ENDING_CYCLE_KEEPING_CANCEL;
+    }
   }
 
   /** Starts the next step, or returns null if that needs more input. */
   @Nullable CompletableFuture<?> startNextStep() {
-    if (script.hasNext()) {
-      SqlStatement statement = script.next();
-      isEndingWithSavepoint =
-          !script.hasNext() && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint;
-      ExecuteOptions options =
-          ExecuteOptions.forSimpleQuery(isScriptMultiStatement, !script.hasNext());
-      PreparedStatement prepared = new PreparedStatement(statement, null);
+    if (simpleQuery != null && simpleQuery.hasNextStatement()) {
+      SqlStatement statement = simpleQuery.takeStatement();
+      ExecuteOptions options = simpleQuery.createOptions();
+PreparedStatement prepared = new PreparedStatement(statement, null);
       return session.block.runSimpleStatement(
           statement,
           () -> dispatcher.execute(new Portal(prepared, Parameters.NONE, Formats.TEXT), options));
     }
-    if (isReadyDue) {
+    if (state.isReadyDue()) {
       session.meter.startImplicitCommit();
       return Steps.runAfter(session.block.finishImplicit(), this::writeReadyForQuery);
     }
@@ -107,21 +113,21 @@ final class MessageHandler {
     if (message == null) {
       return null;
     }
-    if (!isCycleOpen && message != Signal.TERMINATE) {
+    if (state == State.IDLE && message != Signal.TERMINATE) {
       session.block.checkTemporaryObjectsKnown();
+      state = State.EXTENDED_QUERY;
     }
-    isCycleOpen = true;
-    boolean endsSkipping =
+boolean endsSkipping =
         message == Signal.SYNC
             || message == Signal.TERMINATE
             || (message instanceof FrontendMessage.Malformed malformed && malformed.isSync());
-    return isSkippingUntilSync && !endsSkipping ? Steps.DONE : handleMessage(message);
+    return state == State.SKIPPING_UNTIL_SYNC && !endsSkipping ? Steps.DONE : handleMessage(message);
   }
 
   /** Reports the failure of the current step, and aborts what the protocol says it aborts. */
   CompletableFuture<?> handleFailure(SqlException error) {
-    script = Collections.emptyIterator();
-    isSkippingUntilSync = !isReadyDue;
+    simpleQuery = null;
+ if (!state.isReadyDue()) { state = State.SKIPPING_UNTIL_SYNC; }
     if (isExecutingLastBind && ResultSignature.isMismatch(error)) {
       // PostgreSQL fails the Bind, and only then does postgres.js prepare the statement again.
       output.discardBindComplete();
@@ -141,15 +147,13 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> endCycle() {
-    isReadyDue = false;
-    isCycleOpen = false;
-    script = Collections.emptyIterator();
+    boolean keepsCancel = state == State.ENDING_CYCLE_KEEPING_CANCEL;
+    state = State.IDLE;
+    simpleQuery = null;
     if (!keepsCancel) {
       session.clearCancel();
     }
-    keepsCancel = false;
-    isEndingWithSavepoint = false;
-    BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
+BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();
     return Steps.DONE;
   }
@@ -170,7 +174,7 @@ final class MessageHandler {
       // A client learns that COPY has failed only after it has sent more data.
       case FrontendMessage.CopyData _, FrontendMessage.CopyFail _ -> Steps.DONE;
       case FrontendMessage.Malformed malformed -> {
-        isReadyDue = malformed.endsCycle();
+        if (malformed.endsCycle()) { state = State.ENDING_CYCLE; }
         throw malformed.error();
       }
     };
@@ -178,10 +182,7 @@ final class MessageHandler {
 
   private CompletableFuture<?> handleSignal(Signal signal) {
     switch (signal) {
-      case SYNC -> {
-        isSkippingUntilSync = false;
-        isReadyDue = true;
-      }
+      case SYNC -> state = State.ENDING_CYCLE;
       case FLUSH -> output.requestFlush();
       case TERMINATE -> session.disconnectAfterOutput();
       case COPY_DONE -> {}
@@ -190,7 +191,7 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> startScript(String sql) {
-    isReadyDue = true;
+    state = State.ENDING_CYCLE;
     session.statements.remove("");
     SqlEngine engine = session.services.execution().engine();
     LiteralTemplate template = LiteralTemplate.create(engine, sql);
@@ -211,8 +212,7 @@ final class MessageHandler {
       output.writeSignal(BackendEncoder.Signal.EMPTY_QUERY);
     }
     session.block.startScript();
-    script = statements.iterator();
-    isScriptMultiStatement = statements.size() > 1;
+    simpleQuery = new SimpleQuery(statements);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
+import dev.quorate.transaction.apply.TransactionAssembler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,7 +55,6 @@ public final class CommitScanner {
   }
 
   private final TableNames names;
-  private final Map<Long, List<EventChanges>> eventsByTransactionId = new HashMap<>();
 
   /** A bulk load commits batches under IDs of their own, to storage that no table has yet. */
   private final Map<Integer, TableChanges> batchesByPendingStorageId = new HashMap<>();
@@ -74,16 +74,23 @@ public final class CommitScanner {
     CommitScanner scanner = new CommitScanner(TableNames.read(archive.getDirectory()));
     long fromLsn = archive.findLsnBefore(sinceMicros);
     long minUntimedLsn = findMinUntimedLsn(archive, fromLsn, sinceMicros);
+    var assembler =
+        new TransactionAssembler<>(
+            scanner
+            .new SummaryHandler(summary -> {
+              long micros = summary.commitMicros();
+              // A later time does not end the scan, because the clock may have been set back since.
+              boolean isInPeriod =
+                  micros == Payload.NO_TIME
+                      ? summary.lsn() >= minUntimedLsn
+                      : micros >= sinceMicros && micros <= untilMicros;
+              if (isInPeriod) {
+                consumer.accept(summary);
+              }
+            }));
     try (ArchiveReader reader = archive.openReader(fromLsn, archive.getLastLsn(), "scanned")) {
       while (reader.hasNext()) {
-        LogEvent event = reader.readEvent();
-        long micros = CommitTimes.getCommitMicros(event);
-        // A later time does not end the scan, because the clock may have been set back since.
-        boolean isInPeriod =
-            micros == Payload.NO_TIME
-                ? event.getLsn() >= minUntimedLsn
-                : micros >= sinceMicros && micros <= untilMicros;
-        scanner.addEvent(event, isInPeriod ? consumer : _ -> {});
+        assembler.addEvent(reader.readEvent());
       }
     }
   }
@@ -103,33 +110,6 @@ public final class CommitScanner {
       }
     }
     return fromLsn;
-  }
-
-  private void addEvent(LogEvent event, Consumer<CommitSummary> consumer) {
-    switch (event.getStatus()) {
-      case ACTIVE -> {
-        List<EventChanges> events =
-            eventsByTransactionId.computeIfAbsent(event.getTransactionId(), _ -> new ArrayList<>());
-        ByteBuffer payload = event.getPayload();
-        if (Payload.getType(payload) != Payload.ROLLBACK) {
-          events.add(new EventChanges(payload));
-        } else {
-          for (int count = sumChangeCounts(events); count > Payload.getCount(payload); ) {
-            count -= events.removeLast().changeCount;
-          }
-        }
-      }
-      case COMMITTED -> {
-        List<EventChanges> events = eventsByTransactionId.remove(event.getTransactionId());
-        CommitSummary summary = summarizeCommit(event, events == null ? new ArrayList<>() : events);
-        if (summary.changesSchema() || summary.partial() || !summary.changesByTable().isEmpty()) {
-          consumer.accept(summary);
-        }
-      }
-      case ABORTED -> eventsByTransactionId.remove(event.getTransactionId());
-      case OPENING -> eventsByTransactionId.clear();
-      case CONFIGURATION -> {}
-    }
   }
 
   private CommitSummary summarizeCommit(LogEvent commit, List<EventChanges> events) {
@@ -178,5 +158,38 @@ public final class CommitScanner {
 
   private static int sumChangeCounts(List<EventChanges> events) {
     return events.stream().mapToInt(event -> event.changeCount).sum();
+  }
+
+  private final class SummaryHandler implements TransactionAssembler.Handler<List<EventChanges>> {
+    private final Consumer<CommitSummary> consumer;
+
+    SummaryHandler(Consumer<CommitSummary> consumer) {
+      this.consumer = consumer;
+    }
+
+    @Override
+    public List<EventChanges> createBuffer(LogEvent firstEvent) {
+      return new ArrayList<>();
+    }
+
+    @Override
+    public void addChanges(List<EventChanges> events, ByteBuffer payload) {
+      events.add(new EventChanges(payload));
+    }
+
+    @Override
+    public void truncateChanges(List<EventChanges> events, int keptCount) {
+      for (int count = sumChangeCounts(events); count > keptCount; ) {
+        count -= events.removeLast().changeCount;
+      }
+    }
+
+    @Override
+    public void commitBuffer(List<EventChanges> events, LogEvent commit) {
+      CommitSummary summary = summarizeCommit(commit, events);
+      if (summary.changesSchema() || summary.partial() || !summary.changesByTable().isEmpty()) {
+        consumer.accept(summary);
+      }
+    }
   }
 }

@@ -15,11 +15,8 @@ import dev.quorate.sql.LiteralTemplate;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +36,9 @@ final class MessageHandler {
     EXTENDED_QUERY,
     /** An error has occurred, and messages are discarded until Sync. */
     SKIPPING_UNTIL_SYNC,
-    /** ReadyForQuery is due once the simple query, if any, and its implicit transaction have ended. */
+    /**
+     * ReadyForQuery is due once the simple query, if any, and its implicit transaction have ended.
+     */
     ENDING_CYCLE,
     /** As {@link #ENDING_CYCLE}, but the pending cancel also applies to the next cycle. */
     ENDING_CYCLE_KEEPING_CANCEL;
@@ -96,7 +95,7 @@ final class MessageHandler {
     if (simpleQuery != null && simpleQuery.hasNextStatement()) {
       SqlStatement statement = simpleQuery.takeStatement();
       ExecuteOptions options = simpleQuery.createOptions();
-PreparedStatement prepared = new PreparedStatement(statement, null);
+      PreparedStatement prepared = new PreparedStatement(statement, null);
       return session.block.runSimpleStatement(
           statement,
           () -> dispatcher.execute(new Portal(prepared, Parameters.NONE, Formats.TEXT), options));
@@ -117,17 +116,21 @@ PreparedStatement prepared = new PreparedStatement(statement, null);
       session.block.checkTemporaryObjectsKnown();
       state = State.EXTENDED_QUERY;
     }
-boolean endsSkipping =
+    boolean endsSkipping =
         message == Signal.SYNC
             || message == Signal.TERMINATE
             || (message instanceof FrontendMessage.Malformed malformed && malformed.isSync());
-    return state == State.SKIPPING_UNTIL_SYNC && !endsSkipping ? Steps.DONE : handleMessage(message);
+    return state == State.SKIPPING_UNTIL_SYNC && !endsSkipping
+        ? Steps.DONE
+        : handleMessage(message);
   }
 
   /** Reports the failure of the current step, and aborts what the protocol says it aborts. */
   CompletableFuture<?> handleFailure(SqlException error) {
     simpleQuery = null;
- if (!state.isReadyDue()) { state = State.SKIPPING_UNTIL_SYNC; }
+    if (!state.isReadyDue()) {
+      state = State.SKIPPING_UNTIL_SYNC;
+    }
     if (isExecutingLastBind && ResultSignature.isMismatch(error)) {
       // PostgreSQL fails the Bind, and only then does postgres.js prepare the statement again.
       output.discardBindComplete();
@@ -153,7 +156,7 @@ boolean endsSkipping =
     if (!keepsCancel) {
       session.clearCancel();
     }
-BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
+    BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();
     return Steps.DONE;
   }
@@ -174,7 +177,9 @@ BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus())
       // A client learns that COPY has failed only after it has sent more data.
       case FrontendMessage.CopyData _, FrontendMessage.CopyFail _ -> Steps.DONE;
       case FrontendMessage.Malformed malformed -> {
-        if (malformed.endsCycle()) { state = State.ENDING_CYCLE; }
+        if (malformed.endsCycle()) {
+          state = State.ENDING_CYCLE;
+        }
         throw malformed.error();
       }
     };

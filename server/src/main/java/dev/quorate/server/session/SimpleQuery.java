@@ -1,7 +1,7 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.TransactionStatement;
 import java.util.List;
 
 /** The progress of one Query message through its statements. */
@@ -28,6 +28,8 @@ final class SimpleQuery {
 
   /** Returns whether the query has reached its last statement, and that is SAVEPOINT. */
   boolean isEndingWithSavepoint() {
-    return nextIndex > 0 && !hasNextStatement() && statements.getLast().getSyntaxTree() instanceof TransactionStatement.Savepoint;
+    return nextIndex > 0
+        && !hasNextStatement()
+        && statements.getLast().getSyntaxTree() instanceof TransactionStatement.Savepoint;
   }
 }

@@ -10,10 +10,9 @@ import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,8 @@ public final class Applier {
   private final DeletionStamps deletions = new DeletionStamps();
   private final Consumer<Change> changeWriter = this::writeChange;
 
-  /** In order of first LSN. */
-  private final Map<Long, ChangeBuffer> buffers = new LinkedHashMap<>();
+  private final TransactionAssembler<ChangeBuffer> assembler =
+      new TransactionAssembler<>(new BufferHandler());
 
   private long unstagedCost;
 
@@ -106,7 +105,9 @@ public final class Applier {
    */
   public boolean startsBatch(LogEvent event) {
     ChangeBuffer buffer =
-        event.getStatus() == EventStatus.COMMITTED ? buffers.get(event.getTransactionId()) : null;
+        event.getStatus() == EventStatus.COMMITTED
+            ? assembler.findBuffer(event.getTransactionId())
+            : null;
     return buffer != null && buffer.getStaged() != null;
   }
 
@@ -115,27 +116,20 @@ public final class Applier {
     if (event.getLsn() != lastLsn + 1) {
       throw new IllegalStateException("expected LSN " + (lastLsn + 1) + ", but got " + event);
     }
-    boolean isNew = event.getLsn() > snapshot.state().appliedLsn();
+    assembler.addEvent(event);
+    boolean isNew = isUnapplied(event);
     boolean requestsChecksum = false;
     switch (event.getStatus()) {
-      case ACTIVE -> bufferEvent(event);
-      case COMMITTED -> {
-        ChangeBuffer buffer = removeBuffer(event);
-        if (isNew) {
-          redo(event, buffer);
-          requestsChecksum = Payload.getType(event.getPayload()) == Payload.CHECKSUM;
-        }
-      }
+      case ACTIVE -> {}
+      case COMMITTED ->
+          requestsChecksum = isNew && Payload.getType(event.getPayload()) == Payload.CHECKSUM;
       case ABORTED -> {
-        var _ = removeBuffer(event);
         if (isNew) {
           outcomes.record(event.getTransactionId(), false, snapshot.rows());
         }
       }
       case OPENING -> {
         previousTerm = lastTerm;
-        buffers.clear();
-        unstagedCost = 0;
         commitCount = 0;
       }
       case CONFIGURATION -> {
@@ -163,7 +157,8 @@ public final class Applier {
     if (lastLsn <= snapshot.state().appliedLsn()) {
       return false;
     }
-    ChangeBuffer oldest = buffers.isEmpty() ? null : buffers.values().iterator().next();
+    Collection<ChangeBuffer> buffers = assembler.getBuffers();
+    ChangeBuffer oldest = buffers.isEmpty() ? null : buffers.iterator().next();
     AppliedState state =
         new AppliedState(
             lastLsn,
@@ -184,23 +179,17 @@ public final class Applier {
     return true;
   }
 
-  private void bufferEvent(LogEvent event) {
-    ChangeBuffer buffer =
-        buffers.computeIfAbsent(
-            event.getTransactionId(), id -> new ChangeBuffer(event.getLsn(), lastTerm));
-    ByteBuffer payload = event.getPayload();
-    unstagedCost -= buffer.getUnstagedCost();
-    switch (Payload.getType(payload)) {
-      case Payload.CHANGES -> buffer.add(payload);
-      case Payload.ROLLBACK -> buffer.truncate(Payload.getCount(payload));
-      default -> throw new IllegalStateException("unknown payload type in " + event);
-    }
-    unstagedCost += buffer.getUnstagedCost();
+  private boolean isUnapplied(LogEvent event) {
+    return event.getLsn() > snapshot.state().appliedLsn();
+  }
+
+  /** Follows a change of {@code buffer}. */
+  private void stageIfOverLimit(ChangeBuffer buffer) {
     if (unstagedCost > maxUnstagedCost
         && buffer.getUnstagedCost() > maxUnstagedCost / MIN_STAGING_DIVISOR) {
       ChangeBuffer largest =
           Collections.max(
-              buffers.values(), Comparator.comparingLong(ChangeBuffer::getUnstagedCost));
+              assembler.getBuffers(), Comparator.comparingLong(ChangeBuffer::getUnstagedCost));
       unstagedCost -= largest.getUnstagedCost();
       bypassesCache &= sumStagedCosts() > 0;
       largest.stage();
@@ -208,17 +197,7 @@ public final class Applier {
   }
 
   private long sumStagedCosts() {
-    return buffers.values().stream().mapToLong(ChangeBuffer::getStagedCost).sum();
-  }
-
-  /** Returns the buffer of the transaction that {@code event} ends, which may be empty. */
-  private ChangeBuffer removeBuffer(LogEvent event) {
-    ChangeBuffer buffer = buffers.remove(event.getTransactionId());
-    if (buffer == null) {
-      return new ChangeBuffer(event.getLsn(), lastTerm);
-    }
-    unstagedCost -= buffer.getUnstagedCost();
-    return buffer;
+    return assembler.getBuffers().stream().mapToLong(ChangeBuffer::getStagedCost).sum();
   }
 
   private void redo(LogEvent event, ChangeBuffer buffer) {
@@ -264,5 +243,41 @@ public final class Applier {
 
   private static long decodeSchemaVersion(byte @Nullable [] value) {
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  /** Keeps {@link #unstagedCost} equal to the sum over the undecided buffers. */
+  private final class BufferHandler implements TransactionAssembler.Handler<ChangeBuffer> {
+    @Override
+    public ChangeBuffer createBuffer(LogEvent firstEvent) {
+      return new ChangeBuffer(firstEvent.getLsn(), lastTerm);
+    }
+
+    @Override
+    public void addChanges(ChangeBuffer buffer, ByteBuffer payload) {
+      unstagedCost -= buffer.getUnstagedCost();
+      buffer.add(payload);
+      unstagedCost += buffer.getUnstagedCost();
+      stageIfOverLimit(buffer);
+    }
+
+    @Override
+    public void truncateChanges(ChangeBuffer buffer, int keptCount) {
+      unstagedCost -= buffer.getUnstagedCost();
+      buffer.truncate(keptCount);
+      unstagedCost += buffer.getUnstagedCost();
+    }
+
+    @Override
+    public void commitBuffer(ChangeBuffer buffer, LogEvent commit) {
+      discardBuffer(buffer);
+      if (isUnapplied(commit)) {
+        redo(commit, buffer);
+      }
+    }
+
+    @Override
+    public void discardBuffer(ChangeBuffer buffer) {
+      unstagedCost -= buffer.getUnstagedCost();
+    }
   }
 }

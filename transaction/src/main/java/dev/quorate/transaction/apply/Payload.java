@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
  */
 public final class Payload {
   static final byte CHANGES = 1;
-  public static final byte ROLLBACK = 2;
+  static final byte ROLLBACK = 2;
   public static final byte COMMIT = 3;
   public static final byte CHECKSUM = 4;
 

@@ -110,7 +110,10 @@ final class DelimitedReader implements RowReader {
 
   private void checkHeader() {
     if (options.header != CopyOptions.Header.MATCH) {
-      return;
+// A file in another encoding should fail here, with an error that names the cause.
+reserveDecodedLine();
+var _ = options.decode(line.bytes, 0, line.length);
+return;
     }
     splitLine();
     if (fields.size() != columns.size()) {
@@ -128,9 +131,7 @@ final class DelimitedReader implements RowReader {
   /** Splits the line into at most one field more than there are columns. */
   private void splitLine() {
     fields.clear();
-    if (line.length >= StatementMemory.MIN_LARGE_BYTES) {
-      StatementMemory.reserveValue(options.estimateDecodedBytes(line.bytes, line.length));
-    }
+    reserveDecodedLine();
     for (int start = 0; start <= line.length && fields.size() <= columns.size(); ) {
       field.length = 0;
       int end =
@@ -139,6 +140,12 @@ final class DelimitedReader implements RowReader {
       boolean isNull = Arrays.equals(line.bytes, start, end, nullBytes, 0, nullBytes.length);
       fields.add(isNull ? null : options.decode(field.bytes, 0, field.length));
       start = end + 1;
+    }
+  }
+
+  private void reserveDecodedLine() {
+    if (line.length >= StatementMemory.MIN_LARGE_BYTES) {
+      StatementMemory.reserveValue(options.estimateDecodedBytes(line.bytes, line.length));
     }
   }
 

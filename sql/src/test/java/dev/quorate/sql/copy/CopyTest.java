@@ -1,5 +1,6 @@
 package dev.quorate.sql.copy;
 
+import java.nio.charset.Charset;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +53,16 @@ class CopyTest extends DatabaseTest {
             "1,\n2,\"\"\n",
             List.of("1|", "2|NULL")),
         arguments("WHERE id > 1", "1\ta\n2\tb\n", List.of("2|b")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "windows-1252"})
+  void refusesAHeaderInAnotherEncoding(Charset encoding) {
+    byte[] data = "id,libellé\n1,a\n".getBytes(encoding);
+
+    SqlException error = catchThrowableOfType(SqlException.class, () -> session.copyIn("COPY t FROM STDIN CSV HEADER", data));
+
+    assertThat(error.getState().getCode()).isEqualTo("22021");
   }
 
   @ParameterizedTest

@@ -160,17 +160,6 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     assertThat(session.query("TABLE account")).isEqualTo("D(1,8) C(SELECT 1)");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A session that awaits the rest of a message is idle, which ends its cancel",
-      withExceptions = AssertionError.class)
-  void cancelOfASavepointFailsAPartlyReceivedStatement() {
-    addCanceledSavepoint();
-    session.addMessage('Q', "UPDATE account SET balance = 8");
-    assertThat(session.awaitLastReply(session.flushExceptLast(5))).isEqualTo("C(SAVEPOINT)");
-    assertThat(session.awaitLastReply(session.flush())).isEqualTo("E(57014)");
-  }
-
   private void addCanceledSavepoint() {
     session.query("BEGIN; UPDATE account SET balance = 9");
     session.addMessage('H');

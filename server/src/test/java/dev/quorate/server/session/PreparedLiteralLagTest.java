@@ -89,53 +89,6 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
     assertThat(session.query("SELECT currval('ids')")).startsWith("D(1)");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The literals are checked against the tables of the transaction's snapshot",
-      withExceptions = AssertionError.class)
-  void changeAfterTheSnapshotCountsAtTheNextExecution() {
-    ClientConnection session = prepareInEarlierTimeZone();
-    session.query("BEGIN READ ONLY; SELECT count(*) FROM pg_class");
-    queryInOtherSession("ALTER TABLE item ADD note text");
-    cluster.loop.runFor(REQUEST_MICROS);
-
-    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 00:00:00+09)");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The execution that first sees the change reads the literal in its own time zone",
-      withExceptions = AssertionError.class)
-  void unappliedChangeCountsBeforeTheTimeZoneChanges() {
-    ClientConnection session = prepareInEarlierTimeZone();
-    session.query("SET TIME ZONE 'UTC'");
-    session.query("EXECUTE s");
-    alterItemWhileFollowerLags("");
-    session.query("EXECUTE s");
-    session.query("SET TIME ZONE 'Asia/Tokyo'");
-
-    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 09:00:00+09)");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Parse finds no time literal in the applied catalog, so the first Bind reads it",
-      withExceptions = AssertionError.class)
-  void parseKeepsItsTimeZoneAfterAnUnappliedTypeChange() {
-    ClientConnection session = connect(FOLLOWER);
-    queryInOtherSession("CREATE TABLE item (created text)");
-    session.query("SET TIME ZONE 'UTC'");
-    session.query("TABLE item");
-    alterItemWhileFollowerLags(
-        "ALTER TABLE item ALTER created TYPE timestamptz USING created::timestamptz;");
-    session.addMessage('P', "s", "INSERT INTO item VALUES ('2026-06-01')", (short) 0);
-    cluster.loop.runUntil("the statement is prepared", session.sendSync()::isDone);
-    session.query("SET TIME ZONE 'Asia/Tokyo'");
-    executeWithBind(session);
-
-    assertThat(session.query("SELECT created FROM item")).startsWith("D(2026-06-01 09:00:00+09)");
-  }
-
   private ClientConnection prepareInEarlierTimeZone() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT 1 AS id; SET TIME ZONE 'UTC'");

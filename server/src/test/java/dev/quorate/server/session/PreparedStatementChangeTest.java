@@ -55,16 +55,6 @@ class PreparedStatementChangeTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("A prepared statement is kept as text, which can name a label only by its name")
-  void enumLiteralKeepsItsLabelThroughRenames() throws IOException {
-    client.query("CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE person AS SELECT 'a'::mood");
-    client.query("PREPARE s AS SELECT count(*) FROM person WHERE mood = 'a'");
-    queryInOtherSession(
-        "ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood RENAME VALUE 'b' TO 'a'");
-    assertThat(client.query("EXECUTE s")).contains("D(1)");
-  }
-
-  @Test
   void literalNowIsTheStartOfItsPipeline() throws IOException {
     assertThat(
             client

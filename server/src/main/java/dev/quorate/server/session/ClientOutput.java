@@ -20,6 +20,9 @@ final class ClientOutput implements RowDestination {
   private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 
+  /** Buffers are at least half full, so this holds the 4 MiB that Linux buffers for PostgreSQL. */
+  private static final int MAX_RUN_AHEAD_BYTES = 8 << 20;
+
   private final Channel channel;
   private final SessionState session;
   private final SessionTimer timer;
@@ -36,6 +39,10 @@ final class ClientOutput implements RowDestination {
 
   private long resultByteCount;
   private boolean isFlushRequested;
+
+  /** Whether steps have run since the channel became unwritable. Their output is reserved. */
+  private boolean hasRunAhead;
+
   private @Nullable CompletableFuture<Void> writability;
 
   ClientOutput(Channel channel, SessionState session, SessionTimer timer, ConnectionMemory memory) {
@@ -145,8 +152,41 @@ final class ClientOutput implements RowDestination {
       writability = drained;
       recordUnsentBytes();
       timer.startClientWait();
+      resumeIfInputIsFull();
     }
     return drained;
+  }
+
+  /** Returns whether the next step must first wait for {@link #drain}. */
+  boolean needsDrain() {
+    return isStalled() && !tryRunAhead();
+  }
+
+  void resumeIfInputIsFull() {
+    if (writability != null && tryRunAhead()) {
+      endDrain(writability);
+    }
+  }
+
+  /**
+   * A client such as pgjdbc can send a whole batch before it reads. If its input is full as well,
+   * waiting for it would be a deadlock, so output is buffered while memory is plentiful.
+   */
+  private boolean tryRunAhead() {
+    if (channel.config().isAutoRead()
+        || !channel.isOpen()
+        || !memory.mayReadAhead()
+        || (backlog != null && backlog.getMemoryBytes() >= MAX_RUN_AHEAD_BYTES)) {
+      return false;
+    }
+    hasRunAhead = true;
+    return true;
+  }
+
+  private void endDrain(CompletableFuture<Void> drained) {
+    writability = null;
+    timer.endClientWait();
+    channel.eventLoop().execute(() -> drained.complete(null));
   }
 
   private void recordUnsentBytes() {
@@ -158,13 +198,17 @@ final class ClientOutput implements RowDestination {
   void handleWritable() {
     sendBacklog();
     CompletableFuture<Void> drained = writability;
-    if (drained != null && (backlog != null || !channel.isWritable())) {
+    if (drained == null && !hasRunAhead) {
+      return;
+    }
+    if (backlog != null || !channel.isWritable()) {
       recordUnsentBytes();
-    } else if (drained != null) {
-      writability = null;
-      memory.setOutputBytes(0);
-      timer.endClientWait();
-      channel.eventLoop().execute(() -> drained.complete(null));
+      return;
+    }
+    hasRunAhead = false;
+    memory.setOutputBytes(0);
+    if (drained != null) {
+      endDrain(drained);
     }
   }
 
@@ -181,13 +225,16 @@ final class ClientOutput implements RowDestination {
   }
 
   private void send(ByteBuf messages) {
-    if (backlog == null && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
+    if (backlog == null && !hasRunAhead && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
       channel.writeAndFlush(messages, channel.voidPromise());
       acknowledgments.handleWrite();
     } else if (channel.isOpen()) {
       backlog = backlog == null ? new OutputBacklog(channel) : backlog;
       backlog.add(messages);
       sendBacklog();
+      if (hasRunAhead) {
+        recordUnsentBytes();
+      }
     } else {
       messages.release();
     }

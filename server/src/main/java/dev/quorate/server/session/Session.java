@@ -244,6 +244,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     // A step that waits for this data resumes the session by itself.
     boolean wasBusy = isBusy;
     input.append((ByteBuf) data);
+    output.resumeIfInputIsFull();
     if (!wasBusy) {
       runStepsIfIdle();
     }
@@ -327,7 +328,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         endStatement();
       }
       output.flushIfFull();
-      boolean yields = stepCount == MAX_STEPS_PER_TASK || output.isStalled();
+      boolean yields = stepCount == MAX_STEPS_PER_TASK || output.needsDrain();
       CompletableFuture<?> step = yields ? output.drain() : startStep();
       if (step == null) {
         isBusy = false;

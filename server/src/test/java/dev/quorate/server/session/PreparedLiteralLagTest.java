@@ -6,7 +6,6 @@ import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A prepared statement's literals on a node that has not yet applied an acknowledged migration. */
 class PreparedLiteralLagTest extends ScriptedClusterTest {

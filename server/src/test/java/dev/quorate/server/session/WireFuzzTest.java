@@ -3,12 +3,14 @@ package dev.quorate.server.session;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -120,6 +122,34 @@ class WireFuzzTest {
       try (client) {
         assertThat(client.readUntil('\0').replace("x", "")).endsWith("Z(I) EOF");
       }
+    }
+  }
+
+  @Test
+  void pipelineRunsBeforeItsClientReads() throws Exception {
+    try (WireClient client = new WireClient(cluster.getPort(TestCluster.FOLLOWER));
+        WireClient observer = new WireClient(cluster.getPort(TestCluster.FOLLOWER))) {
+      for (int index = 0; index < 300; index++) {
+        client.add('Q', "SELECT '" + "x".repeat(8000) + "'");
+      }
+      client.add('Q', "SET application_name = 'finished'");
+      for (int index = 0; index < 20; index++) {
+        client.add('Q', "SELECT '" + "x".repeat(8000) + "'");
+      }
+      client.add('Q', "SELECT 'end'").add('X');
+
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(30),
+          () -> {
+            client.flush();
+            while (!observer
+                .query("SELECT application_name FROM pg_stat_activity")
+                .contains("finished")) {
+              Thread.sleep(10);
+            }
+          });
+
+      assertThat(client.readUntil('\0').replace("x", "")).endsWith("T D(end) C(SELECT 1) Z(I) EOF");
     }
   }
 

@@ -110,10 +110,10 @@ final class DelimitedReader implements RowReader {
 
   private void checkHeader() {
     if (options.header != CopyOptions.Header.MATCH) {
-// A file in another encoding should fail here, with an error that names the cause.
-reserveDecodedLine();
-var _ = options.decode(line.bytes, 0, line.length);
-return;
+      // A file in another encoding should fail here, with an error that names the cause.
+      reserveDecodedLine();
+      var _ = options.decode(line.bytes, 0, line.length);
+      return;
     }
     splitLine();
     if (fields.size() != columns.size()) {

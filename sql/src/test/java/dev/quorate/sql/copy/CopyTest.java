@@ -1,6 +1,5 @@
 package dev.quorate.sql.copy;
 
-import java.nio.charset.Charset;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.quorate.transaction.Transaction;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -60,7 +60,9 @@ class CopyTest extends DatabaseTest {
   void refusesAHeaderInAnotherEncoding(Charset encoding) {
     byte[] data = "id,libellé\n1,a\n".getBytes(encoding);
 
-    SqlException error = catchThrowableOfType(SqlException.class, () -> session.copyIn("COPY t FROM STDIN CSV HEADER", data));
+    SqlException error =
+        catchThrowableOfType(
+            SqlException.class, () -> session.copyIn("COPY t FROM STDIN CSV HEADER", data));
 
     assertThat(error.getState().getCode()).isEqualTo("22021");
   }

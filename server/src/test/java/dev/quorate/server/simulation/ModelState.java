@@ -1,7 +1,9 @@
 package dev.quorate.server.simulation;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -14,6 +16,12 @@ public final class ModelState {
   /** An {@code accountId} of 0 stands for NULL. */
   record Entry(int accountId, int amount) {}
 
+  /** A {@code parentId} of 0 stands for NULL. */
+  record Slot(int rank, int parentId) {}
+
+  /** Stands for either error of a deferred constraint, since their order is unspecified. */
+  static final String DEFERRED_VIOLATION = "E(23)";
+
   /** Each write stores the marker of its transaction in {@code writer}, to be found in the log. */
   public static final String SCHEMA =
       """
@@ -24,12 +32,19 @@ public final class ModelState {
       CREATE TABLE entry (
         id serial PRIMARY KEY, tag int, account_id int REFERENCES account, amount int DEFAULT 1,
         writer text);
+      CREATE TABLE slot (
+        id int PRIMARY KEY, rank int UNIQUE DEFERRABLE INITIALLY DEFERRED,
+        parent_id int REFERENCES slot DEFERRABLE INITIALLY DEFERRED, writer text);
       INSERT INTO account VALUES (1, 3), (2, 3), (3, 3)\
       """;
 
   final Map<Integer, Account> accounts = new TreeMap<>();
   final Map<Integer, Entry> entriesByTag = new TreeMap<>();
+  final Map<Integer, Slot> slots = new TreeMap<>();
   int defaultAmount = 1;
+
+  /** Copies share it, because a rollback to a savepoint does not move a cursor. */
+  private Queue<String> cursorRows;
 
   static ModelState createInitial() {
     ModelState state = new ModelState();
@@ -41,6 +56,8 @@ public final class ModelState {
     ModelState copy = new ModelState();
     copy.accounts.putAll(accounts);
     copy.entriesByTag.putAll(entriesByTag);
+    copy.slots.putAll(slots);
+    copy.cursorRows = cursorRows;
     copy.defaultAmount = defaultAmount;
     return copy;
   }
@@ -50,10 +67,52 @@ public final class ModelState {
   }
 
   String selectAccounts(Predicate<Account> condition) {
+    return formatRows(formatAccounts(condition));
+  }
+
+  private Stream<String> formatAccounts(Predicate<Account> condition) {
+    return accounts.values().stream()
+        .filter(condition)
+        .map(account -> account.id() + "," + account.balance() + "," + account.code());
+  }
+
+  String copyAccounts(Predicate<Account> condition) {
+    return "C(COPY " + formatAccounts(condition).count() + ")";
+  }
+
+  String declareCursor() {
+    cursorRows = new ArrayDeque<>(formatAccounts(_ -> true).toList());
+    return "C(DECLARE CURSOR)";
+  }
+
+  String fetchRows(int rowLimit) {
     return formatRows(
-        accounts.values().stream()
-            .filter(condition)
-            .map(account -> account.id() + "," + account.balance() + "," + account.code()));
+            Stream.generate(cursorRows::remove).limit(Math.min(rowLimit, cursorRows.size())))
+        .replace("SELECT", "FETCH");
+  }
+
+  String selectSlots() {
+    return formatRows(
+        slots.entrySet().stream()
+            .map(row ->
+                row.getKey() + "," + row.getValue().rank() + "," + row.getValue().parentId()));
+  }
+
+  String upsertSlot(int id, Slot slot) {
+    slots.put(id, slot);
+    return "C(INSERT 0 1)";
+  }
+
+  String deleteSlot(int id) {
+    return slots.remove(id) == null ? "C(DELETE 0)" : "C(DELETE 1)";
+  }
+
+  String checkDeferredConstraints() {
+    boolean isValid =
+        slots.values().stream().map(Slot::rank).distinct().count() == slots.size()
+            && slots.values().stream()
+                .allMatch(slot -> slot.parentId() == 0 || slots.containsKey(slot.parentId()));
+    return isValid ? "C(COMMIT)" : DEFERRED_VIOLATION;
   }
 
   String selectEntries() {

@@ -6,7 +6,9 @@ import java.util.function.Function;
 /**
  * A statement, and its meaning in the serial model.
  *
- * @param subject the account of an {@code UPDATE_ACCOUNT}, or the tag of an {@code INSERT_ENTRY}
+ * @param subject the account of an {@code UPDATE_ACCOUNT} or of a {@code LOCKING_READ} FOR UPDATE,
+ *     the key of an {@code ADVISORY_LOCK}, or the tag of an {@code INSERT_ENTRY}
+ * @param copyData the input of COPY FROM, or null
  * @param model applies the statement to a state, and returns the reply without generated values
  */
 record Operation(
@@ -14,15 +16,28 @@ record Operation(
     int subject,
     String sql,
     List<String> parameters,
-    Function<ModelState, String> model) {
+    Function<ModelState, String> model,
+    String copyData) {
+  Operation(
+      Kind kind,
+      int subject,
+      String sql,
+      List<String> parameters,
+      Function<ModelState, String> model) {
+    this(kind, subject, sql, parameters, model, null);
+  }
+
   enum Kind {
     BEGIN,
     COMMIT,
     ROLLBACK,
     SAVEPOINT,
     ROLLBACK_TO_SAVEPOINT,
+    DECLARE_CURSOR,
+    FETCH,
     READ,
     LOCKING_READ,
+    ADVISORY_LOCK,
     READ_CURRVAL,
     REVEAL_ID,
     UPDATE_ACCOUNT,
@@ -38,7 +53,8 @@ record Operation(
     }
   }
 
-  static final Operation COMMIT = createFixed(Kind.COMMIT, "COMMIT", "COMMIT");
+  static final Operation COMMIT =
+      new Operation(Kind.COMMIT, 0, "COMMIT", List.of(), ModelState::checkDeferredConstraints);
   static final Operation ROLLBACK = createFixed(Kind.ROLLBACK, "ROLLBACK", "ROLLBACK");
   static final Operation SAVEPOINT = createFixed(Kind.SAVEPOINT, "SAVEPOINT s", "SAVEPOINT");
   static final Operation ROLLBACK_TO_SAVEPOINT =

@@ -8,6 +8,7 @@ import dev.quorate.server.simulation.Operation.Kind;
 import dev.quorate.server.simulation.TransactionRecord.Outcome;
 import dev.quorate.server.simulation.TransactionRecord.Step;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class SerialChecker {
     history.forEach(this::checkOutcome);
     statesByLsn.put(0L, ModelState.createInitial());
     commits.forEach(this::applyCommit);
+    checkMutualExclusion(Kind.ADVISORY_LOCK);
     for (TransactionRecord transaction : history) {
       checkErrors(transaction);
       checkRevealedIds(transaction);
@@ -54,6 +56,28 @@ final class SerialChecker {
       }
     }
     return statesByLsn.lastEntry().getValue();
+  }
+
+  /** A step of {@code lockKind} is answered only after the commit of its lock's previous holder. */
+  void checkMutualExclusion(Kind lockKind) {
+    Map<Integer, TransactionRecord> holdersBySubject = new HashMap<>();
+    for (TransactionRecord transaction : commits.keySet()) {
+      for (Step step : transaction.getSurvivingSteps(transaction.steps.size())) {
+        Operation operation = step.operation();
+        if (operation.kind() == lockKind
+            && operation.subject() != 0
+            && step.isResult()
+            && step.reply().startsWith("D(")) {
+          TransactionRecord previous = holdersBySubject.put(operation.subject(), transaction);
+          require(
+              previous == null
+                  || previous.equals(transaction)
+                  || commits.get(previous).getLsn() <= step.endLsn(),
+              "two committed transactions held one lock at once",
+              Arrays.asList(previous, transaction));
+        }
+      }
+    }
   }
 
   Collection<TransactionRecord> getCommitOrder() {
@@ -150,7 +174,9 @@ final class SerialChecker {
   private void checkEachStatement(TransactionRecord transaction) {
     for (int index = 0; index < transaction.steps.size(); index++) {
       Step step = transaction.steps.get(index);
-      if (step.isResult()) {
+      if (step.isResult() && step.operation().kind() == Kind.DECLARE_CURSOR) {
+        checkCursor(transaction, index);
+      } else if (step.isResult()) {
         List<Step> steps = new ArrayList<>(transaction.getSurvivingWrites(index));
         steps.add(step);
         if (step.operation().kind().compareTo(Kind.READ) >= 0) {
@@ -160,13 +186,27 @@ final class SerialChecker {
     }
   }
 
+  /** At READ COMMITTED, every fetch reads the state of the DECLARE at {@code declareIndex}. */
+  private void checkCursor(TransactionRecord transaction, int declareIndex) {
+    Step declare = transaction.steps.get(declareIndex);
+    List<Step> steps = new ArrayList<>(transaction.getSurvivingWrites(declareIndex));
+    steps.add(declare);
+    transaction.steps.stream()
+        .filter(step -> step.operation().kind() == Kind.FETCH && step.isResult())
+        .forEach(steps::add);
+    requireSomeState(steps, declare.startLsn(), declare.endLsn(), transaction);
+  }
+
   private void requireSomeState(List<Step> steps, long startLsn, TransactionRecord transaction) {
-    if (steps.isEmpty()) {
-      return;
+    if (!steps.isEmpty()) {
+      requireSomeState(steps, startLsn, steps.getLast().endLsn(), transaction);
     }
+  }
+
+  private void requireSomeState(
+      List<Step> steps, long startLsn, long endLsn, TransactionRecord transaction) {
     Map<Long, ModelState> candidates =
-        statesByLsn.subMap(
-            statesByLsn.floorKey(startLsn), true, (long) steps.getLast().endLsn(), true);
+        statesByLsn.subMap(statesByLsn.floorKey(startLsn), true, endLsn, true);
     if (candidates.values().stream().allMatch(state -> execute(steps, state) == null)) {
       StringBuilder evidence = new StringBuilder(transaction.toString());
       candidates.forEach((lsn, state) ->

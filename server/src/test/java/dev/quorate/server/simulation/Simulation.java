@@ -94,6 +94,9 @@ public final class Simulation {
   private void check(SimulatedCluster cluster, boolean hasFaults) {
     SerialChecker serialChecker = new SerialChecker(history, cluster.log, hasFaults);
     ModelState expected = serialChecker.check();
+    if (cluster.version.isAtLeast(ClusterVersion.V4)) {
+      serialChecker.checkMutualExclusion(Operation.Kind.LOCKING_READ);
+    }
     Map<Integer, Long> idsByTag = new HashMap<>();
     for (SimulatedNode node : cluster.nodes) {
       ClientConnection reader = new ClientConnection(cluster, node);
@@ -120,6 +123,9 @@ public final class Simulation {
                 "SELECT tag, coalesce(account_id, 0), amount FROM entry WHERE tag > 0 ORDER BY tag"))
         .as("the final entries")
         .isEqualTo(expected.selectEntries());
+    assertThat(reader.query("SELECT id, rank, coalesce(parent_id, 0) FROM slot ORDER BY id"))
+        .as("the final slots")
+        .isEqualTo(expected.selectSlots());
     for (String stamps : reader.query("SELECT stamps FROM account").split("\\)", -1)) {
       assertThat(
               STAMP.matcher(stamps).results().map(stamp -> Long.valueOf(stamp.group(1))).toList())

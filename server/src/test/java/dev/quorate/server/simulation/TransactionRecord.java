@@ -43,6 +43,9 @@ final class TransactionRecord {
 
     /** Returns the reply in the form that the model gives. */
     String getComparableReply() {
+      if (operation.kind() == Kind.COMMIT && reply.startsWith("E(23")) {
+        return ModelState.DEFERRED_VIOLATION;
+      }
       return findGeneratedValue() == null ? reply : reply.substring(reply.indexOf("C("));
     }
 

@@ -16,6 +16,7 @@ final class Workload {
   static final String SELECT_ACCOUNTS = "SELECT id, balance, coalesce(code, 0) FROM account";
 
   private static final int ACCOUNT_COUNT = 4;
+  private static final int SLOT_COUNT = 3;
   private static final int DERIVED_KEY_KIND = 22;
   private static final int STATEMENT_KIND_COUNT = 25;
 
@@ -30,6 +31,10 @@ final class Workload {
   private final int[] weights;
   private final double readCommittedShare;
   private final double savepointShare;
+  private final double cursorShare;
+  private final double advisoryLockShare;
+  private final double deferredCheckShare;
+  private final double copyShare;
   private int transactionCount;
   private int entryCount;
 
@@ -49,6 +54,15 @@ final class Workload {
     weights[12] += 4;
     readCommittedShare = random.nextInt(3) * 0.15;
     savepointShare = random.nextInt(3) * 0.1;
+    cursorShare = drawFeatureShare();
+    advisoryLockShare = drawFeatureShare();
+    deferredCheckShare = 2 * drawFeatureShare();
+    copyShare = drawFeatureShare();
+  }
+
+  /** Most of these statements end local execution and replay, so half of the seeds omit each. */
+  private double drawFeatureShare() {
+    return random.nextBoolean() ? 0 : 0.05 * (1 + random.nextInt(4));
   }
 
   TransactionRecord generateTransaction() {
@@ -73,6 +87,15 @@ final class Workload {
       if (isExplicit && loop.drawBoolean(savepointShare)) {
         plan.add(Operation.SAVEPOINT);
       }
+      if (isExplicit) {
+        addCursorStatement(plan);
+      }
+      if (!onlyReads && loop.drawBoolean(advisoryLockShare)) {
+        plan.add(createAdvisoryLock(1 + random.nextInt(2)));
+      }
+      if (isExplicit && kindCount == STATEMENT_KIND_COUNT && loop.drawBoolean(deferredCheckShare)) {
+        plan.add(generateSlotWrite());
+      }
       int kind = drawKind(kindCount);
       plan.add(generateStatement(kind, isReadCommitted));
       if (kind == DERIVED_KEY_KIND) {
@@ -94,6 +117,68 @@ final class Workload {
     return new TransactionRecord(marker, plan, isReadCommitted);
   }
 
+  private void addCursorStatement(List<Operation> plan) {
+    List<Kind> kinds = plan.stream().map(Operation::kind).toList();
+    int declareIndex = kinds.indexOf(Kind.DECLARE_CURSOR);
+    if (declareIndex < 0 && loop.drawBoolean(cursorShare)) {
+      // A cursor with a volatile condition computes each row at its fetch.
+      String condition = random.nextBoolean() ? " WHERE random() < 2" : "";
+      plan.add(
+          create(
+              Kind.DECLARE_CURSOR,
+              "DECLARE c CURSOR FOR " + SELECT_ACCOUNTS + condition + " ORDER BY id",
+              ModelState::declareCursor));
+    } else if (declareIndex >= 0 && !rollsBackPast(kinds.subList(declareIndex, kinds.size()))) {
+      int rowLimit = 1 + random.nextInt(3);
+      plan.add(
+          create(Kind.FETCH, "FETCH " + rowLimit + " FROM c", state -> state.fetchRows(rowLimit)));
+    }
+  }
+
+  /** Returns whether one of {@code kinds} rolls back to a savepoint that precedes all of them. */
+  private static boolean rollsBackPast(List<Kind> kinds) {
+    return kinds.stream()
+        .takeWhile(kind -> kind != Kind.SAVEPOINT)
+        .anyMatch(kind -> kind == Kind.ROLLBACK_TO_SAVEPOINT);
+  }
+
+  private static Operation createAdvisoryLock(int key) {
+    return new Operation(
+        Kind.ADVISORY_LOCK,
+        key,
+        "SELECT pg_advisory_xact_lock($1)",
+        formatParameters(key),
+        _ -> "D() C(SELECT 1)");
+  }
+
+  private Operation generateSlotWrite() {
+    int id = 1 + random.nextInt(SLOT_COUNT);
+    if (loop.drawBoolean(0.3)) {
+      return createUnmarked("DELETE FROM slot WHERE id = $1", state -> state.deleteSlot(id), id);
+    }
+    var slot = new ModelState.Slot(random.nextInt(2 * SLOT_COUNT), random.nextInt(SLOT_COUNT + 1));
+    return create(
+        Kind.OTHER_WRITE,
+        "INSERT INTO slot VALUES ($1, $2, nullif($3, 0), $4) ON CONFLICT (id)"
+            + " DO UPDATE SET rank = excluded.rank, parent_id = excluded.parent_id, writer = $4",
+        state -> state.upsertSlot(id, slot),
+        id,
+        slot.rank(),
+        slot.parentId(),
+        marker);
+  }
+
+  private Operation createEntryCopy(int accountId) {
+    int tag = ++entryCount;
+    return new Operation(
+        Kind.INSERT_ENTRY,
+        tag,
+        "COPY entry (tag, account_id, writer) FROM STDIN",
+        List.of(),
+        state -> state.insertEntry(tag, accountId).replace("INSERT 0", "COPY"),
+        tag + "\t" + accountId + "\t" + marker + "\n");
+  }
+
   private int drawKind(int kindCount) {
     int remainingWeight = random.nextInt(Arrays.stream(weights, 0, kindCount).sum());
     int kind = 0;
@@ -110,7 +195,13 @@ final class Workload {
     int value = 1 + random.nextInt(ACCOUNT_COUNT);
     int change = random.nextInt(6) - 2;
     return switch (kind) {
-      case 0 -> createSelect(Kind.READ, id, "");
+      case 0 ->
+          loop.drawBoolean(copyShare)
+              ? create(
+                  Kind.READ,
+                  "COPY (SELECT id FROM account WHERE balance % 2 = 0) TO STDOUT",
+                  state -> state.copyAccounts(account -> account.balance() % 2 == 0))
+              : createSelect(Kind.READ, id, "");
       case 1 ->
           create(
               Kind.READ,
@@ -150,7 +241,7 @@ final class Workload {
               state -> state.setBalance(id, state.getBalance(id) + change, true),
               change);
       case 11 -> createUpdate(id, "code = $3 WHERE id = $1", s -> s.setCode(id, value), value);
-      case 12 -> createEntryInsert(id, "");
+      case 12 -> loop.drawBoolean(copyShare) ? createEntryCopy(id) : createEntryInsert(id, "");
       case 13 -> createEntryInsert(id, " RETURNING id");
       case 14 ->
           createAccountInsert(
@@ -245,11 +336,12 @@ final class Workload {
   }
 
   private static Operation createSelect(Kind kind, int id, String lockingClause) {
-    return create(
+    return new Operation(
         kind,
+        lockingClause.equals(" FOR UPDATE") ? id : 0,
         SELECT_ACCOUNTS + " WHERE id = $1" + lockingClause,
-        state -> state.selectAccounts(account -> account.id() == id),
-        id);
+        formatParameters(id),
+        state -> state.selectAccounts(account -> account.id() == id));
   }
 
   private Operation createIncrement(int id, int change) {

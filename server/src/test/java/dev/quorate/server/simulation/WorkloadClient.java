@@ -7,6 +7,7 @@ import dev.quorate.server.simulation.ClientConnection.Response;
 import dev.quorate.server.simulation.Operation.Kind;
 import dev.quorate.server.simulation.TransactionRecord.Outcome;
 import dev.quorate.server.simulation.TransactionRecord.Step;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -103,13 +104,15 @@ final class WorkloadClient {
     }
     CompletableFuture<Response> response;
     if (protocol == Protocol.SIMPLE) {
-      response =
-          connection.sendQuery(
-              batch.stream().map(Operation::formatWithLiterals).collect(joining("; ")));
+      connection.addMessage(
+          'Q', batch.stream().map(Operation::formatWithLiterals).collect(joining("; ")));
+      batch.forEach(this::addCopyData);
+      response = connection.flush();
     } else {
       for (Operation operation : batch) {
         connection.addExecution(
             operation.sql(), operation.parameters(), protocol == Protocol.PREPARED);
+        addCopyData(operation);
       }
       response = connection.sendSync();
     }
@@ -119,6 +122,14 @@ final class WorkloadClient {
       loop.runAfter(
           loop.random.nextInt(2_000),
           loop.drawBoolean(0.7) ? connection::cancel : connection::close);
+    }
+  }
+
+  /** The server discards these messages if the statement does not read them. */
+  private void addCopyData(Operation operation) {
+    if (operation.copyData() != null) {
+      connection.addMessage('d', (Object) operation.copyData().getBytes(StandardCharsets.UTF_8));
+      connection.addMessage('c');
     }
   }
 
@@ -162,6 +173,8 @@ final class WorkloadClient {
             .anyMatch(step -> step.operation().kind() == Kind.SAVEPOINT && !step.isError());
     if (hasSavepoint && unsentOperations.size() > 1 && transaction.steps.size() < 20) {
       unsentOperations.addFirst(Operation.ROLLBACK_TO_SAVEPOINT);
+      // The error or the rollback may close the cursor.
+      unsentOperations.removeIf(operation -> operation.kind() == Kind.FETCH);
     } else {
       unsentOperations.clear();
       unsentOperations.add(Operation.ROLLBACK);

@@ -14,9 +14,21 @@ reached 1,596 MiB, and 1,992 beside six loads that fill malloc's arenas.
 **Fix.** Partial. A compaction into the last level drops the tombstones that separate a wide row from other tables. Its block is then loaded by
 scans of a preceding table that has under 1% of a block in that level or in its last block, by backward scans of the following table, and
 across a multiple of 256 in table IDs. 64 sessions that scanned an empty preceding table reached 2,333 MiB, against 1,024 if it had 100 rows.
-A lasting separator would be a row, which earlier releases would return. Files of earlier releases keep their layout until they are compacted.
 
-These runs of the mix shared 12 cores with other work, which differed between them. Each broke [the limit of 1 s for a write](ke13-resource-mix-latency.md).
+From cluster version 4, a wide table also has a separator row at each end, which compaction keeps and readers skip. Earlier releases would
+return them. They are rewritten with each wide row, and once after a start for existing tables, whose files keep their layout until they are compacted.
+That closes the last level. It does not close a middle level whose first or last file has moved down alone. While 800 rows of 2 MiB were
+written, the empty tables on either side were scanned 100 times in each direction. These scans loaded a wide row:
+
+| Separator rows, key order | Preceding, forward | Preceding, backward | Following, forward | Following, backward |
+|---|---|---|---|---|
+| Without, random | 99 | 99 | 56 | 99 |
+| With, random | 11 | 1 | 0 | 0 |
+| With, ascending | 56 | 9 | 0 | 20 |
+
+Not tried: a filter on the table prefix with `auto_prefix_mode`, which would let forward scans skip such files, and blob files.
+
+These runs of the mix, before and after the tombstones, shared 12 cores with other work, which differed between them. Each broke [the limit of 1 s for a write](ke13-resource-mix-latency.md).
 
 | Build | Seed | Highest peak, MiB | Longest ledger write, s | Loads finished | Elections |
 |---|---|---|---|---|---|
@@ -30,4 +42,4 @@ Side by side on four cores for 200 s, single nodes finished 24 loads before and 
 
 **Cost.** That of the partial fix.
 
-**Test.** `BlockSeparatorsTest.scanOfAnEmptyPrecedingTableReadsNoCompactedWideRow`, expected to fail.
+**Test.** `BlockSeparatorsTest.scanReadsNoWideRowOfAPartlyCompactedLevel`, expected to fail.

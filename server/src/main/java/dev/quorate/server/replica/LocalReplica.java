@@ -175,6 +175,10 @@ public final class LocalReplica {
   public void setClusterVersion(ClusterVersion version) throws IOException {
     endpoint.getVersions().setClusterVersion(version);
     storage.metadata().raiseFormatVersion(version.getNumber());
+    if (version.isAtLeast(ClusterVersion.V4)) {
+      // No earlier release can now open this directory or receive a snapshot of it.
+      storage.database().enableSeparatorRows();
+    }
   }
 
   /** Returns what keeps a starting node from serving while the cluster version is being raised. */

@@ -64,7 +64,9 @@ public final class AscendingLookup implements AutoCloseable {
         return run.getValue(index);
       }
     }
-    return Arrays.equals(position.storedKey, key) ? position.iterator.value() : null;
+    return Arrays.equals(position.storedKey, key)
+        ? BlockSeparators.filterValue(key, position.iterator.value())
+        : null;
   }
 
   @Override

@@ -1,17 +1,25 @@
 package dev.quorate.storage.rows;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
 
 /**
- * Tombstones that keep scans of other tables out of the block of a wide row. In every file, a scan
+ * Entries that keep scans of other tables out of the block of a wide row. In every file, a scan
  * loads the block of the first key beyond its range, and {@link WideRows} does not limit that read.
  * With a separator on each side of a table's wide rows, that block is a small one.
  *
- * <p>Invariant: a separator deletes only an absent key, so it changes no result. See
- * journal/bugs/scans-load-wide-rows-of-other-tables.md.
+ * <p>Each wide row is written between tombstones. The last level drops those, so its table also has
+ * a separator row at each end, which readers skip. A separator replaces only an absent key or
+ * itself, so it changes no result. See journal/bugs/coordinator-exceeds-memory-in-the-mix.md.
  */
 final class BlockSeparators {
   /** RocksDB then ends a block before an entry that does not fit, if it is over 1% full. */
@@ -20,23 +28,78 @@ final class BlockSeparators {
   /** Over 1% of a block. */
   private static final int PADDING_BYTES = 200;
 
-  private BlockSeparators() {}
+  /** A separator row's key is a table prefix and a run of 0x00 or 0xFF, as no SQL key is. */
+  static final int ROW_KEY_BYTES = 240;
+
+  private static final byte[] ROW_VALUE = "\0quorate block separator 1".getBytes(US_ASCII);
+
+  private final Set<Long> pendingPrefixes = ConcurrentHashMap.newKeySet();
+  private volatile boolean writesRows;
+
+  /** Starts to write separator rows, also for {@code widePrefixes}, whose rows are stored. */
+  void enableRows(Collection<Long> widePrefixes) {
+    writesRows = true;
+    pendingPrefixes.addAll(widePrefixes);
+  }
+
+  /** Requests separator rows for the table of {@code key}, so they reach the same level as it. */
+  void onWideRow(byte[] key) {
+    if (writesRows) {
+      pendingPrefixes.add(Keys.getTablePrefix(key));
+    }
+  }
+
+  /** Only the thread that writes to {@code rocksDb} may call it. */
+  void writePendingRows(RocksDB rocksDb) throws RocksDBException {
+    for (long prefix : List.copyOf(pendingPrefixes)) {
+      pendingPrefixes.remove(prefix);
+      try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
+        for (byte[] key : List.of(encodeRowKey(prefix, false), encodeRowKey(prefix, true))) {
+          if (isAbsent(rocksDb, key, true)) {
+            rocksDb.put(options, key, ROW_VALUE);
+          }
+        }
+      }
+    }
+  }
+
+  static byte[] encodeRowKey(long prefix, boolean isUpper) {
+    byte[] key = Arrays.copyOf(Keys.encodeTablePrefix(prefix), ROW_KEY_BYTES);
+    Arrays.fill(key, Keys.TABLE_PREFIX_BYTES, key.length, (byte) (isUpper ? 0xff : 0));
+    return key;
+  }
+
+  static boolean isSeparatorRow(byte[] key, byte[] value) {
+    return key.length == ROW_KEY_BYTES
+        && Arrays.equals(value, ROW_VALUE)
+        && Arrays.equals(key, encodeRowKey(Keys.getTablePrefix(key), key[ROW_KEY_BYTES - 1] != 0));
+  }
+
+  /** Returns {@code storedValue} as a reader sees it: null for a separator row. */
+  static byte @Nullable [] filterValue(byte[] key, byte @Nullable [] storedValue) {
+    return storedValue != null && isSeparatorRow(key, storedValue) ? null : storedValue;
+  }
 
   static boolean isWide(byte @Nullable [] value) {
     return value != null && value.length >= WideRows.MIN_WIDE_BYTES;
   }
 
   /**
-   * Returns the key of a separator just above {@code key}, or null if {@code rocksDb} may hold it.
+   * Returns the key of a tombstone just above {@code key}, or null if {@code rocksDb} may hold it.
    * Only the thread that writes to {@code rocksDb} may call it.
    */
   static byte @Nullable [] findKeyAbove(RocksDB rocksDb, byte[] key) {
     byte[] separator = padKey(key);
+    return isAbsent(rocksDb, separator, false) ? separator : null;
+  }
+
+  private static boolean isAbsent(RocksDB rocksDb, byte[] key, boolean ignoresSeparatorRow) {
     try {
-      return rocksDb.get(separator) == null ? separator : null;
+      byte[] value = rocksDb.get(key);
+      return value == null || (ignoresSeparatorRow && isSeparatorRow(key, value));
     } catch (RocksDBException _) {
       // A reader of the damaged block reports it.
-      return null;
+      return false;
     }
   }
 

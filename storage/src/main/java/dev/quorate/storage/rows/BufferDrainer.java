@@ -22,6 +22,7 @@ final class BufferDrainer implements AutoCloseable {
 
   private final RocksDB rocksDb;
   private final FileIngester ingester;
+  private final BlockSeparators separators;
   private final long maxRetainedBytes;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
@@ -31,8 +32,10 @@ final class BufferDrainer implements AutoCloseable {
   /** Never read. Storing it keeps the compiler from removing the loads that prefetch. */
   int prefetchResult;
 
-  BufferDrainer(RocksDB rocksDb, FileIngester ingester, long maxRetainedBytes) {
+  BufferDrainer(
+      RocksDB rocksDb, FileIngester ingester, BlockSeparators separators, long maxRetainedBytes) {
     this.ingester = ingester;
+    this.separators = separators;
     this.rocksDb = rocksDb;
     this.maxRetainedBytes = maxRetainedBytes;
   }
@@ -56,6 +59,7 @@ final class BufferDrainer implements AutoCloseable {
       for (RowBatch.KeyRange range : boundary.deletedRanges()) {
         writeBatch.deleteRange(range.from(), range.to());
       }
+      separators.writePendingRows(rocksDb);
       writeAndClear();
       if (boundary.snapshot() != null) {
         try (StoredSnapshot stored = new StoredSnapshot(rocksDb)) {
@@ -86,6 +90,7 @@ final class BufferDrainer implements AutoCloseable {
         if (BlockSeparators.isWide(value)) {
           writeSeparatorAbove(Keys.encodeTablePrefix(Keys.getTablePrefix(key)));
           writeSeparatorAbove(key);
+          separators.onWideRow(key);
         }
         writeBatch.put(key, value);
       }

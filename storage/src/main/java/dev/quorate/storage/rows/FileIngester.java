@@ -29,6 +29,7 @@ final class FileIngester {
   }
 
   private final RocksDB rocksDb;
+  private final BlockSeparators separators;
   private final Options fileOptions;
   private final Path directory;
 
@@ -36,8 +37,9 @@ final class FileIngester {
   private byte[] lastKey = {};
 
   /** {@code directory} is on the store's file system. What a crash left there is deleted later. */
-  FileIngester(RocksDB rocksDb, Options fileOptions, Path directory) {
+  FileIngester(RocksDB rocksDb, BlockSeparators separators, Options fileOptions, Path directory) {
     this.rocksDb = rocksDb;
+    this.separators = separators;
     this.fileOptions = fileOptions;
     this.directory = directory;
   }
@@ -61,6 +63,7 @@ final class FileIngester {
       writeFile(files, writer -> writer.put(PendingDeletions.KEY, record));
     }
 
+    separators.writePendingRows(rocksDb);
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true);
         IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
       // The files are durable at once, and a crash must leave a prefix of the batches.
@@ -92,6 +95,7 @@ final class FileIngester {
       byte[] key = cursor.getKey(runs);
       byte[] value = cursor.getValue(runs);
       if (BlockSeparators.isWide(value)) {
+        separators.onWideRow(key);
         byte[] tableStart = Keys.encodeTablePrefix(Keys.getTablePrefix(key));
         writeSeparator(
             writer, Arrays.compareUnsigned(lastKey, tableStart) < 0 ? tableStart : lastKey, key);

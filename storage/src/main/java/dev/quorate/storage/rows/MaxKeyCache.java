@@ -76,6 +76,11 @@ final class MaxKeyCache {
       // RocksDB searches backward past the lower bound, through every dropped table before it.
       if (!isEmpty(iterator)) {
         iterator.seekToLast();
+        if (iterator.isValid()
+            && iterator.key().length == BlockSeparators.ROW_KEY_BYTES
+            && BlockSeparators.isSeparatorRow(iterator.key(), iterator.value())) {
+          iterator.prev();
+        }
         iterator.status();
       }
       byte[] storedKey = iterator.isValid() ? iterator.key() : start;

@@ -102,7 +102,7 @@ public final class RowSnapshot extends ReferenceCounted {
       }
     }
     try (var _ = startRead()) {
-      return current.base().get(key, policy);
+      return BlockSeparators.filterValue(key, current.base().get(key, policy));
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }

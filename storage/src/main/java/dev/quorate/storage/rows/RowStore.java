@@ -32,6 +32,7 @@ public final class RowStore extends ReferenceCounted {
   final WritePipeline pipeline;
 
   private final ReadMonitor readMonitor = new ReadMonitor();
+  private final BlockSeparators separators = new BlockSeparators();
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
   private final RowCache cache;
@@ -50,8 +51,9 @@ public final class RowStore extends ReferenceCounted {
       Runnable onFreed) {
     cache = new RowCache(cacheBytes);
     FileIngester ingester =
-        new FileIngester(rocksDb, options.getFileOptions(), directory.resolve("ingestion"));
-    pipeline = new WritePipeline(rocksDb, ingester, bufferBytes, maxSealedBytes);
+        new FileIngester(
+            rocksDb, separators, options.getFileOptions(), directory.resolve("ingestion"));
+    pipeline = new WritePipeline(rocksDb, ingester, separators, bufferBytes, maxSealedBytes);
     maxKeyCache = new MaxKeyCache(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
     wideRows = new WideRows(rocksDb, cacheBytes);
@@ -88,6 +90,14 @@ public final class RowStore extends ReferenceCounted {
       options.close();
       throw new RowStoreException(e);
     }
+  }
+
+  /**
+   * Starts to write the rows of {@link BlockSeparators}, which releases before cluster version 4
+   * would return as data. Any thread may call it.
+   */
+  public void enableSeparatorRows() {
+    separators.enableRows(wideRows.getPrefixes());
   }
 
   /** Writes {@code batch} atomically. It is durable only after a flush. */

@@ -22,9 +22,11 @@ final class StoredIterator implements AutoCloseable {
   private final RocksIterator iterator;
   private final boolean reverse;
 
-  /** Receives short keys and values, because JNI allocates an array more slowly than Java does. */
-  private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+  // For short keys and values, because JNI allocates an array more slowly than Java does.
+  private final byte[] keyBuffer = new byte[COPY_BUFFER_BYTES];
+  private final byte[] valueBuffer = new byte[COPY_BUFFER_BYTES];
 
+  private int keyLength;
   private boolean started;
   private boolean exhausted;
 
@@ -51,6 +53,18 @@ final class StoredIterator implements AutoCloseable {
 
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
   boolean next() {
+    while (moveIterator()) {
+      keyLength = iterator.key(keyBuffer);
+      if (keyLength != BlockSeparators.ROW_KEY_BYTES
+          || getValueLength() > COPY_BUFFER_BYTES
+          || !BlockSeparators.isSeparatorRow(getKey(), getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean moveIterator() {
     if (exhausted) {
       return false;
     }
@@ -78,17 +92,16 @@ final class StoredIterator implements AutoCloseable {
   }
 
   byte[] getKey() {
-    int length = iterator.key(copyBuffer);
-    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.key();
+    return keyLength <= keyBuffer.length ? Arrays.copyOf(keyBuffer, keyLength) : iterator.key();
   }
 
   int getValueLength() {
-    return iterator.value(copyBuffer);
+    return iterator.value(valueBuffer);
   }
 
   byte[] getValue() {
-    int length = iterator.value(copyBuffer);
-    return length <= copyBuffer.length ? Arrays.copyOf(copyBuffer, length) : iterator.value();
+    int length = iterator.value(valueBuffer);
+    return length <= valueBuffer.length ? Arrays.copyOf(valueBuffer, length) : iterator.value();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,11 @@ final class WideRows {
     return widthsByPrefix.isEmpty()
         ? 0
         : Math.min(permitCount, widthsByPrefix.getOrDefault(Keys.getTablePrefix(key), 0));
+  }
+
+  /** Returns a live view of the prefixes of the tables that have wide rows. */
+  Set<Long> getPrefixes() {
+    return widthsByPrefix.keySet();
   }
 
   long getMaxRowBytes() {

@@ -53,11 +53,16 @@ final class WritePipeline implements AutoCloseable {
 
   private volatile @Nullable Throwable failure;
 
-  WritePipeline(RocksDB rocksDb, FileIngester ingester, long bufferBytes, long maxSealedBytes) {
+  WritePipeline(
+      RocksDB rocksDb,
+      FileIngester ingester,
+      BlockSeparators separators,
+      long bufferBytes,
+      long maxSealedBytes) {
     this.rocksDb = rocksDb;
     this.bufferBytes = bufferBytes;
     this.maxSealedBytes = maxSealedBytes;
-    drainer = new BufferDrainer(rocksDb, ingester, 2 * bufferBytes);
+    drainer = new BufferDrainer(rocksDb, ingester, separators, 2 * bufferBytes);
     base = new StoredSnapshot(rocksDb);
     Thread.ofPlatform().name("row-writer").daemon().start(this::drainSealedBuffers);
   }

@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -28,6 +31,7 @@ class BlockSeparatorsTest {
   private static final int WIDE_TABLE_ID = 30;
 
   @TempDir Path directory;
+  private boolean writesSeparatorRows = true;
 
   /** 14 rows take two ingested files. */
   @ParameterizedTest
@@ -35,28 +39,91 @@ class BlockSeparatorsTest {
   void scansOfOtherTablesReadNoNewWideRow(boolean isStaged, int rowCount) throws RocksDBException {
     writeBatch(createWideBatch(rowCount, 10, 50), isStaged);
 
+    assertOtherTablesReadNoWideRow();
+  }
+
+  private void assertOtherTablesReadNoWideRow() throws RocksDBException {
     for (int tableId : List.of(10, 20, 29, 31, 40, 50)) {
       assertScanReadsNoWideRow(tableId, false);
       assertScanReadsNoWideRow(tableId, true);
     }
   }
 
-  @Test
-  void forwardScansOfAdjacentTablesReadNoCompactedWideRow() throws RocksDBException {
-    writeCompactedRows();
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void scansOfOtherTablesReadNoCompactedWideRow(boolean isStaged, boolean isFromVersion3)
+      throws RocksDBException {
+    writesSeparatorRows = !isFromVersion3;
+    writeBatch(createWideBatch(2, 10, 50), isStaged);
+    writesSeparatorRows = true;
+    compactRows();
 
-    assertScanReadsNoWideRow(10, false);
-    assertScanReadsNoWideRow(WIDE_TABLE_ID + 1, false);
+    assertOtherTablesReadNoWideRow();
+    assertThat(readWideTableKeys())
+        .containsExactly(encodeKey(WIDE_TABLE_ID, 1), encodeKey(WIDE_TABLE_ID, 2));
   }
 
   @Test
   @ExpectedToFail(
-      value = "A compaction into the last level drops the separators",
+      value = "A compaction has moved the lower separator row out of a level with wide rows",
       withExceptions = AssertionError.class)
-  void scanOfAnEmptyPrecedingTableReadsNoCompactedWideRow() throws RocksDBException {
-    writeCompactedRows();
+  void scanReadsNoWideRowOfAPartlyCompactedLevel() throws RocksDBException {
+    writeBatch(createWideBatch(4), false);
+    try (RowStoreOptions options = new RowStoreOptions(MEMORY_BYTES, 0);
+        RocksDB rocksDb =
+            RocksDB.open(options.get().setDisableAutoCompactions(true), directory.toString());
+        CompactionOptions compaction = new CompactionOptions().setOutputFileSizeLimit(ROW_BYTES)) {
+      for (int level = 5; level <= 6; level++) {
+        LiveFileMetaData firstFile = rocksDb.getLiveFilesMetaData().getFirst();
+        rocksDb.compactFiles(compaction, List.of(firstFile.fileName()), level, 0, null);
+      }
+    }
 
     assertScanReadsNoWideRow(WIDE_TABLE_ID - 1, false);
+  }
+
+  @Test
+  void version3StoresNoSeparatorRowAndVersion4HidesThem() throws RocksDBException {
+    writesSeparatorRows = false;
+    writeBatch(createWideBatch(1), false);
+    assertThat(countStoredSeparatorRows()).isZero();
+
+    try (RowStore store = RowStore.open(directory, MEMORY_BYTES);
+        RowSnapshot before = store.createSnapshot()) {
+      store.enableSeparatorRows();
+      store.write(createWideBatch(1));
+      store.flush();
+      try (RowSnapshot after = store.createSnapshot();
+          RowIterator rows = after.iterate(encodePrefix(0), encodePrefix(100), true)) {
+        assertThat(after.computeChecksum(_ -> {})).isEqualTo(before.computeChecksum(_ -> {}));
+        assertThat(after.get(encodeSeparatorKey(false))).isNull();
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getKey()).isEqualTo(encodeKey(WIDE_TABLE_ID, 1));
+        assertThat(rows.next()).isFalse();
+      }
+    }
+    assertThat(countStoredSeparatorRows()).isEqualTo(2);
+  }
+
+  @Test
+  void droppedTableKeepsNoSeparatorRow() {
+    writeBatch(createWideBatch(1), false);
+    RowBatch drop = new RowBatch();
+    drop.deleteRange(encodePrefix(WIDE_TABLE_ID), encodePrefix(WIDE_TABLE_ID + 1));
+    writeBatch(drop, false);
+
+    assertThat(countStoredSeparatorRows()).isZero();
+  }
+
+  private long countStoredSeparatorRows() {
+    return Stream.of(false, true)
+        .filter(
+            isUpper -> RowStore.getFromCheckpoint(directory, encodeSeparatorKey(isUpper)) != null)
+        .count();
+  }
+
+  private static byte[] encodeSeparatorKey(boolean isUpper) {
+    return BlockSeparators.encodeRowKey(Keys.getTablePrefix(encodePrefix(WIDE_TABLE_ID)), isUpper);
   }
 
   @ParameterizedTest
@@ -69,12 +136,14 @@ class BlockSeparatorsTest {
     RowBatch narrowBatch = isSameBatch ? wideBatch : new RowBatch();
     narrowBatch.put(lowerKey, new byte[1]);
     narrowBatch.put(upperKey, new byte[0]);
+    narrowBatch.put(encodeSeparatorKey(true), new byte[1]);
     if (!isSameBatch) {
       writeBatch(narrowBatch, false);
     }
     writeBatch(wideBatch, isStaged);
 
-    assertThat(readWideTableKeys()).containsExactly(lowerKey, wideKey, upperKey);
+    assertThat(readWideTableKeys())
+        .containsExactly(lowerKey, wideKey, upperKey, encodeSeparatorKey(true));
   }
 
   @ParameterizedTest
@@ -127,9 +196,8 @@ class BlockSeparatorsTest {
     }
   }
 
-  /** Writes two files, since a compaction would only move a single one. */
-  private void writeCompactedRows() throws RocksDBException {
-    writeBatch(createWideBatch(1, 10), false);
+  /** Writes a second file, since a compaction would only move a single one. */
+  private void compactRows() throws RocksDBException {
     RowBatch narrowBatch = new RowBatch();
     narrowBatch.put(encodeKey(10, 2), new byte[200]);
     writeBatch(narrowBatch, false);
@@ -141,6 +209,9 @@ class BlockSeparatorsTest {
 
   private void writeBatch(RowBatch batch, boolean isStaged) {
     try (RowStore store = RowStore.open(directory, MEMORY_BYTES)) {
+      if (writesSeparatorRows) {
+        store.enableSeparatorRows();
+      }
       if (isStaged) {
         StagedWrites staged = new StagedWrites();
         staged.add(batch);

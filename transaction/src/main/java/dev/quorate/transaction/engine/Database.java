@@ -69,6 +69,7 @@ public final class Database implements AutoCloseable {
   private volatile RowStore store;
   private volatile AppliedSnapshot snapshot;
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
+  private volatile boolean writesSeparatorRows;
   private volatile boolean closed;
 
   @GuardedBy("this")
@@ -264,10 +265,19 @@ public final class Database implements AutoCloseable {
     closeCoordinator();
     RowStore previous = store;
     store = directory.install(checkpoint);
+    if (writesSeparatorRows) {
+      store.enableSeparatorRows();
+    }
     try (previous) {
       applier = new Applier(store, maxUnstagedCost);
       publishSnapshot();
     }
+  }
+
+  /** Applies {@link RowStore#enableSeparatorRows} to the current store and every later one. */
+  public void enableSeparatorRows() {
+    writesSeparatorRows = true;
+    store.enableSeparatorRows();
   }
 
   public void setChecksumListener(ChecksumListener listener) {

@@ -1,6 +1,6 @@
 # A cancel during an automatic SAVEPOINT misses a very long statement
 
-Status: open
+Status: documented difference
 
 **Found by** an independent tester (a model): `savepoint_discards_cancel_of_large_statement.py`.
 
@@ -12,4 +12,4 @@ Status: open
 
 **Cost.** None.
 
-**Test.** `FailedSavepointRollbackTest.cancelOfASavepointFailsAPartlyReceivedStatement`, expected to fail.
+**Test.** None, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.

@@ -24,5 +24,6 @@ Status: open
 
 **Cost.** None.
 
-**Test.** `KnownDifferencesTest` has the first four, each expected to fail: `nestedNotExistsIsNotRecheckedAfterALockWait`, `setReturningFunctionCausesAnExtraVolatileCall`,
-`foreignKeyCanReferToANarrowerType` and `sequenceOfATemporaryDefaultCanBeRenamed`. Their expected results were checked on PostgreSQL 15.
+**Test.** `KnownDifferencesTest.timestamptzCanReferToADate` and `sequenceOfATemporaryDefaultCanBeRenamed` are expected to fail.
+The other foreign keys to narrower types now work (`foreign-key-types.sql`). For the first two differences,
+[PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result).

@@ -1,6 +1,6 @@
 # A row lock ignores a `lock_timeout` from its statement's SET list or subquery
 
-Status: open
+Status: documented difference
 
 **Found by** an independent tester (a model), with `lock_timeout_in_set_or_subquery_ignored.py`.
 
@@ -11,4 +11,4 @@ waiting for its row. PostgreSQL 15 gives 55P03.
 
 **Fix.** Not attempted. It would reorder evaluation and locking in updates, and `SET LOCAL lock_timeout` before the statement works.
 
-**Test.** `KnownDifferencesTest.updateSetsItsLockTimeoutBeforeItWaits` is expected to fail.
+**Test.** None, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.

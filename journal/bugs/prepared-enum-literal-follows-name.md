@@ -1,6 +1,6 @@
 # A prepared statement's enum literal follows the label's name
 
-Status: open
+Status: documented difference
 
 **Found by** an independent tester (a model), as a lead without a script.
 
@@ -18,4 +18,4 @@ session's node has the same flaw: that node can learn of a rename later than the
 
 **Cost.** None.
 
-**Test.** `PreparedStatementChangeTest.enumLiteralKeepsItsLabelThroughRenames`, expected to fail.
+**Test.** None, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.

@@ -25,5 +25,4 @@ execution. Removing them needs the tables' digest in each request, which changes
 execution, and outside a transaction waits for its node to catch up. Other statements are unaffected. Not measured.
 
 **Test.** `PreparedLiteralLagTest`, whose five tests of time literals fail without the fix. On three nodes, none of 80 trials kept the old value.
-Its `changeAfterTheSnapshotCountsAtTheNextExecution` and `unappliedChangeCountsBeforeTheTimeZoneChanges` show the two differences, and are expected
-to fail. Their results were checked on PostgreSQL 15.
+The two differences have no test, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.

@@ -1,6 +1,6 @@
 # A literal that an unapplied migration makes a time value is read at its first use
 
-Status: open
+Status: documented difference
 
 **Found by** a developer (a model), while fixing [a related bug](prepared-literal-uses-later-time-zone.md).
 
@@ -13,4 +13,4 @@ executes it in Asia/Tokyo. The stored instant is nine hours early.
 
 **Cost.** None.
 
-**Test.** `PreparedLiteralLagTest.parseKeepsItsTimeZoneAfterAnUnappliedTypeChange`, expected to fail.
+**Test.** None, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.

@@ -18,11 +18,11 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("A foreign key needs an implicit cast to its parent's type")
-  void foreignKeyCanReferToANarrowerType() {
+  @ExpectedToFail("The parent row would depend on the session's time zone")
+  void timestamptzCanReferToADate() {
     session.execute("CREATE TABLE parent (id date PRIMARY KEY)");
 
-    assertThat(session.getSqlState("CREATE TABLE child (id timestamp REFERENCES parent)"))
+    assertThat(session.getSqlState("CREATE TABLE child (id timestamptz REFERENCES parent)"))
         .isEqualTo("00000");
   }
 }

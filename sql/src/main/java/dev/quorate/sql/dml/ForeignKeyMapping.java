@@ -1,6 +1,7 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
@@ -21,6 +22,7 @@ import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,7 +33,8 @@ public final class ForeignKeyMapping {
   /**
    * A key of the referenced index.
    *
-   * @param values in the order of the index's columns, and of their types
+   * @param values in the order of the index's columns, and of their types. A timestamp that equals
+   *     no date is its text.
    */
   public record Reference(byte[] key, Object[] values) {}
 
@@ -41,6 +44,9 @@ public final class ForeignKeyMapping {
           Set.of("float4", "float8"),
           Set.of("date", "timestamp", "timestamptz"),
           Set.of("cidr", "inet"));
+
+  /** The key of a timestamp that is not at midnight. No date has this value. */
+  private static final long NO_DATE = Long.MAX_VALUE - 1;
 
   final Table child;
   final Table parent;
@@ -106,6 +112,9 @@ public final class ForeignKeyMapping {
     for (int index = 0; index < mapping.childPositions.length; index++) {
       Column childColumn = child.columns().get(mapping.childPositions[index]);
       Column parentColumn = mapping.parent.columns().get(mapping.parentPositions[index]);
+      if (refersToNarrowerType(childColumn.type(), parentColumn.type())) {
+        catalog.requireClusterVersion(ClusterVersion.V4, "a foreign key to a narrower type");
+      }
       if (looksUpName(childColumn.type(), parentColumn.type())) {
         throw mapping.createTypeMismatchError(childColumn, parentColumn);
       }
@@ -131,7 +140,7 @@ public final class ForeignKeyMapping {
               ? value
               : castsToParent[index].function().call(context, value);
     }
-    return new Reference(parentCodec.encode(values), values);
+    return fromValues(values);
   }
 
   /** Returns the key of {@code parentRow}, or null if it has a null and so has no referrers. */
@@ -142,7 +151,20 @@ public final class ForeignKeyMapping {
   }
 
   Reference fromValues(Object[] values) {
-    return new Reference(parentCodec.encode(values), values);
+    Object[] keyValues = values;
+    for (int index = 0; index < values.length; index++) {
+      if (isUnmatchedTimestamp(values, index)) {
+        keyValues = keyValues.clone();
+        keyValues[index] = NO_DATE;
+      }
+    }
+    return new Reference(parentCodec.encode(keyValues), values);
+  }
+
+  private boolean isUnmatchedTimestamp(Object[] values, int index) {
+    return castsToParent[index] != null
+        && values[index] instanceof String
+        && parent.columns().get(parentPositions[index]).type().is(Types.DATE);
   }
 
   /** Returns whether the child row that is stored as {@code childValue} has {@code reference}. */
@@ -236,7 +258,11 @@ public final class ForeignKeyMapping {
     List<DataType> types = new ArrayList<>();
     for (int index = 0; index < positions.length; index++) {
       names.add(table.columns().get(positions[index]).name());
-      types.add(parent.columns().get(parentPositions[index]).type());
+      Column column =
+          castsToParent[index] == null
+              ? table.columns().get(positions[index])
+              : parent.columns().get(parentPositions[index]);
+      types.add(isUnmatchedTimestamp(reference.values(), index) ? Types.TEXT : column.type());
     }
     return Violations.describeKey(context, names, types, reference.values());
   }
@@ -282,6 +308,9 @@ public final class ForeignKeyMapping {
             && target.getRepresentation() == Representation.STRING)) {
       return null;
     }
+    if (refersToNarrowerType(source, target)) {
+      return target.is(Types.DATE) ? createExactDateCast() : null;
+    }
     Cast cast = Casts.find(source, target, CastContext.IMPLICIT);
     if (cast == null) {
       if (haveSameOperatorFamily(source, target)) {
@@ -306,6 +335,27 @@ public final class ForeignKeyMapping {
                     parentColumn.name(),
                     childColumn.type().getDisplayName(),
                     parentColumn.type().getDisplayName()));
+  }
+
+  /** Excludes {@code timestamptz}, whose parent row would depend on the session's time zone. */
+  private static boolean refersToNarrowerType(DataType source, DataType target) {
+    return (source.is(Types.FLOAT8) && target.is(Types.FLOAT4))
+        || (source.is(Types.INET) && target.is(Types.CIDR))
+        || (source.is(Types.TIMESTAMP) && target.is(Types.DATE));
+  }
+
+  private static Cast createExactDateCast() {
+    Cast toDate = Casts.resolve(Types.TIMESTAMP, Types.DATE, CastContext.ASSIGNMENT);
+    Cast toTimestamp = Casts.resolve(Types.DATE, Types.TIMESTAMP, CastContext.IMPLICIT);
+    return new Cast(
+        (context, timestamp) -> {
+          Object date = Objects.requireNonNull(toDate.function().call(context, timestamp));
+          return timestamp.equals(toTimestamp.function().call(context, date))
+              ? date
+              : Types.TIMESTAMP.formatText(timestamp, context);
+        },
+        toDate.volatility(),
+        false);
   }
 
   private static boolean haveSameOperatorFamily(DataType source, DataType target) {

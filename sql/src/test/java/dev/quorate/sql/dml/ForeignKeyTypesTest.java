@@ -10,11 +10,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ForeignKeyTypesTest extends DatabaseTest {
   @ParameterizedTest
   @CsvSource({
-    "float8, float4, 0A000",
-    "timestamp(3), date, 0A000",
+    "float8, float4, 00000",
+    "timestamp(3), date, 00000",
     "timestamptz, date, 0A000",
     "timestamptz, timestamp, 0A000",
-    "inet, cidr, 0A000",
+    "inet, cidr, 00000",
     "regtype, regclass, 0A000",
     "date, timestamp, 00000",
     "numeric, int, 42804",

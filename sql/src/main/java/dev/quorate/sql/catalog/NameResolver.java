@@ -286,6 +286,10 @@ public final class NameResolver {
     try {
       DataType type = findType(name);
       if (type == null) {
+        Relation relation = findRelation(name);
+        if (relation != null && !(relation instanceof Index || relation instanceof Sequence)) {
+          throw SqlException.unsupported("the row type of \"" + name + "\" as a data type");
+        }
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT,
             "type \"" + name + (typeName.isArray() ? "[]" : "") + "\" does not exist");

@@ -202,8 +202,10 @@ final class CreateParser {
     }
     List<Option> options =
         tokens.accept("without", "oids") ? List.of() : OptionParser.parseWithOptions(tokens);
-    OnCommit onCommit =
-        tokens.accept("on", "commit") ? tokens.expectKeywords(OnCommit.values()) : null;
+    if (options.stream().anyMatch(option -> option.name().equals("oids") && option.getBoolean())) {
+      throw tokens.createUnsupportedError("a table with OIDs");
+    }
+    OnCommit onCommit = tokens.accept("on", "commit") ? tokens.expectKeywords(OnCommit.values()) : null;
     parseTablespace(tokens);
     return new DdlStatement.TableOptions(options, onCommit);
   }

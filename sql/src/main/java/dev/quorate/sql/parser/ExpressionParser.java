@@ -189,7 +189,9 @@ final class ExpressionParser {
       return new Expr.IsDistinct(operand, parseNonAssociative(Precedence.IS), negated, position);
     }
     tokens.refuse("document", "IS DOCUMENT");
-    tokens.refuse("normalized", "IS NORMALIZED");
+    if (tokens.isAt("normalized") || (tokens.peek(1).is("normalized") && tokens.peek().getSyntax().matches("nfk?[cd]"))) {
+      throw tokens.createUnsupportedError("IS NORMALIZED");
+    }
     tokens.require(!restricted);
     return new Expr.Is(operand, tokens.expectKeywords(Expr.IsKind.values()), negated, position);
   }

@@ -109,6 +109,12 @@ final class FunctionParser {
       case "trim" -> parseIfCalled(tokens, () -> parseTrim(tokens, position));
       case "grouping" ->
           parseIfCalled(tokens, () -> new Expr.Grouping(parseExpressions(tokens), position));
+      case "collation" -> {
+        if (tokens.peek(1).is("for")) {
+          throw tokens.createUnsupportedError("COLLATION FOR");
+        }
+        yield null;
+      }
       case "normalize",
           "treat",
           "xmlconcat",

@@ -50,4 +50,11 @@ public interface SchemaOperations {
    * stand for any part of the catalog. Call it together with {@link #markSchemaChanged}.
    */
   void markAltered(long objectId);
+
+  /** Marks the new {@code objectId} until this transaction ends. */
+  void markUncommitted(long objectId);
+
+  default boolean isMarkedUncommitted(long objectId) {
+    return false;
+  }
 }

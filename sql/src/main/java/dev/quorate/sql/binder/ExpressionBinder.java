@@ -280,7 +280,7 @@ final class ExpressionBinder {
               : bind(element));
     }
     if (castType != null) {
-      boolean isNested = elements.stream().anyMatch(element -> element.type().isArray());
+      boolean isNested = elements.stream().anyMatch(element -> element.type().isSubarray());
       DataType elementType = isNested ? castType : castType.getElementType();
       return Constructs.createArray(
           castType,

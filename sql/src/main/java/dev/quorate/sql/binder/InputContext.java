@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.EnumLabel;
 import java.time.ZoneId;
 
 /** A context for the input function of a literal. It records the session state that was read. */
@@ -33,6 +34,16 @@ final class InputContext implements FunctionContext {
   public long getTransactionTimestamp() {
     hasReadClock = true;
     return session.getTransactionTimestamp();
+  }
+
+  @Override
+  public boolean isForStoredExpressions() {
+    return session.isForStoredExpressions();
+  }
+
+  @Override
+  public EnumLabel requireCommitted(EnumLabel label) {
+    return session.requireCommitted(label);
   }
 
   @Override

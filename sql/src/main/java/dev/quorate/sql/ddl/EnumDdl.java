@@ -85,8 +85,9 @@ final class EnumDdl {
             "too many labels have been added next to \"" + action.neighbor() + "\"");
       }
     }
-    labels.add(
-        index, new EnumLabel(context.editor.allocateId(), sortOrder, checkLength(action.label())));
+    int oid = context.editor.allocateId();
+    context.transaction.markUncommitted(oid);
+    labels.add(index, new EnumLabel(oid, sortOrder, checkLength(action.label())));
     context.editor.put(type.withLabels(labels));
   }
 

@@ -94,7 +94,9 @@ public record Subplan(
       memory.require(sizeBytes);
     }
     memory.release();
-    return value.type().isArray() ? ArrayValue.stack(elements.toArray()) : ArrayValue.of(elements);
+    return value.type().isSubarray()
+        ? ArrayValue.stack(elements.toArray())
+        : ArrayValue.of(elements);
   }
 
   private @Nullable Boolean testAny(Cursor rows, Object[] frame, EvaluationContext context) {

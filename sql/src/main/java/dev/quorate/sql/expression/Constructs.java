@@ -22,7 +22,7 @@ public final class Constructs {
 
   /** Returns {@code ARRAY[elements]}, which has one more dimension if they are arrays. */
   public static Scalar createArray(DataType arrayType, List<Scalar> elements) {
-    boolean isNested = !elements.isEmpty() && elements.getFirst().type().isArray();
+    boolean isNested = !elements.isEmpty() && elements.getFirst().type().isSubarray();
     return createCall(
         ARRAY_NAME,
         arrayType,

@@ -51,7 +51,7 @@ final class ArrayFunctions {
       registry
           .define("array_fill" + parameters + "anyarray")
           .acceptNulls()
-          .asNary((_, arguments) -> fill(arguments));
+          .asNary(ArrayFunctions::fill);
     }
     registry
         .define("trim_array(anyarray, int4) anyarray")
@@ -302,7 +302,16 @@ final class ArrayFunctions {
     return elements;
   }
 
-  private static ArrayValue fill(Object[] arguments) {
+  private static ArrayValue fill(FunctionContext context, Object[] arguments) {
+    if (!context.isForStoredExpressions()
+        && Arrays.stream(arguments)
+            .skip(1)
+            .anyMatch(
+                bounds -> bounds instanceof ArrayValue array && array.getDimensionCount() > 1)) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "dimensions and lower bounds must be one-dimensional arrays");
+    }
     int[] lengths = toIntegers(arguments[1]);
     int[] lowerBounds =
         arguments.length > 2

@@ -164,7 +164,7 @@ final class DateTimeFunctions {
         .as((String zone, Long timestamp) -> TimeZones.toLocal(timestamp, TimeZones.parse(zone)));
     registry
         .define("timezone(text, timestamp) timestamptz")
-        .as((String zone, Long local) -> TimeZones.fromLocal(local, TimeZones.parse(zone)));
+        .asBinary((context, zone, local) -> convertFromZone(context, (Long) local, (String) zone));
     registry
         .define("timezone(interval, timestamptz) timestamp")
         .as((Interval offset, Long timestamp) ->
@@ -175,7 +175,33 @@ final class DateTimeFunctions {
             DateTimes.addMicroseconds(local, -getOffsetMicroseconds(offset)));
   }
 
+  private static long convertFromZone(FunctionContext context, long local, String zoneName) {
+    return TimeZones.fromLocal(
+        local, TimeZones.resolveAbbreviation(local, TimeZones.parse(zoneName), context));
+  }
+
+  /** Unlike in AT TIME ZONE, a numeric {@code zone} is east of UTC, and needs a sign. */
+  private static Object createZonedTimestamp(FunctionContext context, long local, String zone) {
+    if (zone.matches("[+-][\\d:]+")) {
+      return Types.TIMESTAMPTZ.parseText(
+          Types.TIMESTAMP.formatText(local, context) + " " + zone, context);
+    }
+    if (zone.matches("[\\d:]+")) {
+      throw FunctionErrors.createInvalidParameter(
+          "numeric time zone \"" + zone + "\" must start with a sign");
+    }
+    return convertFromZone(context, local, zone);
+  }
+
   private static void registerZonedTimes(FunctionRegistry.Builder registry) {
+    registry
+        .define("timezone(interval, timetz) timetz")
+        .as((Interval offset, Long time) ->
+            ZonedTimes.fromTimestamp(
+                ZonedTimes.getUtcTime(time),
+                ZoneOffset.ofTotalSeconds(
+                    ZonedTimes.checkOffsetSeconds(
+                        getOffsetMicroseconds(offset) / DateTimes.MICROSECONDS_PER_SECOND))));
     defineAddition(
         registry,
         "date",
@@ -234,9 +260,7 @@ final class DateTimeFunctions {
         .define("make_timestamptz(" + dateFields + timeFields + ", timezone text) timestamptz")
         .markStable()
         .asNary((context, fields) ->
-            Types.TIMESTAMPTZ.parseText(
-                Types.TIMESTAMP.formatText(createTimestamp(fields), context) + " " + fields[6],
-                context));
+            createZonedTimestamp(context, createTimestamp(fields), (String) fields[6]));
     registry
         .define(
             "make_interval(years int4 = 0, months int4 = 0, weeks int4 = 0, days int4 = 0, hours int4 = 0, mins int4 = 0, secs float8 = 0) interval")

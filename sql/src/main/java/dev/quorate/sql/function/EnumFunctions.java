@@ -17,28 +17,33 @@ final class EnumFunctions {
         .define("enum_first(anyenum) anyenum")
         .markStable()
         .acceptNulls()
-        .asTyped((_, types, _) -> requireLabels(types.getFirst()).getFirst());
+        .asTyped((context, types, _) ->
+            context.requireCommitted(requireLabels(types.getFirst()).getFirst()));
     registry
         .define("enum_last(anyenum) anyenum")
         .markStable()
         .acceptNulls()
-        .asTyped((_, types, _) -> requireLabels(types.getFirst()).getLast());
+        .asTyped((context, types, _) ->
+            context.requireCommitted(requireLabels(types.getFirst()).getLast()));
     registry
         .define("enum_range(anyenum) anyarray")
         .markStable()
         .acceptNulls()
-        .asTyped((_, types, _) -> ArrayValue.of(types.getFirst().getEnumLabels()));
+        .asTyped((context, types, _) ->
+            ArrayValue.of(
+                types.getFirst().getEnumLabels().stream().map(context::requireCommitted).toList()));
     registry
         .define("enum_range(anyenum, anyenum) anyarray")
         .markStable()
         .acceptNulls()
-        .asTyped((_, types, bounds) -> {
+        .asTyped((context, types, bounds) -> {
           DataType type = types.getFirst();
           return ArrayValue.of(
               type.getEnumLabels().stream()
                   .filter(label ->
                       (bounds[0] == null || type.compare(bounds[0], label) <= 0)
                           && Values.compareNullsLast(type, label, bounds[1]) <= 0)
+                  .map(context::requireCommitted)
                   .toList());
         });
   }

@@ -100,7 +100,7 @@ final class JsonBuilders {
                     context ->
                         new CollectingAccumulator(
                             _ -> true,
-                            arguments -> convertMember(context, dialect, types, arguments, 0),
+                            arguments -> convertMember(context, types, arguments, 0),
                             items -> enclose(dialect, "{ ", ", ", " }", items)));
   }
 
@@ -139,6 +139,12 @@ final class JsonBuilders {
 
   private static Object buildTextObject(
       FunctionContext context, JsonDialect dialect, Object[] keysAndValues) {
+    for (int index = 0; index < keysAndValues.length; index += 2) {
+      if (keysAndValues[index] == null) {
+        throw new SqlException(
+            SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+      }
+    }
     return buildObject(
         context, dialect, Collections.nCopies(keysAndValues.length, Types.TEXT), keysAndValues);
   }
@@ -164,23 +170,16 @@ final class JsonBuilders {
         ", ",
         "}",
         IntStream.range(0, arguments.length / 2)
-            .mapToObj(index -> convertMember(context, dialect, types, arguments, 2 * index))
+            .mapToObj(index -> convertMember(context, types, arguments, 2 * index))
             .toList());
   }
 
   private static String convertMember(
-      FunctionContext context,
-      JsonDialect dialect,
-      List<DataType> types,
-      Object[] arguments,
-      int keyIndex) {
+      FunctionContext context, List<DataType> types, Object[] arguments, int keyIndex) {
     DataType keyType = types.get(keyIndex);
     if (arguments[keyIndex] == null) {
       throw new SqlException(
-          dialect == JsonDialect.JSON
-              ? SqlState.NULL_VALUE_NOT_ALLOWED
-              : SqlState.INVALID_PARAMETER_VALUE,
-          "null value not allowed for object key");
+          SqlState.INVALID_PARAMETER_VALUE, "null value not allowed for object key");
     }
     if (keyType.isArray()
         || keyType.is(Types.RECORD)

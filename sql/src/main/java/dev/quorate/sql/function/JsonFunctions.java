@@ -42,13 +42,18 @@ final class JsonFunctions {
   }
 
   private static void registerAccessors(FunctionRegistry.Builder registry, JsonDialect dialect) {
-    defineAccessor(registry, dialect, "->(J, text) J").as(dialect::findMember);
+    defineAccessor(registry, dialect, "->(J, text) J")
+        .asBinary(
+            (context, json, key) -> dialect.findMember(checkEscapes(context, json), (String) key));
     defineAccessor(registry, dialect, "->(J, int4) J")
-        .as((Object json, Long index) -> findElement(dialect, json, index));
+        .asBinary((context, json, index) ->
+            findElement(dialect, checkEscapes(context, json), (Long) index));
     defineAccessor(registry, dialect, "->>(J, text) text")
-        .as((Object json, String key) -> dialect.toText(dialect.findMember(json, key)));
+        .asBinary((context, json, key) ->
+            dialect.toText(dialect.findMember(checkEscapes(context, json), (String) key)));
     defineAccessor(registry, dialect, "->>(J, int4) text")
-        .as((Object json, Long index) -> dialect.toText(findElement(dialect, json, index)));
+        .asBinary((context, json, index) ->
+            dialect.toText(findElement(dialect, checkEscapes(context, json), (Long) index)));
     define(registry, dialect, "#>(J, text[]) J")
         .asBinary((context, json, path) ->
             findPath(context, dialect, json, ((ArrayValue) path).elements()));
@@ -84,8 +89,8 @@ final class JsonFunctions {
   private static void registerExpansions(FunctionRegistry.Builder registry, JsonDialect dialect) {
     DataType valueType = requireNonNull(Types.findByName(dialect.typeName));
     define(registry, dialect, "J_object_keys(J) text")
-        .asSetReturning((_, arguments) ->
-            streamChildren(dialect, arguments[0], Jsonb.Kind.OBJECT)
+        .asSetReturning((context, arguments) ->
+            streamChildren(dialect, checkEscapes(context, arguments[0]), Jsonb.Kind.OBJECT)
                 .map(JsonDialect.Child::key)
                 .iterator());
     for (boolean isText : new boolean[] {false, true}) {
@@ -99,11 +104,16 @@ final class JsonFunctions {
                   new DataType.Field("key", Types.TEXT),
                   new DataType.Field("value", isText ? Types.TEXT : valueType)));
       define(registry, dialect, "J_array_elements" + suffix + "value " + type)
-          .asSetReturning((_, arguments) ->
-              streamChildren(dialect, arguments[0], Jsonb.Kind.ARRAY).map(getValue).iterator());
+          .asSetReturning((context, arguments) ->
+              streamChildren(
+                      dialect,
+                      isText ? checkEscapes(context, arguments[0]) : arguments[0],
+                      Jsonb.Kind.ARRAY)
+                  .map(getValue)
+                  .iterator());
       define(registry, dialect, "J_each" + suffix + "(key text, value " + type + ")")
-          .asSetReturning((_, arguments) ->
-              streamChildren(dialect, arguments[0], Jsonb.Kind.OBJECT)
+          .asSetReturning((context, arguments) ->
+              streamChildren(dialect, checkEscapes(context, arguments[0]), Jsonb.Kind.OBJECT)
                   .map(child ->
                       new RecordValue(rowType, new Object[] {child.key(), getValue.apply(child)}))
                   .iterator());
@@ -112,7 +122,16 @@ final class JsonFunctions {
 
   private static @Nullable Object findPath(
       FunctionContext context, JsonDialect dialect, Object json, Object[] path) {
-    return dialect.findPath(context, json instanceof String text ? text.strip() : json, path);
+    return dialect.findPath(
+        context, checkEscapes(context, json instanceof String text ? text.strip() : json), path);
+  }
+
+  /** PostgreSQL decodes every string of a json value, also those that a function does not need. */
+  private static Object checkEscapes(FunctionContext context, Object json) {
+    if (json instanceof String text && !context.isForStoredExpressions()) {
+      JsonText.checkEscapes(text);
+    }
+    return json;
   }
 
   /** A jsonb scalar behaves as an array of one element. */

@@ -79,8 +79,11 @@ final class TimeFieldFunctions {
             truncate(parseField((String) field), (Long) timestamp, context.getTimeZone()));
     registry
         .define("date_trunc(text, timestamptz, text) timestamptz")
-        .as((String field, Long timestamp, String zone) ->
-            truncate(parseField(field), timestamp, TimeZones.parse(zone)));
+        .asNary((context, arguments) ->
+            truncate(
+                parseField((String) arguments[0]),
+                (Long) arguments[1],
+                TimeZones.parseRegion((String) arguments[2], context)));
     registry
         .define("date_trunc(text, interval) interval")
         .as((String name, Interval interval) -> {

@@ -205,7 +205,8 @@ final class CreateParser {
     if (options.stream().anyMatch(option -> option.name().equals("oids") && option.getBoolean())) {
       throw tokens.createUnsupportedError("a table with OIDs");
     }
-    OnCommit onCommit = tokens.accept("on", "commit") ? tokens.expectKeywords(OnCommit.values()) : null;
+    OnCommit onCommit =
+        tokens.accept("on", "commit") ? tokens.expectKeywords(OnCommit.values()) : null;
     parseTablespace(tokens);
     return new DdlStatement.TableOptions(options, onCommit);
   }

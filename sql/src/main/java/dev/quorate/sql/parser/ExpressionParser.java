@@ -189,7 +189,8 @@ final class ExpressionParser {
       return new Expr.IsDistinct(operand, parseNonAssociative(Precedence.IS), negated, position);
     }
     tokens.refuse("document", "IS DOCUMENT");
-    if (tokens.isAt("normalized") || (tokens.peek(1).is("normalized") && tokens.peek().getSyntax().matches("nfk?[cd]"))) {
+    if (tokens.isAt("normalized")
+        || (tokens.peek(1).is("normalized") && tokens.peek().getSyntax().matches("nfk?[cd]"))) {
       throw tokens.createUnsupportedError("IS NORMALIZED");
     }
     tokens.require(!restricted);

@@ -14,6 +14,7 @@ import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.VolatileSource;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.KeyReader;
@@ -113,6 +114,17 @@ public final class ExecutionContext implements QueryContext {
   }
 
   @Override
+  public EnumLabel requireCommitted(EnumLabel label) {
+    if (transaction.isMarkedUncommitted(label.oid())) {
+      throw new SqlException(
+              SqlState.UNSAFE_NEW_ENUM_VALUE_USAGE,
+              "unsafe use of new enum label \"" + label.name() + "\"")
+          .with(SqlException.Field.HINT, "Commit the transaction that added the label first.");
+    }
+    return label;
+  }
+
+  @Override
   public boolean usesVersion3Results() {
     return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V4);
   }
@@ -134,6 +146,7 @@ public final class ExecutionContext implements QueryContext {
     return storedContext;
   }
 
+  @Override
   public boolean isForStoredExpressions() {
     return storedContext == this;
   }

@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code has_*_privilege}, {@code pg_has_role} and the functions on {@code aclitem}. */
 final class PrivilegeFunctions {
   private static final int MAX_PRIVILEGE_COUNT = 1_000;
+  private static final int SYSTEM_COLUMN_COUNT = 6;
   private static final String GRANT_OPTION = " WITH GRANT OPTION";
   private static final Pattern ROLE_PRIVILEGE =
       Pattern.compile("(MEMBER|USAGE)( WITH (ADMIN|GRANT) OPTION)?");
@@ -177,6 +179,8 @@ final class PrivilegeFunctions {
     }
     if (object.size() > 1 && object.getLast() instanceof String column) {
       resolveColumn(relation, column);
+    } else if (object.size() > 1 && !hasColumn(relation, ((Long) object.getLast()).intValue())) {
+      return null;
     }
     Catalog catalog = context.getCatalog();
     Acl acl = RelationRows.getAcl(catalog, relation);
@@ -185,6 +189,13 @@ final class PrivilegeFunctions {
         validCodes,
         catalog.isMember(role, acl.ownerOid()),
         privilege -> catalog.hasPrivilege(role, acl, privilege));
+  }
+
+  /** A negative {@code number} denotes one of PostgreSQL's system columns. */
+  private static boolean hasColumn(Relation relation, int number) {
+    return number > 0
+        ? number <= relation.columns().size() && !relation.columns().get(number - 1).dropped()
+        : number < 0 && number >= -SYSTEM_COLUMN_COUNT && !(relation instanceof ViewDefinition);
   }
 
   private static @Nullable Boolean testSchema(

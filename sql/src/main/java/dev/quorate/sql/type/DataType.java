@@ -166,9 +166,14 @@ public final class DataType {
     return requireNonNull(elementType, "elementType");
   }
 
-  /** Returns the type of arrays of this type, or this type if it is an array type. */
+  /** Returns whether an array of such values has one more dimension. A vector is one element. */
+  public boolean isSubarray() {
+    return isArray() && definition.arrayOid() == 0;
+  }
+
+  /** Returns the type of arrays of this type, which is this type if {@link #isSubarray}. */
   public DataType getArrayType() {
-    if (isArray()) {
+    if (isSubarray()) {
       return this;
     }
     if (definition.arrayOid() == 0) {

@@ -26,6 +26,9 @@ final class DateTimeParser {
   private static final Pattern DAY_NUMBER =
       Pattern.compile("(j|jd|julian) ?\\d|\\d{4}[-. ]\\d{3}\\b");
 
+  /** A field such as h10, for 10 o'clock, which would otherwise be read as a POSIX zone. */
+  private static final Pattern LABELED_FIELD = Pattern.compile("([ymdhsj]|mm)\\d");
+
   private final String typeName;
   private final String original;
   private final String text;
@@ -98,7 +101,7 @@ final class DateTimeParser {
     if (zone == null && dateNumberCount == 0) {
       return ZonedTimes.fromLocalTime(localTime, context);
     }
-    ZoneId namedZone = zone != null ? zone : context.getTimeZone();
+    ZoneId namedZone = resolveZone(getLocalTimestamp());
     // In a skipped hour, version 3 takes the later offset and PostgreSQL the earlier one.
     return ZonedTimes.create(
         localTime,
@@ -112,7 +115,14 @@ final class DateTimeParser {
   }
 
   long getTimestamp() {
-    return TimeZones.fromLocal(getLocalTimestamp(), zone != null ? zone : context.getTimeZone());
+    long local = getLocalTimestamp();
+    return TimeZones.fromLocal(local, resolveZone(local));
+  }
+
+  private ZoneId resolveZone(long local) {
+    return zone == null
+        ? context.getTimeZone()
+        : TimeZones.resolveAbbreviation(local, zone, context);
   }
 
   private void parseField() {
@@ -144,7 +154,8 @@ final class DateTimeParser {
       } else {
         setTime(number, minute, accept(':') ? readNumber() : 0);
       }
-    } else if ((hasDate || (isTimeOnly && start == 0 && !isAtMonthAndDay()))
+    } else if ((hasDate
+            || (isTimeOnly && start == (text.startsWith("t") ? 1 : 0) && !isAtMonthAndDay()))
         && (digitCount == 4 || digitCount == 6)) {
       long digits = digitCount == 4 ? number * 100 : number;
       setTime(digits / 10_000, digits / 100 % 100, digits % 100);
@@ -252,6 +263,7 @@ final class DateTimeParser {
     for (Month month : Month.values()) {
       if (isNameOf(month, word)) {
         require(namedMonth == ABSENT);
+        requireUnlessStored(dateNumberCount < 2 || "-/".indexOf(text.charAt(start - 1)) < 0);
         namedMonth = month.getValue();
         skipDateSeparator();
         return;
@@ -265,16 +277,22 @@ final class DateTimeParser {
     }
     String name = text.substring(start, position);
     require(time != ABSENT || dateNumberCount > 0 || keywordDate != null);
-    ZoneId namedZone = name.contains("/") ? TimeZones.parse(name) : TimeZones.find(name);
-    require(namedZone != null);
-    if (namedZone != null
-        && isTimeOnly
-        && dateNumberCount == 0
-        && TimeZones.isChangingAbbreviation(name)) {
-      namedZone =
-          ZoneOffset.ofTotalSeconds(
-              TimeZones.getOffsetSeconds(context.getTransactionTimestamp(), namedZone));
+    if (LABELED_FIELD.matcher(name).lookingAt() && !context.isForStoredExpressions()) {
+      require(time == ABSENT);
+      throw SqlException.unsupported("a labeled field in date or time input");
     }
+    ZoneId namedZone = name.contains("/") ? TimeZones.parse(name) : TimeZones.find(name);
+    if (namedZone == null) {
+      TimeZones.refusePosixSummerTime(name);
+    } else if (isTimeOnly && dateNumberCount == 0) {
+      namedZone =
+          TimeZones.isChangingAbbreviation(name)
+              ? ZoneOffset.ofTotalSeconds(
+                  TimeZones.getOffsetSeconds(context.getTransactionTimestamp(), namedZone))
+              : namedZone.normalized();
+      requireUnlessStored(namedZone instanceof ZoneOffset);
+    }
+    require(namedZone != null);
     setZone(namedZone);
   }
 
@@ -339,6 +357,11 @@ final class DateTimeParser {
 
   private static boolean isLetter(char character) {
     return character >= 'a' && character <= 'z';
+  }
+
+  /** Definitions that earlier releases stored can have input that violates {@code condition}. */
+  private void requireUnlessStored(boolean condition) {
+    require(condition || context.isForStoredExpressions());
   }
 
   private void require(boolean condition) {

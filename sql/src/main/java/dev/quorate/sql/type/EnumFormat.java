@@ -34,7 +34,7 @@ final class EnumFormat implements TypeFormat {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "invalid input value for enum " + typeName + ": \"" + text + "\"");
     }
-    return label;
+    return context.requireCommitted(label);
   }
 
   @Override

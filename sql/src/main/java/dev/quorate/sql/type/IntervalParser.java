@@ -161,7 +161,7 @@ final class IntervalParser {
       }
       case YEAR, DECADE, CENTURY, MILLENNIUM ->
           months +=
-              (long) Math.toIntExact(whole) * field.getMonths()
+              12L * Math.multiplyExact(Math.toIntExact(whole), field.getMonths() / 12)
                   + (long) Math.rint(fraction * field.getMonths());
       default ->
           microseconds =

@@ -51,6 +51,20 @@ public final class JsonText {
     readDocument(text, JsonParser::skipChildren);
   }
 
+  /** Throws if any string of the valid JSON {@code text} has an escape that text cannot hold. */
+  public static void checkEscapes(String text) {
+    if (text.contains("\\u")) {
+      readDocument(
+          text,
+          parser -> {
+            do {
+              checkString(parser.getText());
+            } while (parser.nextToken() != null);
+            return parser;
+          });
+    }
+  }
+
   public static Jsonb parse(String text) {
     return readDocument(text, parser -> new TreeReader(parser).readNode());
   }

@@ -19,7 +19,7 @@ public enum TimeField {
   YEAR("year years y yr yrs"),
   DECADE("decade decades dec decs"),
   CENTURY("century centuries c cent"),
-  MILLENNIUM("millennium millennia mil mils"),
+  MILLENNIUM("millennium millenniums millennia mil mils"),
   EPOCH("epoch"),
   DAY_OF_WEEK("dow"),
   ISO_DAY_OF_WEEK("isodow"),

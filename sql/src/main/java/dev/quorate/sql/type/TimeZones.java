@@ -38,12 +38,16 @@ public final class TimeZones {
                   entry -> entry[0],
                   entry -> ZoneOffset.ofTotalSeconds(60 * Integer.parseInt(entry[1]))));
 
+  private static final ZoneId MOSCOW_TIME = MoscowTime.registerZone();
+
   /** The abbreviations whose offsets depend on the date. */
   private static final Map<String, ZoneId> CHANGING_ABBREVIATIONS =
-      Map.of("msk", MoscowTime.registerZone(), "sgt", ZoneId.of("Asia/Singapore"));
+      Map.of("msk", MOSCOW_TIME, "sgt", ZoneId.of("Asia/Singapore"));
 
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::(\\d\\d?))?(?::(\\d\\d?))?");
+  private static final Pattern POSIX_SUMMER_TIME =
+      Pattern.compile("(?i)[a-z]{3,}+[+-]?[\\d:]++[a-z]{3}.*");
   private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(\\.\\d+)?");
 
   private TimeZones() {}
@@ -58,10 +62,35 @@ public final class TimeZones {
 
   private static ZoneId requireZone(String name, @Nullable ZoneId zone) {
     if (zone == null) {
+      refusePosixSummerTime(name);
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
     }
     return zone;
+  }
+
+  static void refusePosixSummerTime(String name) {
+    if (POSIX_SUMMER_TIME.matcher(name).matches()) {
+      throw SqlException.unsupported("a POSIX time zone with daylight saving time");
+    }
+  }
+
+  /**
+   * Returns the zone in which to read {@code local}. A time that MSK skipped has the later offset,
+   * unlike one that a region skipped.
+   */
+  public static ZoneId resolveAbbreviation(long local, ZoneId zone, TypeContext context) {
+    return zone.equals(MOSCOW_TIME) && DateTimes.isFinite(local) && !context.usesVersion3Results()
+        ? ZoneOffset.ofTotalSeconds(getOffsetSeconds(fromLocal(local, zone), zone))
+        : zone;
+  }
+
+  /** Is {@link #parse}, but MSK stands for its region, which had summer time. */
+  public static ZoneId parseRegion(String name, TypeContext context) {
+    ZoneId zone = parse(name);
+    return zone.equals(MOSCOW_TIME) && !context.usesVersion3Results()
+        ? ZoneId.of("Europe/Moscow")
+        : zone;
   }
 
   /** Parses the TimeZone setting, where IANA names come first and a bare number is hours east. */

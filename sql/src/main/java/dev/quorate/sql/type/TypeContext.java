@@ -39,6 +39,19 @@ public interface TypeContext {
     return false;
   }
 
+  /**
+   * Returns whether this evaluates the stored expressions of a table, such as its index keys. They
+   * accept all input that a release accepted, so that no stored row becomes unusable.
+   */
+  default boolean isForStoredExpressions() {
+    return false;
+  }
+
+  /** Returns {@code label}, or throws 55P04 if the current transaction added it to its type. */
+  default EnumLabel requireCommitted(EnumLabel label) {
+    return label;
+  }
+
   /** Returns whether the {@code IntervalStyle} setting is iso_8601 instead of postgres. */
   default boolean hasIsoIntervalStyle() {
     return false;

@@ -230,8 +230,8 @@ public final class Types {
   public static final DataType REGTYPE = defineOidAlias(2206, 2211, "regtype");
   public static final DataType REGNAMESPACE = defineOidAlias(4089, 4090, "regnamespace");
   public static final DataType REGROLE = defineOidAlias(4096, 4097, "regrole");
-  public static final DataType INT2VECTOR = defineVector(22, "int2vector", INT2);
-  public static final DataType OIDVECTOR = defineVector(30, "oidvector", OID);
+  public static final DataType INT2VECTOR = defineVector(22, 1006, "int2vector", INT2);
+  public static final DataType OIDVECTOR = defineVector(30, 1013, "oidvector", OID);
   public static final DataType PG_NODE_TREE =
       define(
           194,
@@ -372,12 +372,12 @@ public final class Types {
         oid, 0, name, name, TypeCategory.PSEUDO, 4, Representation.STRING, TextFormat.TEXT);
   }
 
-  private static DataType defineVector(int oid, String name, DataType elementType) {
+  private static DataType defineVector(int oid, int arrayOid, String name, DataType elementType) {
     return register(
         new DataType(
             new DataType.Definition(
                 oid,
-                0,
+                arrayOid,
                 name,
                 name,
                 TypeCategory.ARRAY,

@@ -1,13 +1,10 @@
 package dev.quorate.sql.type;
 
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The type time with time zone. */
 final class ZonedTimeFormat implements TypeFormat {
-  private static final int MAX_OFFSET_SECONDS = 16 * 3600 - 1;
 
   @Override
   public Object parseText(String text, TypeContext context) {
@@ -25,12 +22,7 @@ final class ZonedTimeFormat implements TypeFormat {
   @Override
   public Object parseBinary(ByteBuffer input, TypeContext context) {
     long time = (Long) DateTimeFormat.TIME.parseBinary(input, context);
-    int secondsWest = input.getInt();
-    if (secondsWest < -MAX_OFFSET_SECONDS || secondsWest > MAX_OFFSET_SECONDS) {
-      throw new SqlException(
-          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range");
-    }
-    return ZonedTimes.create(time, -secondsWest);
+    return ZonedTimes.create(time, -ZonedTimes.checkOffsetSeconds(input.getInt()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.quorate.sql.type;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.time.ZoneId;
 
 /**
@@ -11,6 +13,15 @@ public final class ZonedTimes {
   private static final int OFFSET_BIAS = 1 << (OFFSET_BITS - 1);
 
   private ZonedTimes() {}
+
+  /** Returns {@code seconds}, or throws 22009 unless it is under 16 hours. */
+  public static int checkOffsetSeconds(long seconds) {
+    if (Math.abs(seconds) >= 16 * 3600) {
+      throw new SqlException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range");
+    }
+    return (int) seconds;
+  }
 
   /** Returns the value for a local {@code time} that is {@code offsetSeconds} east of UTC. */
   public static long create(long time, int offsetSeconds) {

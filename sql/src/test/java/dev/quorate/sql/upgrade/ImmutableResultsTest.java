@@ -61,7 +61,8 @@ class ImmutableResultsTest {
         TestSession session = database.connect()) {
       Transaction reader = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
       reader.runStatement(() -> {
-        context = database.getEngine().createContext(session.getState(), reader);
+        context =
+            database.getEngine().createContext(session.getState(), reader).forStoredExpressions();
         SampleArguments samples = new SampleArguments(context);
         pinFunctions(samples);
         pinCasts(samples);

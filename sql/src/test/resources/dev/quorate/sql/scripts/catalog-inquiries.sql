@@ -95,3 +95,7 @@ SELECT md5(string_agg(pg_encoding_to_char(n), ',' ORDER BY n)) FROM generate_ser
   ca47b4ce1050a17a1f2ed80ba23c7e2a
 SELECT pg_char_to_encoding('utf-8'), pg_char_to_encoding('unicode'), pg_char_to_encoding('sql_ascii'), pg_char_to_encoding('none')
   6|6|0|-1
+-- A column number that is dropped or missing.
+ALTER TABLE parcel DROP COLUMN code
+SELECT array_agg(has_column_privilege('parcel', n::int2, 'SELECT') ORDER BY n) FROM generate_series(-7, 4) n
+  {NULL,t,t,t,t,t,t,NULL,t,NULL,t,NULL}

@@ -79,3 +79,33 @@ SELECT copy.tags FROM parcel, jsonb_populate_record(NULL::parcel, to_jsonb(parce
 CREATE TABLE single (id int)
 SELECT p.id FROM jsonb_populate_record(NULL::single, '{"id": 1}') p
   1
+-- Null keys.
+SELECT json_build_object(NULL::text, 1)
+  ERROR 22023
+SELECT jsonb_build_object(NULL::text, 1)
+  ERROR 22023
+SELECT json_object_agg(NULL::text, 1)
+  ERROR 22023
+SELECT jsonb_object_agg(NULL::text, 1)
+  ERROR 22023
+SELECT json_object(ARRAY[NULL, 'a'])
+  ERROR 22004
+SELECT jsonb_object(ARRAY[NULL], ARRAY['a'])
+  ERROR 22004
+-- An escape that text cannot hold fails the functions that decode strings, wherever it is.
+SELECT json '{"a": ["\udc01"], "b": 2}' -> 'b'
+  ERROR 22P02
+SELECT json '["\u0000", 2]' ->> 1
+  ERROR 22P05
+SELECT json '{"a": "\ud801x", "b": 2}' #>> '{b}'
+  ERROR 22P02
+SELECT json_object_keys('{"a": "\ud801"}')
+  ERROR 22P02
+SELECT json_each('{"a": "\ud801"}')
+  ERROR 22P02
+SELECT json_array_elements_text('[["\ud801"]]')
+  ERROR 22P02
+SELECT b FROM json_to_record('{"a": "\ud801", "b": 2}') r (b int)
+  ERROR 22P02
+SELECT json_array_length('["\ud801"]'), json_array_elements('["\ud801"]'), json '["\ud801\udc01", "\\ud801", 2]' ->> 2
+  1|"\ud801"|2

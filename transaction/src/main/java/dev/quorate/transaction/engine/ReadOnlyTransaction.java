@@ -389,6 +389,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public void markUncommitted(long objectId) {
+    throw refuseWrite();
+  }
+
+  @Override
   public long allocateObjectId() {
     throw refuseWrite();
   }

@@ -27,9 +27,11 @@ import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.View;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,6 +52,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Long> droppedSequenceIds = new ArrayList<>();
   private final List<Long> allocatedObjectIds = new ArrayList<>();
+  private @Nullable Set<Long> uncommittedObjectIds;
 
   /** Null until {@link #linkSequenceCopy}. */
   private @Nullable Map<Long, OriginalSequence> originalsByCopyId;
@@ -309,6 +312,19 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public void markSchemaChanged() {
     schema.markChanged();
+  }
+
+  @Override
+  public void markUncommitted(long objectId) {
+    if (uncommittedObjectIds == null) {
+      uncommittedObjectIds = new HashSet<>();
+    }
+    uncommittedObjectIds.add(objectId);
+  }
+
+  @Override
+  public boolean isMarkedUncommitted(long objectId) {
+    return uncommittedObjectIds != null && uncommittedObjectIds.contains(objectId);
   }
 
   @Override

@@ -1,0 +1,15 @@
+-- A vector is one element of an array.
+SELECT ARRAY['1 2'::int2vector, '3'], pg_typeof(ARRAY['1 2'::oidvector]), ARRAY['4 5']::int2vector[], '{"6 7",NULL}'::oidvector[]
+  {"1 2",3}|oidvector[]|{"4 5"}|{"6 7",NULL}
+SELECT v, v[0], pg_typeof(v) FROM unnest(ARRAY(SELECT '8 9'::int2vector UNION ALL SELECT '7')) v
+  8 9|8|int2vector
+  7|7|int2vector
+SELECT (ARRAY['1 2'::int2vector])[1]
+  1 2
+SELECT ARRAY['1 2'::int2vector]::int2vector[], ARRAY['1 2'::int2vector::int2[]]
+  {"1 2"}|[1:1][0:1]={{1,2}}
+-- The dimensions of array_fill.
+SELECT array_fill(0, ARRAY[[2, 3]])
+  ERROR 2202E
+SELECT array_fill(0, ARRAY[2, 3], ARRAY[[1], [1]])
+  ERROR 2202E

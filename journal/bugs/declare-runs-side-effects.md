@@ -1,6 +1,6 @@
 # DECLARE ran side effects with no FETCH
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): a lead without a script.
 
@@ -9,7 +9,7 @@ or SCROLL, which PostgreSQL refuses.
 
 **Cause.** A cursor starts at DECLARE, to get that statement's snapshot.
 
-**Fix.** Those forms get 0A000. A cursor with side effects that reads no table starts at its first FETCH. One that reads a table
+**Earlier fix.** Those forms get 0A000. A cursor with side effects that reads no table starts at its first FETCH. One that reads a table
 is open.
 
 **Failed attempt.** In a serializable transaction such a cursor was made to start at its first FETCH too, with the [savepoint of a bound
@@ -26,4 +26,6 @@ the cursor had no reads yet to prevent it. Today's cursor returns the right rows
 
 **Cost.** None.
 
-**Test.** `CursorTest`, where `sideEffectsOfAScanWaitForFetch` is expected to fail. Its last five tests fail with the reverted change.
+**Fix.** From cluster version 4 on, the query is [suspended in a frame of its own](../statement-frames.md). That closes the cases left open above.
+
+**Test.** `CursorTest.sideEffectsOfAScanWaitForFetch`.

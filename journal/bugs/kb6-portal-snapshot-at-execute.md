@@ -1,6 +1,6 @@
 # A portal took its snapshot at its first Execute
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): KB6.
 
@@ -9,7 +9,7 @@ a savepoint and started after it got 55000 after ROLLBACK TO.
 
 **Cause.** A transaction keeps one snapshot position and runs one statement at a time, so Bind did nothing.
 
-**Fix.** `BoundQueries` starts a query at Bind unless its Execute follows at once; its rows are then buffered as a cursor's are,
+**Earlier fix.** `BoundQueries` starts a query at Bind unless its Execute follows at once; its rows are then buffered as a cursor's are,
 and an error of its first chunk's rows waits for Execute. The analysis says whether the query or its views call a function with
 side effects. Such a query, or one that locks rows, starts at Execute, since starting it earlier would cause effects that the client
 may never ask for. Its Bind fixes the snapshot of a serializable transaction. Before the transaction's next write, `PendingPortals` gives
@@ -31,4 +31,6 @@ in batches, and one with side effects moves its transaction to the coordinator. 
 A locking query that is only bound at READ COMMITTED now makes `quorate switchover` wait for its transaction, and give up with 55000
 if that stays open. At aae98b64 it did not, though a plain or serializable one did. This is kept, since a switchover would lose its snapshot.
 
-**Test.** `BoundPortalTest`, where `lockingQueryKeepsItsSnapshotThroughAnotherStatement` is expected to fail.
+**Fix.** From cluster version 4 on, the query is [suspended in a frame of its own](../statement-frames.md). That closes the cases left open above.
+
+**Test.** `BoundPortalTest`.

@@ -1,6 +1,6 @@
 # Under a row limit, volatile functions also ran for later rows
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): KL11.
 
@@ -9,7 +9,7 @@ advanced for every row.
 
 **Cause.** A query that calls such a function counts as a write, and a write runs to its end.
 
-**Fix.** Outside a transaction block, any query without a write in WITH stops at its limit. Inside one, a query with
+**Earlier fix.** Outside a transaction block, any query without a write in WITH stops at its limit. Inside one, a query with
 FROM that calls a sequence or advisory lock function pauses at each multiple of its first limit, and stops when its
 portal is closed. Pausing every locking read was rejected: it would forbid the rerun and the replay of each `fetchrow`
 with FOR UPDATE. Still open: a portal that stays open while another statement runs computes its remaining rows first, as
@@ -34,5 +34,6 @@ rerun reuses belong to the transaction. It was dropped.
 **Cost.** A paused query holds a worker, takes a round trip for each fetch, and cannot be replayed. The request flag
 needs cluster version 3. Not measured.
 
-**Test.** `RowLimitEffectsTest`, where `openPortalDrawsNoSequenceValuesForAnotherStatement` is expected to fail,
-and so is `CursorTest.expressionsUseTheSettingsOfTheirFetch`.
+**Fix.** From cluster version 4 on, the query is [suspended in a frame of its own](../statement-frames.md). That closes the cases left open above.
+
+**Test.** `RowLimitEffectsTest` and `CursorTest.expressionsUseTheSettingsOfTheirFetch`.

@@ -1,5 +1,8 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.dml.DataPlan;
+import java.util.Set;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -151,12 +154,16 @@ public final class SqlEngine {
 
   /** Returns a context in which to resolve names, and to parse and format values. */
   public ExecutionContext createContext(SessionState session, Transaction transaction) {
+    return createContext(session, transaction, NO_PARAMETERS);
+  }
+
+  private ExecutionContext createContext(SessionState session, Transaction transaction, Object[] parameters) {
     return new ExecutionContext(
         environment,
         catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
         session,
         transaction,
-        NO_PARAMETERS);
+        parameters);
   }
 
   /**
@@ -283,13 +290,7 @@ public final class SqlEngine {
       Transaction transaction,
       Object[] parameters,
       ResultSink sink) {
-    ExecutionContext context =
-        new ExecutionContext(
-            environment,
-            catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
-            session,
-            transaction,
-            parameters);
+    ExecutionContext context = createContext(session, transaction, parameters);
     try {
       return executeInContext(statement, context, sink);
     } finally {
@@ -317,8 +318,23 @@ public final class SqlEngine {
     }
   }
 
-  private CommandResult executeInContext(
-      SqlStatement statement, ExecutionContext context, ResultSink sink) {
+  /**
+   * Plans a query without a data-modifying WITH, checks its privileges and locks its tables. The
+   * caller must close the result.
+   *
+   * @param startsLater whether the running statement needs none of its rows
+   */
+  public OpenQuery openQuery(
+      SqlStatement query, SessionState session, Transaction transaction, Object[] parameters, boolean startsLater) {
+    ExecutionContext context = createContext(session, transaction, parameters);
+    CompiledStatement compiled = prepareExecution(query, context);
+    boolean mayReadAhead = ((DataPlan) compiled.plan()).getQueryTraits().isImmutable() && isPureQuery(query, session, transaction);
+    // Once it is suspended, a query that turns out to be long cannot be planned again.
+    boolean mayBeLong = transaction.isBlocking() || (startsLater && !mayReadAhead);
+    return new OpenQuery(this, compiled, (DataPlan) choosePlan(query, compiled, context, mayBeLong), context, mayReadAhead);
+  }
+
+  private CompiledStatement prepareExecution(SqlStatement statement, ExecutionContext context) {
     SessionState session = context.getSession();
     Transaction transaction = context.getTransaction();
     Object[] parameters = context.getParameters();
@@ -342,10 +358,18 @@ public final class SqlEngine {
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);
     }
+    return compiled;
+  }
+
+  private CommandResult executeInContext(
+      SqlStatement statement, ExecutionContext context, ResultSink sink) {
+    SessionState session = context.getSession();
+    Transaction transaction = context.getTransaction();
+    CompiledStatement compiled = prepareExecution(statement, context);
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;
     try {
-      CommandResult result = choosePlan(statement, compiled, context).execute(context, sink);
+      CommandResult result = choosePlan(statement, compiled, context, transaction.isBlocking()).execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -400,7 +424,7 @@ public final class SqlEngine {
    * Then this reruns it with that label, on the same snapshot if it can, and returns the error for
    * a statement that cannot run again.
    */
-  private SqlException rerunForNewLabel(SqlException error, ExecutionContext context) {
+  SqlException rerunForNewLabel(SqlException error, ExecutionContext context) {
     Transaction transaction = context.getTransaction();
     if (transaction.isReadOnly()
         || !RowCodec.UNKNOWN_LABEL_ROUTINE.equals(
@@ -441,12 +465,12 @@ public final class SqlEngine {
    * parameter values and the present data. See journal/custom-plans.md.
    */
   private StatementPlan choosePlan(
-      SqlStatement statement, CompiledStatement generic, ExecutionContext context) {
+      SqlStatement statement, CompiledStatement generic, ExecutionContext context, boolean mayBeLong) {
     return generic.hasScans()
             && context
                 .getSession()
                 .getSettings()
-                .usesCustomPlan(context.getTransaction().isBlocking())
+                .usesCustomPlan(mayBeLong)
         ? new StatementCompiler(this, catalogStore, context, statement)
             .compileCustom(generic.description().parameterTypes())
         : generic.plan();

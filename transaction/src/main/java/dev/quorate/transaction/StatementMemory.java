@@ -70,6 +70,22 @@ public final class StatementMemory implements AutoCloseable {
     return CURRENT.get().consumer;
   }
 
+  /** Gives the reservations that this thread's statement creates from now on to {@code consumer}. */
+  public static void setConsumer(MemoryConsumer consumer) {
+    CURRENT.get().consumer = consumer;
+  }
+
+  /** Releases the reservation for large values and rows, and returns its size to a new owner. */
+  public static long takeReservedBytes() {
+    MemoryReservation values = CURRENT.get().values;
+    if (values == null) {
+      return 0;
+    }
+    long sizeBytes = values.getSizeBytes();
+    values.close();
+    return sizeBytes;
+  }
+
   /** Reserves memory for a value or row of {@code sizeBytes}, or throws 53200. */
   public static void reserveValue(long sizeBytes) {
     if (growReservation(sizeBytes)) {

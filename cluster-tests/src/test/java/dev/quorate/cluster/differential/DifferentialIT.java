@@ -148,6 +148,20 @@ final class DifferentialIT {
     compareSchedules("<join_step>");
   }
 
+  @Test
+  void interleavedPortalsMatchPostgres() throws Exception {
+    for (long seed = FIRST_SEED; seed < END_SEED; seed++) {
+      List<String> expected = PortalSchedule.recordTranscript(postgres.getJdbcUrl(), seed);
+      List<String> actual = PortalSchedule.recordTranscript(selectUrl(seed), seed);
+      for (int index = 0; index < Math.min(expected.size(), actual.size()); index++) {
+        assertThat(actual.get(index))
+            .as("seed %d, after %s", seed, expected.subList(Math.max(0, index - 50), index))
+            .isEqualTo(expected.get(index));
+      }
+      assertThat(actual).as("seed %d", seed).hasSameSizeAs(expected);
+    }
+  }
+
   private static void compareSchedules(String stepTemplate) throws Exception {
     try (ConcurrentSchedule schedule =
         new ConcurrentSchedule(postgres.getJdbcUrl(), DifferentialIT::selectUrl)) {

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -67,6 +68,10 @@ final class ExecuteAttempt extends ResultEncoder {
   private final RunningStatement running;
   private boolean mayBufferMore;
   private long rowCount;
+
+  /** Where the row that is being encoded starts in the output, or -1. */
+  private int partialRowIndex = -1;
+
   private boolean isCopyOutput;
   private boolean isEffectAnnounced;
   private boolean isPauseDue;
@@ -138,6 +143,14 @@ final class ExecuteAttempt extends ResultEncoder {
 
   private Reply execute(SqlEngine engine, SessionState session) {
     try {
+      PortalCall call = request.portalCall();
+      if (call != null && call.action() == PortalCall.Action.CLOSE) {
+        running.portals.closePortal(call.portalId());
+        return Reply.COMPLETE;
+      }
+      if (call != null && call.action() == PortalCall.Action.FETCH) {
+        return createFinalReply(createPortalAttempt(session).resumePortal(engine));
+      }
       boolean isTemplate = request.hasFlag(Execute.LITERAL_TEMPLATE);
       StatementDescription description;
       Object[] parameters;
@@ -164,6 +177,11 @@ final class ExecuteAttempt extends ResultEncoder {
         WriterExclusion.lockTargetTables(
             engine.createContext(session, transaction), statement.getSyntaxTree());
       }
+      if (call != null) {
+        return createFinalReply(
+            createPortalAttempt(session).openPortal(() ->
+                engine.openQuery(statement, session, transaction, parameters, request.rowLimit() == 0)));
+      }
       if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
         rowEffects = engine.findRowEffects(statement, session, transaction);
       }
@@ -186,8 +204,30 @@ final class ExecuteAttempt extends ResultEncoder {
     }
   }
 
+  private PortalAttempt createPortalAttempt(SessionState session) {
+    return new PortalAttempt(request, session, transaction, running, this);
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Removes from the output of a portal call the row, if any, whose encoding has failed. */
+  void discardPartialRow() {
+    if (partialRowIndex >= 0) {
+      output.writerIndex(partialRowIndex);
+    }
+  }
+
   @Override
   public void addRow(Object[] values) {
+    if (request.portalCall() != null) {
+      partialRowIndex = output.writerIndex();
+      super.addRow(values);
+      partialRowIndex = -1;
+      rowCount++;
+      return;
+    }
     if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
       addRowAndPause(values);
       return;
@@ -257,16 +297,21 @@ final class ExecuteAttempt extends ResultEncoder {
     return statement.getKind() == StatementKind.READ || statement.isQueryWithoutWrites();
   }
 
-  private void sendFullChunk() {
+  /** Returns whether the output must be sent before it grows further. */
+  boolean isChunkFull() {
     int sizeBytes = output.writerIndex();
     if (sizeBytes < READ_CHUNK_BYTES) {
-      return;
+      return false;
     }
     mayBufferMore =
         mayBufferMore
             && sizeBytes < FIRST_WRITE_CHUNK_BYTES
             && StatementMemory.tryReserveBuffer(2L * Integer.highestOneBit(sizeBytes));
-    if (!mayBufferMore) {
+    return !mayBufferMore;
+  }
+
+  private void sendFullChunk() {
+    if (request.portalCall() == null && isChunkFull()) {
       transaction.forbidRerun();
       StatementMemory.reserveValue(READ_CHUNK_BYTES);
       running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
@@ -276,6 +321,7 @@ final class ExecuteAttempt extends ResultEncoder {
   private Reply createFinalReply(String tag) {
     boolean isSuspended =
         !request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)
+            && request.portalCall() == null
             && request.rowLimit() != 0
             && rowCount == request.rowLimit();
     return new Reply(

@@ -44,6 +44,7 @@ public final class LocalBackend implements Backend {
   private final @Nullable Coordinator coordinator;
   private final LockGroup lockGroup;
   private final Admission admission;
+  private final OpenPortals portals;
 
   /** The savepoints that answered steps have created, which the session knows by their order. */
   private final List<Integer> replayedSavepoints = new ArrayList<>(0);
@@ -85,6 +86,7 @@ public final class LocalBackend implements Backend {
       SessionState session,
       @Nullable Coordinator coordinator) {
     admission = new Admission(pacer, services.admissionGate(), eventLoop);
+    portals = new OpenPortals(eventLoop, () -> running == null && lastReply.isDone());
     this.services = services;
     this.engine = services.engine();
     this.eventLoop = eventLoop;
@@ -280,7 +282,7 @@ public final class LocalBackend implements Backend {
         case Request.Execute execute -> execute(open, execute);
         case Request.Describe describe -> describe(open, describe.source());
         case Step.COMMIT -> commit(open);
-        case Step.ROLLBACK -> endTransaction(open.rollback());
+        case Step.ROLLBACK -> endTransaction(open, Transaction::rollback);
         case Request.Replay replay ->
             new Replayer(this, engine, session, (CoordinatedTransaction) open, replay).run();
         case Step.REVEAL_ID -> revealId(open);
@@ -401,7 +403,7 @@ public final class LocalBackend implements Backend {
       Transaction open, boolean commitFollows, Function<RunningStatement, Reply> attempt) {
     durableSequenceValues = session.getSequenceValues();
     RunningStatement statement =
-        new RunningStatement(open, eventLoop, services.workers(), commitFollows, attempt);
+        new RunningStatement(open, portals, eventLoop, services.workers(), commitFollows, attempt);
     if (interruptReason != null) {
       statement.interrupt(interruptReason);
     }
@@ -422,6 +424,7 @@ public final class LocalBackend implements Backend {
         return reply;
       }
       running = null;
+      portals.finishStatement(reply);
       if (reply.status() == Reply.Status.LOST) {
         session.setSequenceValues(durableSequenceValues);
       }
@@ -471,7 +474,7 @@ public final class LocalBackend implements Backend {
 
   private CompletableFuture<Reply> commit(Transaction open) {
     if (!engine.hasDeferredWork(session)) {
-      return endTransaction(open.commit());
+      return endTransaction(open, Transaction::commit);
     }
     running =
         createStatement(
@@ -484,11 +487,13 @@ public final class LocalBackend implements Backend {
     return trackStatement(open, 0, running.start(false))
         .thenCompose(reply ->
             reply.error() == null
-                ? endTransaction(open.commit())
-                : endTransaction(open.rollback()).thenApply(_ -> reply));
+                ? endTransaction(open, Transaction::commit)
+                : endTransaction(open, Transaction::rollback).thenApply(_ -> reply));
   }
 
-  private CompletableFuture<Reply> endTransaction(CompletableFuture<?> end) {
+  private CompletableFuture<Reply> endTransaction(Transaction open, Function<Transaction, CompletableFuture<?>> operation) {
+    portals.closeAll();
+    CompletableFuture<?> end = operation.apply(open);
     ending = end;
     transaction = null;
     admission.release();
@@ -548,7 +553,7 @@ public final class LocalBackend implements Backend {
           var _ = lastReply.thenRun(() -> shed(reason));
         } else if (running == null) {
           shedReply = Errors.toReply(reason);
-          var _ = endTransaction(open.rollback());
+          var _ = endTransaction(open, Transaction::rollback);
         }
       });
     }

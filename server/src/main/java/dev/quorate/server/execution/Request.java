@@ -67,6 +67,7 @@ public sealed interface Request {
    * @param expectedResult the columns that the client was told, or null if it was told none
    * @param rowLimit the number of rows after which the rest is not needed, or 0
    * @param flags a combination of the constants of this class
+   * @param portalCall null unless the statement is a query that can be suspended
    */
   record Execute(
       StatementSource source,
@@ -74,7 +75,8 @@ public sealed interface Request {
       Formats resultFormats,
       @Nullable ResultSignature expectedResult,
       int rowLimit,
-      int flags)
+      int flags,
+      @Nullable PortalCall portalCall)
       implements Request {
     /** The output starts with a RowDescription if the statement returns rows. */
     public static final int DESCRIBE_ROWS = 1;
@@ -103,8 +105,8 @@ public sealed interface Request {
 
     /**
      * At each multiple of the row limit, a query whose rows have side effects sends its rows and
-     * computes no more until it is continued. Any other ignores the limit. It needs cluster version
-     * 3.
+     * computes no more until it is continued. Any other ignores the limit. Sessions send it only
+     * at cluster version 3, which has no {@link PortalCall}.
      */
     public static final int PAUSE_AT_ROW_LIMIT = 64;
 
@@ -114,8 +116,18 @@ public sealed interface Request {
      */
     public static final int BOTH_FORMATS = 128;
 
+    public Execute(
+        StatementSource source, Parameters parameters, Formats resultFormats,
+        @Nullable ResultSignature expectedResult, int rowLimit, int flags) {
+      this(source, parameters, resultFormats, expectedResult, rowLimit, flags, null);
+    }
+
+    public Execute withPortalCall(PortalCall call) {
+      return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags, call);
+    }
+
     public Execute withFlag(int flag) {
-      return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags | flag);
+      return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags | flag, portalCall);
     }
 
     @Override
@@ -126,6 +138,25 @@ public sealed interface Request {
     @Override
     public boolean hasFlag(int flag) {
       return (flags & flag) != 0;
+    }
+  }
+
+  /**
+   * Makes an {@link Execute} one step of a query that stays open between requests. Each step has a
+   * final reply, whose tag is {@link Reply#SUSPENDED_TAG} if the query is still open. The row limit
+   * is the number of rows needed: a large result gives fewer, and an immutable query may give more.
+   * It needs cluster version 4.
+   *
+   * @param portalId identifies the query among those of its session
+   */
+  record PortalCall(Action action, int portalId) {
+    /** The ordinal is part of the forwarding format. */
+    public enum Action {
+      /** Fixes the plan, the parameter values and the snapshot. A row limit of 0 needs no rows. */
+      OPEN,
+      FETCH,
+      /** Does nothing if the query is not open. */
+      CLOSE
     }
   }
 

@@ -116,6 +116,12 @@ public class ResultEncoder implements ResultSink {
     includesOtherFormat = true;
   }
 
+  /** Returns whether the text of a value of {@code type} depends on a setting of the session. */
+  public static boolean dependsOnSettings(DataType type) {
+    DataType scalarType = type.isArray() ? type.getElementType() : type;
+    return scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.INTERVAL) || type.hasFloats();
+  }
+
   private boolean isConvertible(DataType type) {
     DataType scalarType = type.isArray() ? type.getElementType() : type;
     return Types.findByOid(type.getOid()) != null

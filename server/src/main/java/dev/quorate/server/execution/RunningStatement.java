@@ -33,9 +33,30 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   private static final long STALL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private enum Phase {
+    /** The first attempt is on the event loop, where no queue can delay it. */
+    FIRST_ATTEMPT,
+    /** The statement waits for another attempt, or for a worker. */
+    QUEUED,
+    /** An attempt is running after a wait, or on a worker. */
+    LATER_ATTEMPT,
+    ENDED
+  }
+
+  /** What a stop request does to a statement that has sent an intermediate reply. */
+  private enum OutputState {
+    /** It ends the attempt, which succeeds if it is a query's. */
+    STREAMING,
+    /** Nothing: the attempt that sent the last intermediate reply has returned. */
+    FINISHED,
+    /** It has replaced another interrupt, and fails the statement as that would have. */
+    CANCELED
+  }
+
   /** A request that follows an intermediate reply, with the future for its own reply. */
   private record FollowUp(Request request, CompletableFuture<Reply> reply) {}
 
+  final OpenPortals portals;
   private final Transaction transaction;
   private final Executor eventLoop;
   private final WorkerPool workers;
@@ -57,20 +78,11 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private boolean isLong;
 
   private volatile boolean isShed;
-  private volatile boolean hasEnded;
+  private volatile Phase phase = Phase.FIRST_ATTEMPT;
 
-  /** Whether the attempt that sent the last intermediate reply has returned. */
-  private volatile boolean hasOutputEnded;
+  /** Guarded by the monitor. */
+  private OutputState outputState = OutputState.STREAMING;
 
-  /**
-   * Whether a stop has replaced another interrupt, and so must fail the statement as that would.
-   */
-  private boolean isCanceled;
-
-  /** Whether an attempt has been discarded, to wait or to move to a worker. */
-  private volatile boolean hasBlocked;
-
-  private volatile boolean isAwaitingReadiness;
   private volatile boolean isRefusable = true;
 
   /** What the worker waits on until the session's next request, and since when. */
@@ -85,11 +97,13 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
   RunningStatement(
       Transaction transaction,
+      OpenPortals portals,
       Executor eventLoop,
       WorkerPool workers,
       boolean commitFollows,
       Function<RunningStatement, Reply> attempt) {
     this.transaction = transaction;
+    this.portals = portals;
     this.eventLoop = eventLoop;
     this.workers = workers;
     this.commitFollows = commitFollows;
@@ -105,14 +119,15 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     return firstReply;
   }
 
-  /** Returns false if the first attempt has given the reply, so that no queue can delay it. */
+  /** Returns whether the statement has left its first attempt, and has not ended. */
   boolean hasBlocked() {
-    return hasBlocked;
+    Phase current = phase;
+    return current == Phase.QUEUED || current == Phase.LATER_ATTEMPT;
   }
 
   /** Returns whether the statement waits for another attempt, or for a worker. */
   boolean isQueued() {
-    return !hasEnded && (isAwaitingReadiness || (startSlot != null && worker == null));
+    return phase == Phase.QUEUED;
   }
 
   /** Returns whether the deadline of a {@link FailoverBacklog} applies. */
@@ -135,16 +150,24 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private synchronized void stopOutput() {
-    isCanceled = isCanceled || (interruptReason != null && !STOPPED.equals(interruptReason));
-    if (isCanceled || !hasOutputEnded) {
+    if (interruptReason != null && !STOPPED.equals(interruptReason)) {
+      outputState = OutputState.CANCELED;
+    }
+    if (outputState != OutputState.FINISHED) {
       interrupt(STOPPED);
+    }
+  }
+
+  private synchronized void startOutput() {
+    if (outputState == OutputState.FINISHED) {
+      outputState = OutputState.STREAMING;
     }
   }
 
   /** A stop alone must not fail what follows the output, such as a wait to log the writes. */
   private synchronized void endOutput() {
-    hasOutputEnded = true;
-    if (!isCanceled) {
+    if (outputState != OutputState.CANCELED) {
+      outputState = OutputState.FINISHED;
       transaction.clearInterrupt(STOPPED);
     }
   }
@@ -163,7 +186,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   @Override
   public void shed(TransactionException reason) {
     eventLoop.execute(() -> {
-      if (!hasEnded) {
+      if (phase != Phase.ENDED) {
         interrupt(reason);
         isShed = true;
         ClientWait wait = clientWait;
@@ -204,6 +227,11 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Makes the running attempt fail with {@code error} instead of sending intermediate replies. */
   void forbidStreaming(RuntimeException error) {
     streamingError = error;
+  }
+
+  /** Returns whether the running attempt repeats one whose reply the client has, and so cannot stream. */
+  boolean isAnswered() {
+    return streamingError != null;
   }
 
   /**
@@ -254,7 +282,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     transaction.countWork(0);
     CompletableFuture<Reply> reply = Objects.requireNonNull(awaitedReply);
     awaitedReply = null;
-    hasOutputEnded = false;
+    startOutput();
     followUp = new CompletableFuture<>();
     eventLoop.execute(() -> reply.complete(new Reply(status, output, tag, 0, null, null)));
   }
@@ -302,7 +330,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void runInline() {
-    isAwaitingReadiness = false;
+    if (phase == Phase.QUEUED) {
+      phase = Phase.LATER_ATTEMPT;
+    }
     transaction.setBlocking(false);
     runNonBlocking(true);
   }
@@ -312,10 +342,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     try (var _ = StatementMemory.open(this)) {
       reply = transaction.runStatement(this);
     } catch (WouldBlockException wait) {
-      hasBlocked = true;
       CompletableFuture<?> readiness = wait.getReadiness();
       if (readiness != null) {
-        isAwaitingReadiness = true;
+        phase = Phase.QUEUED;
         readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
       } else if (isOnEventLoop && wait.isDiskRead()) {
         runWithDiskReads();
@@ -331,6 +360,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   /** The statement still counts as short: it keeps its plan, and holds no worker in a lock wait. */
   private void runWithDiskReads() {
+    phase = Phase.LATER_ATTEMPT;
     transaction.allowDiskReads();
     try {
       workers.execute(() -> runNonBlocking(false));
@@ -342,7 +372,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   private void moveToWorker(boolean isLong) {
     this.isLong = isLong;
-    hasBlocked = true;
+    phase = Phase.QUEUED;
     StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
     startSlot = slot;
     // All DDL waits for the one holder of the schema lock, as do the writers of its tables.
@@ -365,6 +395,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void runBlocking(StartQueue.Slot slot) {
+    phase = Phase.LATER_ATTEMPT;
     transaction.setBlocking(true);
     worker = Thread.currentThread();
     sliceStartNanos = System.nanoTime();
@@ -412,7 +443,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   private void sendFinal(Reply reply, boolean isOnEventLoop) {
-    hasEnded = true;
+    phase = Phase.ENDED;
     if (awaitedReply == null) {
       takeFollowUp();
     }

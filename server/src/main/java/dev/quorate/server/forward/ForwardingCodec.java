@@ -1,5 +1,6 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.server.execution.Request.PortalCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder;
@@ -35,6 +36,9 @@ final class ForwardingCodec {
   private static final int REPLAY = 6;
   private static final int ALLOCATE_SEQUENCE_VALUES = 7;
 
+  /** An EXECUTE request with a portal call follows. It needs cluster version 4. */
+  private static final int PORTAL_CALL = 16;
+
   private static final int NO_DETAIL = 0;
   private static final int DESCRIPTION = 1;
   private static final int RECORDING = 2;
@@ -45,13 +49,14 @@ final class ForwardingCodec {
   private static final int TYPE_AND_NAME_SIGNATURE = 2;
 
   private static final Request.Step[] STEPS = Request.Step.values();
+  private static final PortalCall.Action[] PORTAL_ACTIONS = PortalCall.Action.values();
   private static final Reply.Status[] STATUSES = Reply.Status.values();
 
   private ForwardingCodec() {}
 
   static void writeRequest(ByteBuf output, Request request, StateSynchronizer state) {
     switch (request) {
-      case Request.Execute execute -> writeExecute(output.writeByte(EXECUTE), execute);
+      case Request.Execute execute -> writeExecute(output, execute);
       case Request.Step step -> output.writeByte(STEP).writeByte(step.ordinal());
       case Request.Describe describe -> writeSource(output.writeByte(DESCRIBE), describe.source());
       case Request.CopyData copyData -> writeBytes(output.writeByte(COPY_DATA), copyData.data());
@@ -69,13 +74,11 @@ final class ForwardingCodec {
     int type = input.readByte();
     return switch (type) {
       case EXECUTE ->
-          new Request.Execute(
-              readSource(input),
-              new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
-              Formats.read(input),
-              readSignature(input),
-              input.readInt(),
-              input.readByte());
+readExecute(input);
+      case PORTAL_CALL -> {
+        PortalCall call = new PortalCall(PORTAL_ACTIONS[input.readByte()], input.readInt());
+        yield readExecute(input).withPortalCall(call);
+      }
       case STEP -> STEPS[input.readByte()];
       case DESCRIBE -> new Request.Describe(readSource(input));
       case COPY_DATA -> new Request.CopyData(readBytes(input));
@@ -204,7 +207,14 @@ final class ForwardingCodec {
     return input.readString(input.readInt(), UTF_8);
   }
 
-  private static void writeExecute(ByteBuf output, Request.Execute execute) {
+  private static void writeExecute(
+      ByteBuf output, Request.Execute execute) {
+    PortalCall call = execute.portalCall();
+    if (call == null) {
+      output.writeByte(EXECUTE);
+    } else {
+      output.writeByte(PORTAL_CALL).writeByte(call.action().ordinal()).writeInt(call.portalId());
+    }
     writeSource(output, execute.source());
     execute.parameters().formats().write(output);
     BackendEncoder.writeValues(output, execute.parameters().values());
@@ -213,7 +223,18 @@ final class ForwardingCodec {
     output.writeInt(execute.rowLimit()).writeByte(execute.flags());
   }
 
-  private static void writeSignature(ByteBuf output, @Nullable ResultSignature signature) {
+  private static Request.Execute readExecute(ByteBuf input) {
+    return           new Request.Execute(
+              readSource(input),
+              new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
+              Formats.read(input),
+              readSignature(input),
+              input.readInt(),
+              input.readByte());
+  }
+
+  private static void writeSignature(
+      ByteBuf output, @Nullable ResultSignature signature) {
     if (signature == null) {
       output.writeByte(NO_SIGNATURE);
     } else {

@@ -128,9 +128,12 @@ public final class Router implements Routes {
     return new LocalBackend(services, eventLoop, pacer, state, null);
   }
 
+
+
+
   @Override
-  public boolean supportsPause() {
-    return node.getClusterVersion().isAtLeast(ClusterVersion.V3);
+  public boolean supportsPortalCalls() {
+    return node.getClusterVersion().isAtLeast(ClusterVersion.V4);
   }
 
   @Override

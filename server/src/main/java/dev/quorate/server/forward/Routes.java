@@ -1,5 +1,6 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;
@@ -35,8 +36,8 @@ public interface Routes {
   /** Returns a backend that runs transactions on this node's replica. */
   LocalBackend openReplicaBackend(SessionState state);
 
-  /** Returns whether every member understands {@link Request.Execute#PAUSE_AT_ROW_LIMIT}. */
-  boolean supportsPause();
+  /** Returns whether every member understands {@link Request.PortalCall}. */
+  boolean supportsPortalCalls();
 
   /** Returns whether every member understands {@link Request.GrantedSteps}. */
   boolean supportsExclusionCheck();

@@ -1,5 +1,8 @@
 package dev.quorate.server.routing;
 
+import dev.quorate.server.execution.Request.PortalCall;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -96,8 +99,8 @@ public final class RoutedTransaction {
   /** Whether the coordinator got the last statement of state {@code READ_ONLY} or {@code STALE}. */
   private boolean isReadForwarded;
 
-  /** See {@link #getRequestCount}. */
-  private long requestCount;
+  /** In those states, the IDs of the portals that were opened on the coordinator. */
+  private final Set<Integer> forwardedPortalIds = new HashSet<>(0);
 
   private boolean isFirstTransaction = true;
   private boolean isClosed;
@@ -109,9 +112,10 @@ public final class RoutedTransaction {
     link = new CoordinatorLink(session, routes);
   }
 
-  /** See {@link Routes#supportsPause}. */
-  public boolean supportsPause() {
-    return routes.supportsPause();
+
+  /** See {@link Routes#supportsPortalCalls}. */
+  public boolean supportsPortalCalls() {
+    return routes.supportsPortalCalls();
   }
 
   public boolean isStarted() {
@@ -152,30 +156,7 @@ public final class RoutedTransaction {
     return dispatch(request, isReadWrite() && admitLocally(request));
   }
 
-  /**
-   * Takes a snapshot in the transaction, which it starts if none is open, at the node that would
-   * run the query of {@code request}. A later hand-over would take a newer one.
-   */
-  public CompletableFuture<Reply> takeSnapshot(Request.Describe request, boolean expectsNoWrites) {
-    if (state != State.IDLE) {
-      return dispatch(request, false);
-    }
-    forwardsNextTransaction |= !expectsNoWrites;
-    return submitOrStart(request, expectsNoWrites);
-  }
 
-  /**
-   * Returns a savepoint for {@link #submitAtSavepoint}, which travels with the next request. No
-   * statement may be running. It returns null if the transaction or the cluster can have none.
-   */
-  public @Nullable Integer addDeferredSavepoint() {
-    if (isStarted() && !isReadWrite()) {
-      return null;
-    }
-    return isStarted()
-        ? link.getRecord().addUnsentSavepoint(ReplayStep.of(Step.CREATE_SAVEPOINT, session))
-        : 0;
-  }
 
   /** Returns a savepoint as the reply's value. See {@link #submitOrStart}. */
   public CompletableFuture<Reply> createSavepoint(boolean expectsNoWrites) {
@@ -204,40 +185,18 @@ public final class RoutedTransaction {
     return savepointReply;
   }
 
-  /** Runs a query that misses the writes since {@code savepoint}. It needs {@link #isReadWrite}. */
-  public CompletableFuture<Reply> submitAtSavepoint(Request.Execute request, int savepoint) {
-    return dispatch(request, false, step -> step.withSavepoint(savepoint));
-  }
 
-  /** Returns how many requests the session has made, without those that continue a statement. */
-  public long getRequestCount() {
-    return requestCount;
-  }
 
-  /** Returns whether {@link #submitAtLastSnapshot} applies to the open transaction. */
-  public boolean canKeepSnapshot() {
-    return state == State.FORWARDED && !session.isSerializable();
-  }
 
-  /** Runs a READ COMMITTED query on the snapshot of the last request. */
-  public CompletableFuture<Reply> submitAtLastSnapshot(Request.Execute request) {
-    return dispatch(request, false, ReplayStep::withKeptSnapshot);
-  }
 
-  private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
-    return dispatch(request, mayRunLocally, UnaryOperator.identity());
-  }
 
   private CompletableFuture<Reply> dispatch(
-      Request request, boolean mayRunLocally, UnaryOperator<ReplayStep> stepMapper) {
-    if (request != Step.CONTINUE) {
-      requestCount++;
-    }
+      Request request, boolean mayRunLocally) {
     if (request != Step.STOP && isInterrupted()) {
       return failInterruptedStatement();
     }
     isStatementSuspended = false;
-    return route(request, mayRunLocally, stepMapper)
+    return route(request, mayRunLocally)
         .thenCompose(reply -> {
           isStatementSuspended = reply.isIntermediate();
           // The interrupt has crossed this reply, and would otherwise fail a later request.
@@ -262,7 +221,7 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> route(
-      Request request, boolean mayRunLocally, UnaryOperator<ReplayStep> stepMapper) {
+      Request request, boolean mayRunLocally) {
     if (isClosed || unreportedFailure != null) {
       return completedFuture(takeFailure());
     }
@@ -272,8 +231,8 @@ public final class RoutedTransaction {
       case LOCAL ->
           mayRunLocally
               ? requireNonNull(local).run(request).thenCompose(this::handleLocalResult)
-              : handOver(stepMapper.apply(ReplayStep.of(request, session)));
-      case FORWARDED -> forwardOrDefer(stepMapper.apply(ReplayStep.of(request, session)));
+              : handOver(ReplayStep.of(request, session));
+      case FORWARDED -> forwardOrDefer(ReplayStep.of(request, session));
     };
   }
 
@@ -501,7 +460,7 @@ public final class RoutedTransaction {
       if (link.hasLostTransaction()) {
         return completedFuture(Reply.createLost());
       }
-      isReadForwarded = (state == State.STALE || session.isReadOnly()) && needsCoordinator(request);
+      isReadForwarded = chooseReadForwarding(request);
       session.setCoordinatorState(link.getTransactionId(), link.holdsSessionLocks());
     }
     if (!isReadForwarded) {
@@ -527,10 +486,26 @@ public final class RoutedTransaction {
     return link.send(ReplayStep.of(forwarded, session))
         .thenCompose(reply -> {
           link.getRecord().forbidReplay();
-          return mayEndAtOnce && reply.status() == Status.COMPLETE && link.getTransactionId() == 0
+          return mayEndAtOnce && reply.status() == Status.COMPLETE && !reply.tag().equals(Reply.SUSPENDED_TAG) && link.getTransactionId() == 0
               ? link.rollback().thenApply(_ -> reply)
               : completedFuture(reply);
         });
+  }
+
+  /** Returns whether the coordinator runs {@code request}. A portal stays where it was opened. */
+  private boolean chooseReadForwarding(Request request) {
+    PortalCall call = request instanceof Request.Execute execute ? execute.portalCall() : null;
+    if (call != null && call.action() != PortalCall.Action.OPEN) {
+      return forwardedPortalIds.contains(call.portalId());
+    }
+    boolean isForwarded = (state == State.STALE || session.isReadOnly()) && needsCoordinator(request);
+    if (call != null && isForwarded) {
+      if (link.isUnopened()) {
+        forwardedPortalIds.clear();
+      }
+      forwardedPortalIds.add(call.portalId());
+    }
+    return isForwarded;
   }
 
   private CompletableFuture<Reply> submitToSnapshot(Request request) {

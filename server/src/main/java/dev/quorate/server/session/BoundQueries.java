@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.sql.StatementKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.pgwire.FrontendMessage;
@@ -13,16 +14,15 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a query the snapshot of its Bind, unless its Execute follows at once. A query without side
- * effects starts early for that. Any other is left to {@link PendingPortals}, since its Execute may
- * never come.
+ * Gives a query the snapshot of its Bind, unless its Execute follows at once. At cluster version 3, only
+ * a query without side effects gets it, by running early.
  */
 final class BoundQueries {
   private final Session session;
   private final StatementDispatcher dispatcher;
   private final DataStatements dataStatements;
 
-  /** The portal of the last message, if that bound a query. */
+  /** The portal of the last Bind, if that bound a query which may still have to be opened. */
   private @Nullable String pendingName;
 
   BoundQueries(Session session, StatementDispatcher dispatcher, DataStatements dataStatements) {
@@ -44,17 +44,37 @@ final class BoundQueries {
     if (name == null || session.input.peek() == null) {
       return null;
     }
+    FrontendMessage next = findNextCommand();
+    if (isUsedOrClosedBy(next, name)) {
+      pendingName = null;
+      return null;
+    }
+    Portal portal = session.portals.find(name);
+    // An autocommit statement with effects must run as one request, which can be repeated.
+    if (portal != null && next == null && !session.block.isOpen() && hasEffects(portal)) {
+      return null;
+    }
     pendingName = null;
-    return isUsedOrClosedNext(name) ? null : start(session.portals.get(name, "portal"));
+    return portal == null ? null : start(portal);
   }
 
-  private boolean isUsedOrClosedNext(String name) {
+  private static boolean hasEffects(Portal portal) {
+    PlanEffects effects = requireNonNull(portal.prepared.getStatement()).getSyntacticEffects();
+    return effects.needsCoordinator() || effects.contains(Effect.CALLS_VOLATILE_FUNCTION);
+  }
+
+  /** Returns the first waiting message other than Flush and Describe. */
+  private @Nullable FrontendMessage findNextCommand() {
     int index = 0;
     while (session.input.peek(index) == Signal.FLUSH
         || session.input.peek(index) instanceof FrontendMessage.Describe) {
       index++;
     }
-    return switch (session.input.peek(index)) {
+    return session.input.peek(index);
+  }
+
+  private boolean isUsedOrClosedBy(@Nullable FrontendMessage message, String name) {
+    return switch (message) {
       case FrontendMessage.Execute execute -> execute.portalName().equals(name);
       case FrontendMessage.Close close ->
           close.target() == Target.PORTAL && close.name().equals(name);
@@ -69,24 +89,24 @@ final class BoundQueries {
         .analyze(portal.prepared)
         .thenCompose(analyzed -> {
           portal.prepared = analyzed;
-          return analyzed.isPureQuery() ? run(portal) : postpone(portal);
+          boolean canSuspend = session.transaction.supportsPortalCalls();
+          boolean needsSnapshot =
+              requireNonNull(analyzed.getStatement()).getSyntacticEffects().contains(Effect.READS_RELATIONS);
+          if (!analyzed.isPureQuery() && !(canSuspend && needsSnapshot)) {
+            return CompletableFuture.completedFuture(null);
+          }
+          return session
+              .prepareForStatement()
+              .thenCompose(_ -> {
+                session.block.startBoundQuery();
+                return canSuspend ? dataStatements.openQuery(portal, 0, 0, false) : runEarly(portal);
+              });
         });
   }
 
-  private CompletableFuture<Void> postpone(Portal portal) {
-    PlanEffects effects = requireNonNull(portal.prepared.getStatement()).getSyntacticEffects();
-    return !effects.contains(Effect.READS_RELATIONS) || effects.contains(Effect.WRITES_ROWS)
-        ? CompletableFuture.completedFuture(null)
-        : dispatcher.pendingPortals.addUnstarted(portal);
-  }
-
-  private CompletableFuture<Void> run(Portal portal) {
-    return session
-        .prepareForStatement()
-        .thenCompose(_ -> {
-          session.block.startBoundQuery();
-          return dataStatements.start(portal, 0, 0, false);
-        })
+  private CompletableFuture<BufferedResult> runEarly(Portal portal) {
+    return dataStatements
+        .start(portal, 0, 0, false)
         .thenCompose(reply -> {
           SqlException error = reply.error();
           // Cardinality violations and data exceptions come from rows, which only Execute asks for.
@@ -95,10 +115,6 @@ final class BoundQueries {
             return CompletableFuture.completedFuture(null);
           }
           return dataStatements.attachResult(portal, reply, false);
-        })
-        .thenRun(() -> {
-          portal.snapshotRequestNumber = session.transaction.getRequestCount();
-          session.portals.addPending(portal);
         });
   }
 }

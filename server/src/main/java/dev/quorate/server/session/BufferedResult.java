@@ -1,5 +1,8 @@
 package dev.quorate.server.session;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import dev.quorate.server.execution.Request;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Reply;
@@ -13,8 +16,8 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The rows of a statement that the client reads in parts. The statement runs only as far ahead as
- * the client reads, unless it is drained, and all of its rows come from one snapshot.
+ * The rows of a statement that the client reads in parts. It asks the statement for no row
+ * before the client does, unless it is drained.
  */
 final class BufferedResult implements AutoCloseable {
   /** Receives the DataRow messages that a read moves over. */
@@ -27,6 +30,20 @@ final class BufferedResult implements AutoCloseable {
     }
   }
 
+  /** Where the rows after the buffered ones are. */
+  private enum State {
+    /** The transaction's running statement has them, so no other statement can start. */
+    RUNNING,
+    /** A suspended query has them. */
+    SUSPENDED,
+    /** There are none. */
+    COMPLETE,
+    /** They are lost: the statement was stopped at its row limit instead of being paused. */
+    TRUNCATED,
+    /** They are lost: the statement has failed or was stopped. */
+    FAILED
+  }
+
   private static final int ROW_BYTES_PER_FLUSH = 256 << 10;
 
   private final RoutedTransaction transaction;
@@ -35,10 +52,14 @@ final class BufferedResult implements AutoCloseable {
   private final RowReformatter reformatter;
   private final boolean isWrite;
   private final boolean isScrollable;
-  private boolean isRunning = true;
-  private boolean isComplete;
+  private final PortalRequests portalRequests;
 
-  /** Whether the statement is a query that computes only the rows that are fetched. */
+  /** The request that opened the query, while its backend may keep that open. */
+  private Request.@Nullable Execute opening;
+
+  private State state = State.RUNNING;
+
+  /** Whether the statement has paused; see {@link Request.Execute#PAUSE_AT_ROW_LIMIT}. */
   private boolean isPausing;
 
   private String tag = "";
@@ -51,12 +72,16 @@ final class BufferedResult implements AutoCloseable {
 
   BufferedResult(
       RoutedTransaction transaction,
+      PortalRequests portalRequests,
+      Request.@Nullable Execute opening,
       ClientOutput output,
       RowSpool spool,
       RowReformatter reformatter,
       boolean isWrite,
       boolean isScrollable) {
     this.transaction = transaction;
+    this.portalRequests = portalRequests;
+    this.opening = opening;
     this.output = output;
     this.spool = spool;
     this.reformatter = reformatter;
@@ -65,7 +90,11 @@ final class BufferedResult implements AutoCloseable {
   }
 
   boolean isRunning() {
-    return isRunning;
+    return state == State.RUNNING;
+  }
+
+  boolean isSuspended() {
+    return state == State.SUSPENDED;
   }
 
   /** The rows are not needed, but a statement that writes must still run to its end. */
@@ -102,7 +131,7 @@ final class BufferedResult implements AutoCloseable {
 
   /** Buffers the rows of {@code reply} and passes on its other messages, or throws its error. */
   CompletableFuture<Void> accept(Reply reply) {
-    isRunning = reply.isIntermediate();
+    state = reply.isIntermediate() ? State.RUNNING : State.FAILED;
     byte[] messages = reply.requireSuccess().output();
     ByteArrayOutputStream rows = new ByteArrayOutputStream(messages.length);
     for (int offset = 0, size; offset < messages.length; offset += size) {
@@ -119,39 +148,60 @@ final class BufferedResult implements AutoCloseable {
                 messages, offset + DataRows.HEADER_BYTES, size - DataRows.HEADER_BYTES));
       }
     }
-    reformatter.recordSettings();
+    if (rows.size() > 0) {
+      reformatter.recordSettings();
+    }
     String replyTag = reply.tag();
     return (rows.size() > 0 ? spool.append(rows.toByteArray(), reply.countRows()) : Steps.DONE)
         .thenRun(() -> {
           tag = replyTag;
           isPausing |= tag.equals(Reply.PAUSED_TAG);
-          isComplete = !isRunning && !tag.equals(Reply.SUSPENDED_TAG);
+          if (isRunning()) {
+            return;
+          }
+          if (tag.equals(Reply.SUSPENDED_TAG)) {
+            state = opening == null ? State.TRUNCATED : State.SUSPENDED;
+          } else {
+            state = State.COMPLETE;
+            opening = null;
+          }
         });
   }
 
   /** Runs the statement until it has produced {@code rowCount} rows in all, or has ended. */
   CompletableFuture<?> fill(long rowCount) {
-    if (isComplete || spool.getRowCount() >= rowCount) {
-      return Steps.DONE;
-    }
-    if (tag.equals(Reply.SUSPENDED_TAG)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the portal was stopped at its row limit, because the coordinator had its limit of "
-              + WorkerPool.MAX_PAUSED_COUNT
-              + " paused portals");
-    }
-    if (!isRunning) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the portal cannot be run, because its statement failed");
-    }
-    return transaction
-        .submit(Step.CONTINUE)
+    return hasRows(rowCount) ? Steps.DONE : fetchChunk(rowCount).thenCompose(_ -> fill(rowCount));
+  }
+
+  private boolean hasRows(long rowCount) {
+    return state == State.COMPLETE || getRowCount() >= rowCount;
+  }
+
+  private CompletableFuture<?> fetchIfExhausted(long rowCount) {
+    return hasRows(position + 1) ? Steps.DONE : fetchChunk(rowCount);
+  }
+
+  /** Buffers one more reply, of a statement that is to produce {@code rowCount} rows in all. */
+  private CompletableFuture<?> fetchChunk(long rowCount) {
+    CompletableFuture<Reply> reply =
+        switch (state) {
+          case RUNNING -> transaction.submit(Step.CONTINUE);
+          case SUSPENDED -> portalRequests.fetchRows(requireNonNull(opening), rowCount - getRowCount());
+          case TRUNCATED ->
+              throw new SqlException(
+                  SqlState.INSUFFICIENT_RESOURCES,
+                  "the portal was stopped at its row limit, because the coordinator had its limit of "
+                      + WorkerPool.MAX_PAUSED_COUNT
+                      + " paused portals");
+          case COMPLETE, FAILED ->
+              throw new SqlException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "the portal cannot be run, because its statement failed");
+        };
+    return reply
         .thenCompose(this::accept)
         .thenCompose(_ -> drainNotices())
-        .exceptionallyCompose(this::stopAndFail)
-        .thenCompose(_ -> fill(rowCount));
+        .exceptionallyCompose(this::stopAndFail);
   }
 
   private CompletableFuture<Void> drainNotices() {
@@ -164,7 +214,7 @@ final class BufferedResult implements AutoCloseable {
 
   /** Ends the statement and ignores the rest of its output. */
   CompletableFuture<Reply> stop() {
-    isRunning = false;
+    state = State.FAILED;
     return transaction.stopStatement();
   }
 
@@ -204,11 +254,15 @@ final class BufferedResult implements AutoCloseable {
   @Override
   public void close() {
     spool.close();
+    if (opening != null) {
+      portalRequests.scheduleClose(opening);
+      opening = null;
+    }
   }
 
   /** The statement is still running if buffering its rows failed. */
   private CompletableFuture<Void> stopAndFail(Throwable failure) {
-    return (isRunning ? stop() : Steps.DONE)
+    return (isRunning() ? stop() : Steps.DONE)
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
@@ -227,14 +281,14 @@ final class BufferedResult implements AutoCloseable {
     if (position >= target) {
       return Steps.DONE;
     }
-    if (isComplete && position >= getRowCount()) {
+    if (state == State.COMPLETE && position >= getRowCount()) {
       position = getRowCount() + 1;
       return Steps.DONE;
     }
     return output
         .drain()
         .thenCompose(_ -> sink.flushRows())
-        .thenCompose(_ -> fill(position + 1))
+        .thenCompose(_ -> fetchIfExhausted(target))
         .thenCompose(_ -> spool.loadRow(position))
         .thenCompose(_ -> advanceTo(target, sink));
   }

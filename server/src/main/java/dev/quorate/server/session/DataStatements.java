@@ -56,51 +56,23 @@ final class DataStatements {
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {
-    // Prefetched statements would run with the portal's search path and role too, and before a
-    // pending portal has been prepared for them.
-    boolean mayPrefetch = !needsBoundSettings(portal) && !session.portals.hasPending();
-    return runWithBoundSettings(portal, () -> execute(portal, options, mayPrefetch));
-  }
-
-  /**
-   * Runs {@code action}, which starts {@code portal}, with the search path of its Bind or DECLARE.
-   * A query that has passed its privilege checks at Bind is also planned for the role of that time.
-   */
-  CompletableFuture<?> runWithBoundSettings(Portal portal, Supplier<CompletableFuture<?>> action) {
-    if (!needsBoundSettings(portal)) {
-      // Its first run has ended, and a rollback to a savepoint since then would stop this one.
-      return portal.isRestarted
-          ? Steps.runAfter(action.get(), session.portals::drainRunning)
-          : action.get();
-    }
+    Settings bound = portal.boundSettings;
     SessionState state = session.state;
-    String boundPath = Objects.requireNonNull(portal.boundSettings).get(SEARCH_PATH);
-    state.setSessionSettings(
-        state.getSessionSettings().enterPortal(boundPath, findBoundRoleOid(portal)));
+    if (bound == null
+        || !getStatement(portal).isDataStatement()
+        || bound.get(SEARCH_PATH).equals(state.getSettings().get(SEARCH_PATH))) {
+      return execute(portal, options, true);
+    }
+    // Names follow the search path of Bind, which prefetched statements must not get.
+    String boundPath = bound.get(SEARCH_PATH);
+    state.setSessionSettings(state.getSessionSettings().enterPortal(boundPath));
     // After an error or a commit, the end of the transaction or savepoint restores the settings.
-    return Steps.runAfter(action.get(), session.portals::drainRunning)
+    return Steps.runAfter(execute(portal, options, false), session.portals::drainRunning)
         .thenRun(() -> {
           if (session.block.isOpen()) {
             state.setSessionSettings(state.getSessionSettings().leavePortal(boundPath));
           }
         });
-  }
-
-  private boolean needsBoundSettings(Portal portal) {
-    Settings bound = portal.boundSettings;
-    return bound != null
-        && getStatement(portal).isDataStatement()
-        && (findBoundRoleOid(portal) != 0
-            || !bound.get(SEARCH_PATH).equals(session.state.getSettings().get(SEARCH_PATH)));
-  }
-
-  /** Returns the role that has run {@code portal} at Bind, or 0 for none or the current one. */
-  private int findBoundRoleOid(Portal portal) {
-    if (!portal.isRestarted) {
-      return 0;
-    }
-    int oid = Objects.requireNonNull(portal.boundSettings).getEnvironment().currentUser().oid();
-    return oid == session.state.getSettings().getEnvironment().currentUser().oid() ? 0 : oid;
   }
 
   private CompletableFuture<?> execute(Portal portal, ExecuteOptions options, boolean mayPrefetch) {
@@ -117,18 +89,19 @@ final class DataStatements {
     if ((options.isLast() || portal.prepared.commitsAtOnce()) && session.block.isImplicit()) {
       return executeAndCommit(portal, options, rowLimit, 1);
     }
+    boolean isLimitedQuery = rowLimit != 0 && getStatement(portal).isQueryWithoutWrites();
+    if (isLimitedQuery && session.transaction.supportsPortalCalls()) {
+      return openQuery(portal, options.describeFlags(), rowLimit, false)
+          .thenCompose(result -> resume(result, rowLimit));
+    }
     // A first request may have to be repeated on another coordinator, so nothing follows it early.
     boolean canPrefetch =
         mayPrefetch
             && session.transaction.isStarted()
             && options.isExtended()
             && !PipelineLookahead.mayBufferRows(portal, rowLimit);
-    boolean mayPause =
-        rowLimit != 0
-            && getStatement(portal).isQueryWithoutWrites()
-            && session.transaction.supportsPause();
-    int flags = options.describeFlags() | (mayPause ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
-    CompletableFuture<Reply> firstReply = start(portal, flags, mayPause ? rowLimit : 0, false);
+    int flags = options.describeFlags() | (isLimitedQuery ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
+    CompletableFuture<Reply> firstReply = start(portal, flags, isLimitedQuery ? rowLimit : 0, false);
     if (canPrefetch) {
       session.transaction.prefetch(lookahead);
     }
@@ -140,8 +113,11 @@ final class DataStatements {
       if (isWhole) {
         return relayIntermediate(reply).thenAccept(last -> writeFinal(portal, last));
       }
+      // As in PostgreSQL, any other statement than a query runs to its end at once.
       return attachResult(portal, reply, false)
-          .thenCompose(result -> resume(result, rowLimit))
+          .thenCompose(result ->
+              Steps.runAfter(
+                  isLimitedQuery ? Steps.DONE : result.fill(Long.MAX_VALUE), () -> resume(result, rowLimit)))
           .thenAccept(_ -> {});
     });
   }
@@ -206,6 +182,17 @@ final class DataStatements {
         });
   }
 
+  /**
+   * Gives the query of {@code portal} its plan and snapshot, and computes {@code rowCount} rows. It
+   * stays suspended while other statements run. This needs cluster version 4.
+   */
+  CompletableFuture<BufferedResult> openQuery(Portal portal, int flags, int rowCount, boolean isScrollable) {
+    Request.Execute opening = session.portals.requests.createOpening(portal.createRequest(flags, rowCount));
+    return submit(getStatement(portal), opening, false)
+        .thenCompose(this::relayIntermediate)
+        .thenCompose(reply -> attachResult(portal, reply.requireSuccess(), opening, isScrollable));
+  }
+
   /** Starts the statement of {@code portal}, and returns its first reply. */
   CompletableFuture<Reply> start(Portal portal, int flags, int rowLimit, boolean isAlone) {
     String literalSql = portal.literalSql;
@@ -229,33 +216,33 @@ final class DataStatements {
   }
 
   private CompletableFuture<Reply> submit(Portal portal, int flags, int rowLimit, boolean isAlone) {
-    SqlStatement statement = getStatement(portal);
+    return submit(getStatement(portal), portal.createRequest(flags,  rowLimit), isAlone);
+  }
+
+  private CompletableFuture<Reply> submit(SqlStatement statement, Request.Execute request, boolean isAlone) {
     if (!session.transaction.isStarted()
         && !statement.needsSnapshot()
         && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)
         && !(statement.getSyntaxTree() instanceof UtilityStatement.SetConstraints)) {
       // It only checks a setting against the catalog, which must fix no snapshot and no mode.
-      return session.transaction.submitOutsideTransaction(portal.createRequest(flags, rowLimit));
-    }
-    if (portal.savepoint != null && session.transaction.isReadWrite()) {
-      return session.transaction.submitAtSavepoint(
-          portal.createRequest(flags, rowLimit), portal.savepoint);
-    }
-    if (portal.snapshotRequestNumber == session.transaction.getRequestCount()
-        && session.transaction.canKeepSnapshot()) {
-      return session.transaction.submitAtLastSnapshot(portal.createRequest(flags, rowLimit));
+      return session.transaction.submitOutsideTransaction(request);
     }
     boolean isRead = statement.getKind() == StatementKind.READ;
     return session.transaction.submitOrStart(
-        portal.createRequest(flags, rowLimit), isRead && (isAlone || session.state.isReadOnly()));
+        request, isRead && (isAlone || session.state.isReadOnly()));
   }
 
   /** Makes the statement that sent {@code firstReply} the source of the rows of {@code portal}. */
   CompletableFuture<BufferedResult> attachResult(
       Portal portal, Reply firstReply, boolean isScrollable) {
+    return attachResult(portal, firstReply, null, isScrollable);
+  }
+
+  private CompletableFuture<BufferedResult> attachResult(
+      Portal portal, Reply firstReply, Request.@Nullable Execute opening, boolean isScrollable) {
     Description description = portal.prepared.getDescription();
     BufferedResult result =
-        createResult(portal, description == null ? null : description.columns(), isScrollable);
+        createResult(portal, description == null ? null : description.columns(), opening, isScrollable);
     session.portals.attachResult(portal, result);
     return result.accept(firstReply).thenApply(_ -> result);
   }
@@ -268,15 +255,17 @@ final class DataStatements {
       return session.output;
     }
     // The description of a FETCH may be that of an earlier cursor with the same name.
-    BufferedResult result = createResult(portal, columns, false);
+    BufferedResult result = createResult(portal, columns, null, false);
     portal.result = result;
     return new LimitedRows(result, () -> resume(result, rowLimit));
   }
 
   private BufferedResult createResult(
-      Portal portal, @Nullable List<Column> columns, boolean isScrollable) {
+      Portal portal, @Nullable List<Column> columns, Request.@Nullable Execute opening, boolean isScrollable) {
     return new BufferedResult(
         session.transaction,
+        session.portals.requests,
+        opening,
         session.output,
         new RowSpool(session.services, session.eventLoop),
         new RowReformatter(session.state, portal.resultFormats, columns),

@@ -39,26 +39,11 @@ final class Portal {
   /** Null until the statement starts. Without a {@link #result}, it decides a repeated Execute. */
   @Nullable String completedTag;
 
-  /** The error of a query that started before its Execute. */
+  /** At cluster version 3, the error of a row that was computed before its Execute. */
   @Nullable SqlException startError;
 
-  /** Whether it has run at Bind or DECLARE, and must run again for later settings. */
-  boolean isRestarted;
-
-  /** Starts a cursor that waits for its first FETCH. */
-  @Nullable Supplier<CompletableFuture<?>> postponedStart;
-
-  /** Starts a cursor again after {@link #discardResult}. */
-  @Nullable Supplier<CompletableFuture<?>> cursorRestart;
-
-  /** The settings at Bind or DECLARE, whose search path resolves the statement's names. */
+  /** The settings at Bind, which apply to the names and values of a statement that starts later. */
   @Nullable Settings boundSettings;
-
-  /** Set once its transaction may have written rows that the query must not see. */
-  @Nullable Integer savepoint;
-
-  /** The number of the request that took the snapshot of its Bind, or -1. */
-  long snapshotRequestNumber = -1;
 
   /** The time of its Execute messages so far. */
   long elapsedNanos;
@@ -76,16 +61,6 @@ final class Portal {
     return argumentBinder == null ? Steps.DONE : argumentBinder.get();
   }
 
-  /** Forgets an early start, whose statement must have ended. */
-  void discardResult() {
-    if (result != null) {
-      result.close();
-    }
-    result = null;
-    startError = null;
-    isRestarted = true;
-    postponedStart = cursorRestart;
-  }
 
   Request.Execute createRequest(int flags, int rowLimit) {
     return new Request.Execute(

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.HashMap;
@@ -12,8 +13,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The portals and cursors of a session. A transaction runs one statement at a time, so at most one
- * portal is still running; before anything else runs, the rest of its rows is buffered.
+ * The portals and cursors of a session. Any number of queries can be suspended. At most one
+ * portal is running instead: an autocommit WITH HOLD cursor, or a query at cluster version 3. Before
+ * anything else runs, the rest of its rows is buffered.
  */
 final class Portals {
   private static final int MAX_COUNT = 1_000;
@@ -21,11 +23,9 @@ final class Portals {
   /** An unnamed portal up to this size is not counted: a session has one, and replaces it often. */
   private static final int MAX_UNRESERVED_BYTES = 8 << 10;
 
+  final PortalRequests requests;
   private final SessionMemory memory;
   private final Map<String, Portal> namedPortals = new HashMap<>();
-
-  /** See {@link PendingPortals}. */
-  private final Set<Portal> pendingPortals = new LinkedHashSet<>();
 
   private @Nullable Portal unnamedPortal;
   private @Nullable Portal lastStarted;
@@ -34,7 +34,8 @@ final class Portals {
 
   private boolean isClosed;
 
-  Portals(SessionMemory memory) {
+  Portals(SessionMemory memory, RoutedTransaction transaction) {
+    requests = new PortalRequests(transaction);
     this.memory = memory;
   }
 
@@ -91,23 +92,6 @@ final class Portals {
     lastStarted = portal;
   }
 
-  void addPending(Portal portal) {
-    pendingPortals.add(portal);
-  }
-
-  /** Returns whether {@code portal} was pending. */
-  boolean removePending(Portal portal) {
-    return hasPending() && pendingPortals.remove(portal);
-  }
-
-  boolean hasPending() {
-    return !pendingPortals.isEmpty();
-  }
-
-  List<Portal> listPending() {
-    return List.copyOf(pendingPortals);
-  }
-
   /** Returns a mark for {@link #closeSince}. */
   long getMark() {
     return nextNumber;
@@ -119,14 +103,32 @@ final class Portals {
     return running == null ? Steps.DONE : running.fill(Long.MAX_VALUE);
   }
 
+  /** Completes when the transaction can start another data statement. */
+  CompletableFuture<?> prepareForStatement() {
+    BufferedResult running = findRunning();
+    return running == null ? requests.sendPendingCloses() : running.fill(Long.MAX_VALUE);
+  }
+
   /** Ends the running statement, if any, before a rollback. The result never fails. */
   CompletableFuture<?> stopRunning() {
     BufferedResult running = findRunning();
     return running == null ? Steps.DONE : running.stop();
   }
 
+  /** Computes the remaining rows of the WITH HOLD cursors. */
   CompletableFuture<?> prepareCommit() {
-    return lastStarted != null && lastStarted.isHoldable ? drainRunning() : abandonRunning();
+    CompletableFuture<?> prepared =
+        lastStarted != null && lastStarted.isHoldable ? drainRunning() : abandonRunning();
+    if (namedPortals.isEmpty()) {
+      return prepared;
+    }
+    for (Portal portal : List.copyOf(namedPortals.values())) {
+      BufferedResult result = portal.result;
+      if (portal.isHoldable && result != null && result.isSuspended()) {
+        prepared = Steps.runAfter(prepared, () -> result.fill(Long.MAX_VALUE));
+      }
+    }
+    return prepared;
   }
 
   CompletableFuture<?> close(String name) {
@@ -164,6 +166,7 @@ final class Portals {
     closeIf(portal ->
         !portal.isHoldable || (!isCommitted && portal.number >= firstNumberOfTransaction));
     firstNumberOfTransaction = nextNumber;
+    requests.discardPendingCloses();
   }
 
   private CompletableFuture<?> abandonRunning() {
@@ -188,7 +191,6 @@ final class Portals {
   }
 
   private void release(Portal portal) {
-    removePending(portal);
     if (portal.reservation != null) {
       memory.release(portal.reservation);
       portal.reservation = null;

@@ -1,5 +1,8 @@
 package dev.quorate.server.session;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.quorate.server.execution.ResultEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
@@ -32,7 +35,9 @@ final class RowReformatter {
 
   final Formats formats;
   private final SessionState state;
-  private OutputSettings storedSettings;
+
+  /** Those of the rows so far; empty before the first. */
+  private final Set<OutputSettings> storedSettings = new HashSet<>(2);
 
   /** Empty if the client has not asked for the description of its statement. */
   private int[] typeOids;
@@ -40,7 +45,6 @@ final class RowReformatter {
   RowReformatter(SessionState state, Formats formats, @Nullable List<Column> columns) {
     this.state = state;
     this.formats = formats;
-    storedSettings = OutputSettings.of(state);
     typeOids = columns == null ? new int[0] : columns.stream().mapToInt(Column::typeOid).toArray();
   }
 
@@ -57,9 +61,9 @@ final class RowReformatter {
     }
   }
 
-  /** Follows each reply. Until its last one, only the statement itself can change a setting. */
+  /** Follows each reply with rows. */
   void recordSettings() {
-    storedSettings = OutputSettings.of(state);
+    storedSettings.add(OutputSettings.of(state));
   }
 
   /**
@@ -67,7 +71,7 @@ final class RowReformatter {
    * requested} as binary keeps its text, which must not be rounded before its conversion.
    */
   ByteBuffer reformat(ByteBuffer row, Formats requested) {
-    if (storedSettings.equals(OutputSettings.of(state))) {
+    if (storedSettings.size() == 1 && storedSettings.contains(OutputSettings.of(state))) {
       return row;
     }
     var values = DataRows.readValues(row);
@@ -76,7 +80,7 @@ final class RowReformatter {
       DataType type = Types.findByOid(typeOids[index]);
       boolean isBinary = formats.isBinary(index);
       if (type == null
-          || !dependsOnSettings(type)
+          || !ResultEncoder.dependsOnSettings(type)
           || requested.isBinary(index)
           || (isBinary && !hasBothFormats)) {
         continue;
@@ -96,7 +100,7 @@ final class RowReformatter {
   }
 
   private byte[] reformatValue(DataType type, byte[] text, byte @Nullable [] binary) {
-    if (binary == null && type.hasFloats() && storedSettings.floatDigits() <= 0) {
+    if (binary == null && type.hasFloats() && storedSettings.stream().anyMatch(stored -> stored.floatDigits() <= 0)) {
       // The digits that were rounded off are lost.
       return text;
     }
@@ -112,8 +116,4 @@ final class RowReformatter {
     }
   }
 
-  private static boolean dependsOnSettings(DataType type) {
-    DataType scalarType = type.isArray() ? type.getElementType() : type;
-    return scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.INTERVAL) || type.hasFloats();
-  }
 }

@@ -101,7 +101,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     this.secretKey = secretKey;
 
     eventLoop = channel.eventLoop();
-    portals = new Portals(services.memory());
     statements = new PreparedStatements(services.memory());
     timer = new SessionTimer(eventLoop, services.keepAlives(), this);
     clientTimeouts =
@@ -111,6 +110,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         new ClientInput(channel, timer, memory, error -> terminate(Errors.toSqlException(error)));
     output = new ClientOutput(channel, state, timer, memory);
     transaction = new RoutedTransaction(state, router);
+    portals = new Portals(services.memory(), transaction);
     block = new TransactionBlock(state, transaction, portals, output);
     meter = new StatementMeter(this);
     messages = new MessageHandler(this, isSuperuser);
@@ -119,7 +119,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** Completes when the transaction can start another data statement. */
   CompletableFuture<?> prepareForStatement() {
-    return Steps.runAfter(storageCheck.runIfDue(), portals::drainRunning);
+    return Steps.runAfter(storageCheck.runIfDue(), portals::prepareForStatement);
   }
 
   int getSecretKey() {

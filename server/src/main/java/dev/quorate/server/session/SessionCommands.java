@@ -263,21 +263,7 @@ final class SessionCommands {
           cursor.isHoldable = declare.hold();
           session.portals.add(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
-          // Only at SERIALIZABLE do the reads of a first run keep the snapshot for a second.
-          if (query.isPureQuery() && !declare.hold() && session.state.isSerializable()) {
-            cursor.boundSettings = session.state.getSettings();
-            cursor.cursorRestart = () -> startCursor(cursor, declare, false);
-            session.portals.addPending(cursor);
-          }
-          if (declare.hold()
-              || query.isPureQuery()
-              || statement.getSyntacticEffects().contains(Effect.READS_RELATIONS)) {
-            return startCursor(cursor, declare, isAlone);
-          }
-          // It needs no snapshot, so its side effects can wait for a FETCH.
-          cursor.boundSettings = session.state.getSettings();
-          cursor.postponedStart = () -> startCursor(cursor, declare, false);
-          return completedFuture(null);
+          return startCursor(cursor, declare, isAlone);
         })
         // The commit computes the remaining rows, and its error must replace the tag.
         .thenCompose(_ ->
@@ -295,31 +281,21 @@ final class SessionCommands {
     }
   }
 
-  private CompletableFuture<Void> startCursor(
+  private CompletableFuture<BufferedResult> startCursor(
       Portal cursor, SessionStatement.DeclareCursor declare, boolean isAlone) {
+    // The commit that follows an autocommit cursor needs all of its rows.
+    if (!isAlone && session.transaction.supportsPortalCalls()) {
+      return dataStatements.openQuery(cursor, Request.Execute.BOTH_FORMATS, 0, declare.scroll());
+    }
     return dataStatements
         .start(cursor, Request.Execute.BOTH_FORMATS, 0, isAlone)
-        .thenCompose(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()))
-        .thenAccept(_ -> {});
+        .thenCompose(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
   }
 
-  /** Runs the {@link Portal#postponedStart} of {@code cursor}. */
-  CompletableFuture<?> startPostponedCursor(Portal cursor) {
-    Supplier<CompletableFuture<?>> start = Objects.requireNonNull(cursor.postponedStart);
-    cursor.postponedStart = null;
-    CompletableFuture<?> prepared =
-        Steps.runAfter(
-            session.prepareForStatement(), () -> dispatcher.boundTimeZone.resolveValues(cursor));
-    return Steps.runAfter(prepared, () -> dataStatements.runWithBoundSettings(cursor, start));
-  }
 
   private CompletableFuture<?> fetch(
       SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {
     Portal cursor = session.portals.get(fetch.cursorName(), "cursor");
-    dispatcher.pendingPortals.prepareForReading(cursor);
-    if (cursor.postponedStart != null) {
-      return Steps.runAfter(startPostponedCursor(cursor), () -> fetch(fetch, portal, options));
-    }
     BufferedResult result = cursor.result;
     List<Column> columns = fetch.isMove() ? null : findColumns(fetch.cursorName());
     if (result == null || (columns == null && !fetch.isMove())) {

@@ -35,8 +35,7 @@ final class StatementDispatcher {
   private record LocalAnalysis(long schemaVersion, Analysis result) {}
 
   final BoundQueries boundQueries;
-  final BoundTimeZone boundTimeZone;
-  final PendingPortals pendingPortals;
+  private final BoundTimeZone boundTimeZone;
   private final Session session;
   private final SqlEngine engine;
   private final DataStatements dataStatements;
@@ -54,7 +53,6 @@ final class StatementDispatcher {
     sessionCommands = new SessionCommands(session, this, dataStatements);
     boundQueries = new BoundQueries(session, this, dataStatements);
     boundTimeZone = new BoundTimeZone(session, this);
-    pendingPortals = new PendingPortals(session);
   }
 
   /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */
@@ -257,9 +255,7 @@ final class StatementDispatcher {
         ? session.block.runSavepointStep(
             statement,
             () ->
-                Steps.runAfter(
-                    session.block.deferFailure(pendingPortals.prepareFor(portal)),
-                    () -> execute(portal, statement, options)))
+execute(portal, statement, options))
         : prepareAndExecute(portal, statement, options);
   }
 
@@ -268,17 +264,12 @@ final class StatementDispatcher {
     CompletableFuture<?> prepared =
         session.block.hasOnlyBoundQueries() && portal.prepared.needsOwnTransaction()
             ? session.block.finishImplicit()
-            : pendingPortals.prepareFor(portal);
+            : Steps.DONE;
     return Steps.runAfter(prepared, () -> execute(portal, statement, options));
   }
 
   private CompletableFuture<?> execute(
       Portal portal, SqlStatement statement, ExecuteOptions options) {
-    if (portal.postponedStart != null) {
-      session.block.startStatement(options.isInScript());
-      return Steps.runAfter(
-          sessionCommands.startPostponedCursor(portal), () -> execute(portal, options));
-    }
     session.meter.start(portal);
     // COMMIT and ROLLBACK must end the transaction even if they are interrupted.
     // psqlODBC ignores an error of DEALLOCATE, and would get 42P05 whenever it reused the name.

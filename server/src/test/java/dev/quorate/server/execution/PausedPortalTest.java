@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
@@ -8,10 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Idle portals hold a limited number of the coordinator's workers. */
+/** Idle portals hold no workers of the coordinator, or at cluster version 3 a limited number. */
 class PausedPortalTest extends ScriptedClusterTest {
   @Test
   void portalBeyondTheLimitReturnsItsFirstRowsAndHoldsNoWorker() {
+    cluster.version = ClusterVersion.V3;
     queryInOtherSession("CREATE SEQUENCE s");
     List<ClientConnection> sessions = new ArrayList<>();
     for (int count = 1; count <= WorkerPool.MAX_PAUSED_COUNT + 2; count++) {
@@ -26,6 +28,17 @@ class PausedPortalTest extends ScriptedClusterTest {
     first.query("COMMIT");
     openPortal(first);
     assertThat(fetchRow(first)).endsWith(" s");
+  }
+
+  @Test
+  void suspendedPortalsHaveNoSuchLimit() {
+    queryInOtherSession("CREATE SEQUENCE s");
+    for (int count = 0; count < WorkerPool.MAX_PAUSED_COUNT; count++) {
+      openPortal(connect(FOLLOWER));
+    }
+    ClientConnection last = connect(FOLLOWER);
+    openPortal(last);
+    assertThat(fetchRow(last)).isEqualTo("D(" + (WorkerPool.MAX_PAUSED_COUNT + 2) + ") s");
   }
 
   private static String openPortal(ClientConnection session) {

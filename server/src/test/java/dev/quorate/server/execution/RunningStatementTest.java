@@ -63,7 +63,7 @@ class RunningStatementTest {
                       default -> null;
                     });
     return new RunningStatement(
-        transaction,
+        transaction, new OpenPortals(Runnable::run, () -> false),
         Runnable::run,
         workers,
         false,

@@ -8,9 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A query that starts at its first Execute misses its transaction's later writes in a replay too.
- */
+/** A replay rebuilds a suspended query, or its next fetch gets 40001. */
 class BoundPortalReplayTest extends ScriptedClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"always", "off"})
@@ -32,7 +30,7 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
   }
 
   @Test
-  void readCommittedQuerySurvivesTheLossOfItsSnapshot() {
+  void readCommittedQueryReportsTheLossOfItsSnapshot() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT 1 AS id");
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
@@ -41,10 +39,43 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
     cluster.loop.runUntil("Bind is answered", session.sendSync()::isDone);
     electSuccessor(true);
     session.addMessage('E', "p", 0);
-    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) C(SELECT 1)");
-    electSuccessor(true);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(40001)");
+    session.query("ROLLBACK");
+    cluster.assertIdle();
+  }
 
-    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  @Test
+  void suspendedCursorContinuesAfterAFailover() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT generate_series(1, 3) AS id; CREATE SEQUENCE s");
+    session.query("BEGIN; DECLARE c CURSOR FOR SELECT id, nextval('s') = 1 FROM item");
+    assertThat(session.query("FETCH c")).isEqualTo("D(1,t) C(FETCH 1)");
+    session.query("INSERT INTO item VALUES (4)");
+    failOver(true);
+    assertThat(session.query("FETCH ALL c")).isEqualTo("D(2,f) D(3,f) C(FETCH 2)");
+    assertThat(session.query("COMMIT; SELECT count(*) FROM item")).isEqualTo("D(4) C(SELECT 1)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void replayFailsIfAFetchedRowHasChanged() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT generate_series(1, 3) AS id");
+    session.query("BEGIN; DECLARE c CURSOR FOR TABLE item FOR UPDATE; FETCH c");
+    failOver(true);
+    queryInOtherSession("DELETE FROM item WHERE id = 1");
+    assertThat(session.query("FETCH c")).isEqualTo("E(40001)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void lostSnapshotFailsNoTransactionThatFetchesNoMore() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT generate_series(1, 3) AS id");
+    session.query("BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+    session.query("FETCH c; DELETE FROM item WHERE id = 1");
+    failOver(true);
+    assertThat(session.query("COMMIT; TABLE item")).isEqualTo("D(2) D(3) C(SELECT 2)");
     cluster.assertIdle();
   }
 }

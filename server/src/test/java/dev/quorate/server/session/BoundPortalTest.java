@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,7 +70,6 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("A READ COMMITTED transaction keeps only the snapshot of its last statement")
   void lockingQueryKeepsItsSnapshotThroughAnotherStatement() throws IOException {
     bindInBlock("READ COMMITTED", "TABLE item FOR UPDATE");
     queryInOtherSession("INSERT INTO item VALUES (2)");
@@ -103,17 +103,21 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
-  void lockingQuerySeesTheCommitOfATableLockHeldAtItsBind() throws IOException {
+  void lockingQuerySeesTheCommitOfATableLockHeldAtItsBind() throws Exception {
     try (WireClient holder = connect()) {
       holder.query("BEGIN; LOCK item IN EXCLUSIVE MODE; INSERT INTO item VALUES (2)");
-      bindInBlock("READ COMMITTED", "TABLE item FOR UPDATE");
+      client.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+      FutureTask<String> bind = new FutureTask<>(client.parse("", "TABLE item FOR UPDATE").bind("p", "")::sync);
+      Thread.startVirtualThread(bind);
+      TestCluster.waitUntil(() -> cluster.database.getCoordinator().listLocks().stream().anyMatch(lock -> !lock.granted()));
       holder.query("COMMIT");
+      assertThat(bind.get()).isEqualTo("1 2 Z(T)");
     }
     assertThat(client.execute("p", 0).sync()).isEqualTo("D(1) D(2) C(SELECT 2) Z(T)");
   }
 
   @Test
-  void queryThatRunsAgainInASavepointSurvivesItsRollback() throws IOException {
+  void queryThatStartsInASavepointSurvivesItsRollback() throws IOException {
     bindInBlock("SERIALIZABLE", "SELECT repeat('x', 1000) FROM generate_series(1, 1000)");
     client.query("SAVEPOINT s; SET LOCAL app.tenant = b");
     client.execute("p", 1).sync();
@@ -123,7 +127,7 @@ class BoundPortalTest extends WireSessionTest {
   }
 
   @Test
-  void queryThatRunsAgainForASettingMissesLaterCommits() throws IOException {
+  void queryThatReadsASettingMissesLaterCommits() throws IOException {
     bindInBlock("READ COMMITTED", "SELECT id, current_setting('app.tenant', true) FROM item");
     queryInOtherSession("INSERT INTO item VALUES (2)");
     client.query("SET app.tenant = b");

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
@@ -96,6 +97,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
 
   @Test
   void rollbackToTheNameOfAFailedSavepointKeepsTheError() {
+    disablePortalSuspension();
     session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
     session.query(
         "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
@@ -108,6 +110,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
 
   @Test
   void rollbackKeepsTheErrorOfASavepointThatTheClientIgnored() {
+    disablePortalSuspension();
     session.query("BEGIN; SAVEPOINT automatic; UPDATE account SET balance = 9");
     session.query(
         "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
@@ -236,6 +239,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
 
   @Test
   void rollbackToAnEarlierSavepointClearsTheErrorOfSavepoint() {
+    disablePortalSuspension();
     session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT outer_block");
     session.query(
         "DECLARE c CURSOR FOR SELECT repeat('x', 1000), 1 / (2000 - n) FROM generate_series(1, 2000) n");
@@ -281,6 +285,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
 
   @Test
   void commitRepeatsTheErrorOfSavepointWithAPendingPortal() {
+    disablePortalSuspension();
     session.query("BEGIN; UPDATE account SET balance = 9");
     session.addMessage(
         'P', "large", "SELECT repeat('x', 1000) FROM generate_series(1, 2000)", (short) 0);
@@ -309,9 +314,6 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "SAVEPOINT computes the remaining rows of an open portal, and keeps their error",
-      withExceptions = AssertionError.class)
   void errorOfAnUnfetchedRowDoesNotFailTheCommit() {
     session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT automatic");
     session.query(
@@ -331,6 +333,8 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.addExecution(sql, List.of(), true);
     assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(54000)");
     assertThat(session.query("COMMIT")).isEqualTo("E(54000)");
+    // A simulated session is never closed, and later tests share the memory budget.
+    session.query("DEALLOCATE ALL");
     assertThat(session.query("TABLE account")).isEqualTo("D(1,10) C(SELECT 1)");
   }
 
@@ -374,6 +378,7 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
   }
 
   private void pausePortalInSavepoint() {
+    disablePortalSuspension();
     session.query("BEGIN; UPDATE account SET balance = 9; SAVEPOINT inner_block");
     session.addExecution(
         "SELECT n FROM generate_series(1, 20) n WHERE pg_try_advisory_xact_lock(n)",
@@ -388,5 +393,10 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     session.query("SELECT txid_current(); SAVEPOINT inner_block");
     failOver(false);
     assertThat(session.query("ROLLBACK TO inner_block")).isEqualTo("C(ROLLBACK)");
+  }
+
+  /** At cluster version 3, SAVEPOINT and Close must end a running portal, which can fail. */
+  private void disablePortalSuspension() {
+    cluster.version = ClusterVersion.V3;
   }
 }

@@ -90,7 +90,7 @@ class MemoryPressureTest {
   @Test
   void shedCursorFreesItsMemoryBeforeTheNextFetch() throws Exception {
     client.query(
-        "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT generate_series(1, 10000000); FETCH c");
+        "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT repeat('x', 300000 + n) FROM generate_series(1, 100) n; MOVE c");
     fillBudget();
 
     assertThat(other.query(LARGE_VALUE_QUERY)).isEqualTo(LARGE_VALUE_REPLY);

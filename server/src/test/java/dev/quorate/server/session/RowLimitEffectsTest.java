@@ -148,7 +148,6 @@ class RowLimitEffectsTest {
   }
 
   @Test
-  @ExpectedToFail("Before another statement runs, an open portal computes its remaining rows")
   void openPortalDrawsNoSequenceValuesForAnotherStatement() throws IOException {
     client.query("BEGIN");
     client.parse("", "SELECT nextval('s') FROM job").bind("open", "").execute("open", 1).sync();

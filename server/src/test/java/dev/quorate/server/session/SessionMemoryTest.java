@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import java.nio.charset.StandardCharsets;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,7 +59,7 @@ class SessionMemoryTest {
 
   @Test
   void portalsBeyondTheNodeLimitAreRefused() throws IOException {
-    byte[] value = new byte[16 << 20];
+    byte[] value = "x".repeat(16 << 20).getBytes(StandardCharsets.UTF_8);
     long maxPortalCount = Runtime.getRuntime().maxMemory() / 8 / value.length;
     try (WireClient client = connect()) {
       client.query("BEGIN");

@@ -28,7 +28,7 @@ public final class SimulatedCluster implements AutoCloseable {
   public final List<LogEvent> log = new ArrayList<>();
 
   /** The version that decides the forwarding format. */
-  ClusterVersion version = ClusterVersion.NEWEST;
+  public ClusterVersion version = ClusterVersion.NEWEST;
 
   /** Called when a frame is sent or an event is appended. It must only schedule tasks. */
   Runnable activityListener = () -> {};

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.planner.QueryTraits;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -325,6 +326,11 @@ public final class Binder {
   /** Returns whether the plans so far can read many rows, so that a custom plan may be better. */
   public boolean hasScans() {
     return planner.hasScans();
+  }
+
+  /** Describes the query that {@link #planStatement} has planned. */
+  public QueryTraits getQueryTraits() {
+    return planner.getQueryTraits();
   }
 
   /** Returns whether the plans so far were chosen by the sizes of tables. */

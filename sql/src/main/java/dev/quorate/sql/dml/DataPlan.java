@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.planner.QueryTraits;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The plan of a SELECT, INSERT, UPDATE, DELETE or MERGE statement. */
 public final class DataPlan implements StatementPlan {
   private final QueryPlan plan;
+  private final QueryTraits traits;
   private final Scalar[] outputs;
   private final String command;
   private final boolean returnsRows;
@@ -34,6 +36,7 @@ public final class DataPlan implements StatementPlan {
 
   public DataPlan(Binder binder, DataStatement statement) {
     plan = binder.planStatement(statement);
+    traits = binder.getQueryTraits();
     outputs = plan.outputs().toArray(Scalar[]::new);
     locksRows = binder.locksRows();
     locksOnlyInViews = locksRows && Trees.findAll(statement, Query.Locking.class).isEmpty();
@@ -53,6 +56,10 @@ public final class DataPlan implements StatementPlan {
     return plan;
   }
 
+  public QueryTraits getQueryTraits() {
+    return traits;
+  }
+
   @Override
   public @Nullable List<ResultColumn> getColumns() {
     return returnsRows ? plan.columns() : null;
@@ -70,13 +77,7 @@ public final class DataPlan implements StatementPlan {
   public long run(ExecutionContext context, RowConsumer consumer) {
     if (locksRows) {
       context.requireWritable("SELECT FOR UPDATE");
-      context.getTransaction().dependOnLockHolders();
-    }
-    if (locksOnlyInViews) {
-      if (context.getTransaction() instanceof LocalTransaction) {
-        throw TransactionException.createNeedsCoordinator();
-      }
-      context.getSession().getVolatileValues().addMarker(VolatileValues.VIEW_LOCK_MARKER, 1);
+      declareRowLocks(context);
     }
     context.setRepeatsParentChecks(removesParents);
     Object[] frame = new Object[plan.frameSize()];
@@ -86,6 +87,29 @@ public final class DataPlan implements StatementPlan {
       while (cursor.next()) {
         rowCount++;
         if (row != null) {
+          sendRow(frame, row, context, consumer);
+        }
+      }
+    }
+    context.runEndActions();
+    return rowCount;
+  }
+
+  /** Precedes the rows of each attempt. It does nothing without a locking clause. */
+  public void declareRowLocks(ExecutionContext context) {
+    if (locksRows) {
+      context.getTransaction().dependOnLockHolders();
+    }
+    if (locksOnlyInViews) {
+      if (context.getTransaction() instanceof LocalTransaction) {
+        throw TransactionException.createNeedsCoordinator();
+      }
+      context.getSession().getVolatileValues().addMarker(VolatileValues.VIEW_LOCK_MARKER, 1);
+    }
+  }
+
+  /** Computes the outputs of {@code frame} into {@code row}, and passes it to {@code consumer}. */
+  public void sendRow(Object[] frame, Object[] row, ExecutionContext context, RowConsumer consumer) {
           consumer.startRow();
           long rowBytes = 0;
           for (int index = 0; index < row.length; index++) {
@@ -93,10 +117,5 @@ public final class DataPlan implements StatementPlan {
             rowBytes = Scalars.reserveRow(rowBytes, outputs[index], row[index]);
           }
           consumer.addRow(row);
-        }
-      }
-    }
-    context.runEndActions();
-    return rowCount;
   }
 }

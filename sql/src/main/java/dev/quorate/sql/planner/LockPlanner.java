@@ -116,6 +116,7 @@ final class LockPlanner {
     }
     BitSet revealedSlots =
         Objects.requireNonNullElse(rowLock.revealedSlots(), request.requiredSlots());
+    planner.lockedTableOids.add(table.getTable().oid());
     LockRows.Lock lock =
         new LockRows.Lock(
             table.getTable().oid(),

@@ -1,5 +1,6 @@
 package dev.quorate.sql.planner;
 
+import java.util.LinkedHashSet;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.CountRuns;
@@ -76,12 +77,14 @@ public final class Planner {
   final Set<LogicalNode> semiJoinNodes = Collections.newSetFromMap(new IdentityHashMap<>());
 
   final ParallelPlanner parallel = new ParallelPlanner(this);
+  final Set<Integer> lockedTableOids = new LinkedHashSet<>();
   final FunctionRegistry functions;
   private final QueryContext context;
   private final Map<CommonTable, SharedBody> sharedBodies = new HashMap<>();
   private final List<Slot> pendingRunCounters = new ArrayList<>();
   private @Nullable CustomPlanOptions customOptions;
   private boolean isMeasured;
+  private boolean isLastResultSingleRow;
   private int plannedNodeCount;
 
   public Planner(
@@ -101,7 +104,14 @@ public final class Planner {
   }
 
   public Result planOutputs(LogicalNode node, List<Scalar> outputs) {
-    return new Result(plan(node, outputs), Scalars.mapAll(outputs, compiler::compile));
+    Plan plan = planInParallel(node, PlanRequirements.of(Scalars.getSlots(outputs)));
+    isLastResultSingleRow = plan.isSingleRow();
+    return new Result(plan.operator(), Scalars.mapAll(outputs, compiler::compile));
+  }
+
+  /** Describes the query that the last call of {@link #planOutputs} completed. */
+  public QueryTraits getQueryTraits() {
+    return new QueryTraits(compiler.isImmutable(), isLastResultSingleRow, List.copyOf(lockedTableOids));
   }
 
   /**

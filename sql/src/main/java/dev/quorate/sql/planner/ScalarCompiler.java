@@ -38,12 +38,19 @@ final class ScalarCompiler {
   private final Map<Subquery, Scalar> compiledSubqueries = new HashMap<>();
   private final List<Subplan> subplans = new ArrayList<>();
 
+  private boolean isImmutable = true;
+
   ScalarCompiler(Planner planner) {
     this.planner = planner;
   }
 
   List<Subplan> getSubplans() {
     return subplans;
+  }
+
+  /** Returns whether the expressions so far depend only on rows and parameters. */
+  boolean isImmutable() {
+    return isImmutable;
   }
 
   Scalar compile(Scalar scalar) {
@@ -58,6 +65,7 @@ final class ScalarCompiler {
   }
 
   Scalar compileSimplified(Scalar scalar) {
+    isImmutable &= scalar instanceof Subquery || scalar.getOwnVolatility() == Volatility.IMMUTABLE;
     return switch (scalar) {
       case Subquery subquery -> compileSubquery(subquery);
       case ArrayCompare compare when isSameForAllRows(compare.array()) ->

@@ -34,12 +34,12 @@ public final class ExecutionContext implements QueryContext {
   private static final int BLOCKING_WORK_UNITS = 1 << 24;
 
   private final EngineEnvironment environment;
-  private final Catalog catalog;
   private final SessionState session;
   private final Transaction transaction;
   private final Object[] parameters;
   final Settings initialSettings;
 
+  private Catalog catalog;
   private KeyReader reader;
   private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
@@ -189,6 +189,16 @@ public final class ExecutionContext implements QueryContext {
 
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  /**
+   * Gives the functions of a resumed query the present catalog, in which a sequence may have other
+   * storage and a role other privileges. Its plan keeps the definitions of its tables.
+   */
+  public void updateCatalog(Catalog newCatalog) {
+    catalog = newCatalog;
+    storedContext = null;
+    security = null;
   }
 
   public SessionState getSession() {

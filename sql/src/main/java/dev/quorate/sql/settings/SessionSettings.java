@@ -107,14 +107,9 @@ public record SessionSettings(
         : withSettings(initial, session, current.withDeferrable(isDeferrable));
   }
 
-  /**
-   * Returns the settings for a portal whose Bind had another search path or role.
-   *
-   * @param boundRoleOid the role that resolves its names and needs its privileges, or 0 for the
-   *     current one
-   */
-  public SessionSettings enterPortal(String boundPath, int boundRoleOid) {
-    return withSettings(initial, session, current.enterPortal(boundPath, boundRoleOid));
+  /** Returns the settings for a portal whose Bind had the search path {@code boundPath}. */
+  public SessionSettings enterPortal(String boundPath) {
+    return withSettings(initial, session, current.enterPortal(boundPath));
   }
 
   /** Undoes {@link #enterPortal}, but keeps a search path that the portal has set. */

@@ -283,18 +283,16 @@ public final class Settings {
   }
 
   /** See {@link SessionSettings#enterPortal}. */
-  Settings enterPortal(String boundPath, int boundRoleOid) {
+  Settings enterPortal(String boundPath) {
     Map<String, String> changed = new HashMap<>(values);
     changed.put(SESSION_SEARCH_PATH, get("search_path"));
     changed.put("search_path", boundPath);
-    changed.put(BOUND_ROLE_OID, Integer.toString(boundRoleOid));
     return withValues(changed, roleOids);
   }
 
   /** See {@link SessionSettings#leavePortal}. */
   Settings leavePortal(String boundPath) {
     Map<String, String> changed = new HashMap<>(values);
-    changed.remove(BOUND_ROLE_OID);
     String sessionPath = changed.remove(SESSION_SEARCH_PATH);
     // A coordinator of an older release leaves SESSION_SEARCH_PATH when it sets another path.
     if (sessionPath != null && boundPath.equals(get("search_path"))) {

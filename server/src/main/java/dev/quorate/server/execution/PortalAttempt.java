@@ -1,0 +1,124 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.server.execution.OpenPortals.Progress;
+import java.util.function.Supplier;
+import java.util.List;
+import dev.quorate.server.execution.OpenPortals.OpenPortal;
+import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.OpenQuery;
+import static java.util.Objects.requireNonNull;
+
+/** The part of an {@link ExecuteAttempt} that opens or continues a query of {@link OpenPortals}. */
+final class PortalAttempt {
+  private final Request.Execute request;
+  private final int portalId;
+  private final SessionState session;
+  private final Transaction transaction;
+  private final RunningStatement running;
+  private final ExecuteAttempt sink;
+
+  PortalAttempt(
+      Request.Execute request, SessionState session, Transaction transaction, RunningStatement running, ExecuteAttempt sink) {
+    this.request = request;
+    this.session = session;
+    this.transaction = transaction;
+    this.running = running;
+    this.sink = sink;
+    portalId = requireNonNull(request.portalCall()).portalId();
+  }
+
+  /** Opens the query of {@code opener}, computes its first rows, and returns the reply's tag. */
+  String openPortal(Supplier<OpenQuery> opener) {
+    OpenPortal portal = running.portals.addPortal(portalId, running);
+    OpenQuery query = opener.get();
+    portal.setQuery(query);
+    portal.hasLostSnapshot =
+        running.isAnswered() && !session.isSerializable() && query.readsTables();
+    if (computeRows(portal)) {
+      return "SELECT " + sink.getRowCount();
+    }
+    portal.setFrame(transaction.suspendStatement());
+    portal.reserveRetainedMemory();
+    return Reply.SUSPENDED_TAG;
+  }
+
+  /** Computes further rows, and returns the reply's tag. */
+  String resumePortal(SqlEngine engine) {
+    OpenPortal portal = running.portals.activatePortal(portalId, running);
+    if (portal.hasLostSnapshot && !running.isAnswered()) {
+      throw OpenPortals.createLostSnapshotError();
+    }
+    OpenQuery query = portal.getQuery();
+    query.updateCatalog(engine.createContext(session, transaction).getCatalog());
+    boolean isComplete = portal.getFrame().resume(() -> {
+      if (portal.progress == Progress.PARTLY_READ) {
+        transaction.forbidRerun();
+      } else {
+        query.rewind();
+      }
+      return computeRows(portal);
+    });
+    if (transaction instanceof LocalTransaction local
+        && !local.getStatementEffects().sequenceDemands().isEmpty()) {
+      // The session would repeat the request with the sequence's position, and so skip these rows.
+      throw Reply.MISMATCH_ERROR;
+    }
+    if (isComplete) {
+      return "SELECT " + sink.getRowCount();
+    }
+    portal.reserveRetainedMemory();
+    return Reply.SUSPENDED_TAG;
+  }
+
+  /** Returns whether the query has ended. */
+  private boolean computeRows(OpenPortal portal) {
+    OpenQuery query = portal.getQuery();
+    boolean readsAhead = query.mayReadAhead() && canReformat(query.getColumns());
+    try {
+      return query.fetchRows(
+          sink,
+          () ->
+              // Finding that no row follows ends the query, so that it can run on any node.
+              (query.isSingleRow() && sink.getRowCount() == 1)
+                  || ((readsAhead || needsRow()) && !sink.isChunkFull()));
+    } catch (SqlException error) {
+      // Cardinality violations and data exceptions come from a row, which may never be fetched.
+      if (!readsAhead
+          || (needsRow() && sink.getRowCount() == 0)
+          || !error.getState().getCode().matches("2[12]...")) {
+        throw error;
+      }
+      sink.discardPartialRow();
+      portal.error = error;
+      return false;
+    }
+  }
+
+  private boolean needsRow() {
+    return sink.getRowCount() < request.rowLimit();
+  }
+
+  /** Returns whether the session can give buffered rows the output settings of a later fetch. */
+  private boolean canReformat(List<ResultColumn> columns) {
+    boolean knowsTypes =
+        request.expectedResult() != null || request.hasFlag(Request.Execute.DESCRIBE_ROWS);
+    for (ResultColumn column : columns) {
+      DataType type = column.type();
+      DataType scalarType = type.isArray() ? type.getElementType() : type;
+      if (scalarType.is(Types.RECORD)
+          || Types.isOidAlias(scalarType)
+          || (!knowsTypes && ResultEncoder.dependsOnSettings(type))
+          || (type.hasFloats() && session.getExtraFloatDigits() <= 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,18 +1,18 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.error.SqlException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
+import dev.quorate.sql.executor.Cursor;
+import dev.quorate.sql.planner.QueryTraits;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.transaction.TableLockMode;
 import java.util.Arrays;
 import java.util.List;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.runtime.ResultSink;
-import dev.quorate.sql.runtime.ResultColumn;
-import dev.quorate.transaction.TableLockMode;
-import dev.quorate.sql.planner.QueryTraits;
-import dev.quorate.sql.executor.Cursor;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.dml.DataPlan;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query whose rows are computed over several statements of its transaction. It keeps the plan and
@@ -32,7 +32,12 @@ public final class OpenQuery implements AutoCloseable {
   private @Nullable Cursor cursor;
 
   /** The traits are those of {@code generic}, so they are the same on every node and thread. */
-  OpenQuery(SqlEngine engine, CompiledStatement generic, DataPlan plan, ExecutionContext context, boolean mayReadAhead) {
+  OpenQuery(
+      SqlEngine engine,
+      CompiledStatement generic,
+      DataPlan plan,
+      ExecutionContext context,
+      boolean mayReadAhead) {
     this.engine = engine;
     this.plan = plan;
     this.context = context;
@@ -47,7 +52,6 @@ public final class OpenQuery implements AutoCloseable {
       context.getTransaction().lockTable(tableOid, TableLockMode.WRITE);
     }
   }
-
 
   /** Returns whether a row has no effect, and the same values whenever it is computed. */
   public boolean mayReadAhead() {

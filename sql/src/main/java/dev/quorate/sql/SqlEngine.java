@@ -1,8 +1,5 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.ast.Query;
-import dev.quorate.sql.dml.DataPlan;
-import java.util.Set;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -13,6 +10,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
+import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
@@ -157,7 +155,8 @@ public final class SqlEngine {
     return createContext(session, transaction, NO_PARAMETERS);
   }
 
-  private ExecutionContext createContext(SessionState session, Transaction transaction, Object[] parameters) {
+  private ExecutionContext createContext(
+      SessionState session, Transaction transaction, Object[] parameters) {
     return new ExecutionContext(
         environment,
         catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
@@ -325,13 +324,24 @@ public final class SqlEngine {
    * @param startsLater whether the running statement needs none of its rows
    */
   public OpenQuery openQuery(
-      SqlStatement query, SessionState session, Transaction transaction, Object[] parameters, boolean startsLater) {
+      SqlStatement query,
+      SessionState session,
+      Transaction transaction,
+      Object[] parameters,
+      boolean startsLater) {
     ExecutionContext context = createContext(session, transaction, parameters);
     CompiledStatement compiled = prepareExecution(query, context);
-    boolean mayReadAhead = ((DataPlan) compiled.plan()).getQueryTraits().isImmutable() && isPureQuery(query, session, transaction);
+    boolean mayReadAhead =
+        ((DataPlan) compiled.plan()).getQueryTraits().isImmutable()
+            && isPureQuery(query, session, transaction);
     // Once it is suspended, a query that turns out to be long cannot be planned again.
     boolean mayBeLong = transaction.isBlocking() || (startsLater && !mayReadAhead);
-    return new OpenQuery(this, compiled, (DataPlan) choosePlan(query, compiled, context, mayBeLong), context, mayReadAhead);
+    return new OpenQuery(
+        this,
+        compiled,
+        (DataPlan) choosePlan(query, compiled, context, mayBeLong),
+        context,
+        mayReadAhead);
   }
 
   private CompiledStatement prepareExecution(SqlStatement statement, ExecutionContext context) {
@@ -369,7 +379,8 @@ public final class SqlEngine {
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;
     try {
-      CommandResult result = choosePlan(statement, compiled, context, transaction.isBlocking()).execute(context, sink);
+      CommandResult result =
+          choosePlan(statement, compiled, context, transaction.isBlocking()).execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -465,12 +476,11 @@ public final class SqlEngine {
    * parameter values and the present data. See journal/custom-plans.md.
    */
   private StatementPlan choosePlan(
-      SqlStatement statement, CompiledStatement generic, ExecutionContext context, boolean mayBeLong) {
-    return generic.hasScans()
-            && context
-                .getSession()
-                .getSettings()
-                .usesCustomPlan(mayBeLong)
+      SqlStatement statement,
+      CompiledStatement generic,
+      ExecutionContext context,
+      boolean mayBeLong) {
+    return generic.hasScans() && context.getSession().getSettings().usesCustomPlan(mayBeLong)
         ? new StatementCompiler(this, catalogStore, context, statement)
             .compileCustom(generic.description().parameterTypes())
         : generic.plan();

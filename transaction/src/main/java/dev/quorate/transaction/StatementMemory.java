@@ -70,7 +70,9 @@ public final class StatementMemory implements AutoCloseable {
     return CURRENT.get().consumer;
   }
 
-  /** Gives the reservations that this thread's statement creates from now on to {@code consumer}. */
+  /**
+   * Gives the reservations that this thread's statement creates from now on to {@code consumer}.
+   */
   public static void setConsumer(MemoryConsumer consumer) {
     CURRENT.get().consumer = consumer;
   }

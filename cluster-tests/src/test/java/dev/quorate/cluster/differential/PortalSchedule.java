@@ -1,14 +1,14 @@
 package dev.quorate.cluster.differential;
 
-import java.util.StringJoiner;
-import java.util.Random;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.sql.DriverManager;
-import java.sql.Connection;
+import java.util.Random;
+import java.util.StringJoiner;
 
 /**
  * Generated transactions that read several cursors and portals in turn, between their own writes,
@@ -83,7 +83,9 @@ final class PortalSchedule {
   }
 
   private void runTransaction(boolean isSerializable, boolean isReadOnly) throws SQLException {
-    execute(connection, "DELETE FROM portal_item; INSERT INTO portal_item SELECT n, n FROM generate_series(1, 8) n");
+    execute(
+        connection,
+        "DELETE FROM portal_item; INSERT INTO portal_item SELECT n, n FROM generate_series(1, 8) n");
     connection.setAutoCommit(false);
     execute(
         connection,
@@ -98,7 +100,11 @@ final class PortalSchedule {
     for (int step = 0; step < STEP_COUNT; step++) {
       int choice = sources.isEmpty() ? 0 : random.nextInt(12);
       if (choice < 2) {
-        sources.add(openSource(choose(isReadOnly || random.nextBoolean() ? READ_ONLY_QUERIES : QUERIES_WITH_EFFECTS), step));
+        sources.add(
+            openSource(
+                choose(
+                    isReadOnly || random.nextBoolean() ? READ_ONLY_QUERIES : QUERIES_WITH_EFFECTS),
+                step));
         // A portal has already fetched, and perhaps locked, its first rows.
         allowsOtherWrites &= isReadOnly || isCursor(step);
       } else if (choice < 5 && allowsOtherWrites) {

@@ -1,9 +1,9 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
+import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.sql.RowEffects;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
@@ -179,8 +179,10 @@ final class ExecuteAttempt extends ResultEncoder {
       }
       if (call != null) {
         return createFinalReply(
-            createPortalAttempt(session).openPortal(() ->
-                engine.openQuery(statement, session, transaction, parameters, request.rowLimit() == 0)));
+            createPortalAttempt(session)
+                .openPortal(() ->
+                    engine.openQuery(
+                        statement, session, transaction, parameters, request.rowLimit() == 0)));
       }
       if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
         rowEffects = engine.findRowEffects(statement, session, transaction);

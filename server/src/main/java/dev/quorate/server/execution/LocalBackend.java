@@ -491,7 +491,8 @@ public final class LocalBackend implements Backend {
                 : endTransaction(open, Transaction::rollback).thenApply(_ -> reply));
   }
 
-  private CompletableFuture<Reply> endTransaction(Transaction open, Function<Transaction, CompletableFuture<?>> operation) {
+  private CompletableFuture<Reply> endTransaction(
+      Transaction open, Function<Transaction, CompletableFuture<?>> operation) {
     portals.closeAll();
     CompletableFuture<?> end = operation.apply(open);
     ending = end;

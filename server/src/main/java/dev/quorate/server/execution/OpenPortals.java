@@ -1,21 +1,22 @@
 package dev.quorate.server.execution;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.Executor;
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.sql.OpenQuery;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryConsumer;
+import dev.quorate.transaction.MemoryReservation;
+import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.StatementMemory;
+import dev.quorate.transaction.SuspendedStatement;
+import dev.quorate.transaction.TransactionException;
 import java.util.HashMap;
 import java.util.Map;
-import dev.quorate.transaction.TransactionException;
-import dev.quorate.transaction.SuspendedStatement;
-import dev.quorate.transaction.StatementMemory;
-import dev.quorate.transaction.MemoryUse;
-import dev.quorate.transaction.MemoryBudget;
-import dev.quorate.transaction.MemoryReservation;
-import dev.quorate.transaction.MemoryConsumer;
-import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.OpenQuery;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queries that a backend's transaction keeps open between requests; see {@link
@@ -166,7 +167,9 @@ final class OpenPortals {
     }
 
     private void releaseResources() {
-      try (memory; SuspendedStatement _ = frame; OpenQuery _ = query) {
+      try (memory;
+          SuspendedStatement _ = frame;
+          OpenQuery _ = query) {
         frame = null;
         query = null;
       }

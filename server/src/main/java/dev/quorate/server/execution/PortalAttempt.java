@@ -1,19 +1,20 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.transaction.LocalTransaction;
-import dev.quorate.server.execution.OpenPortals.Progress;
-import java.util.function.Supplier;
-import java.util.List;
-import dev.quorate.server.execution.OpenPortals.OpenPortal;
-import dev.quorate.sql.type.Types;
-import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.runtime.ResultColumn;
-import dev.quorate.transaction.Transaction;
-import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.SqlEngine;
-import dev.quorate.sql.OpenQuery;
 import static java.util.Objects.requireNonNull;
+
+import dev.quorate.server.execution.OpenPortals.OpenPortal;
+import dev.quorate.server.execution.OpenPortals.Progress;
+import dev.quorate.sql.OpenQuery;
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.Transaction;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The part of an {@link ExecuteAttempt} that opens or continues a query of {@link OpenPortals}. */
 final class PortalAttempt {
@@ -25,7 +26,11 @@ final class PortalAttempt {
   private final ExecuteAttempt sink;
 
   PortalAttempt(
-      Request.Execute request, SessionState session, Transaction transaction, RunningStatement running, ExecuteAttempt sink) {
+      Request.Execute request,
+      SessionState session,
+      Transaction transaction,
+      RunningStatement running,
+      ExecuteAttempt sink) {
     this.request = request;
     this.session = session;
     this.transaction = transaction;
@@ -57,14 +62,17 @@ final class PortalAttempt {
     }
     OpenQuery query = portal.getQuery();
     query.updateCatalog(engine.createContext(session, transaction).getCatalog());
-    boolean isComplete = portal.getFrame().resume(() -> {
-      if (portal.progress == Progress.PARTLY_READ) {
-        transaction.forbidRerun();
-      } else {
-        query.rewind();
-      }
-      return computeRows(portal);
-    });
+    boolean isComplete =
+        portal
+            .getFrame()
+            .resume(() -> {
+              if (portal.progress == Progress.PARTLY_READ) {
+                transaction.forbidRerun();
+              } else {
+                query.rewind();
+              }
+              return computeRows(portal);
+            });
     if (transaction instanceof LocalTransaction local
         && !local.getStatementEffects().sequenceDemands().isEmpty()) {
       // The session would repeat the request with the sequence's position, and so skip these rows.

@@ -54,35 +54,12 @@ public record ReplayStep(
         areProvisional && VolatileValues.hasOrderedValue(values));
   }
 
-  /**
-   * Returns this step, which has not run, as a query that misses its transaction's writes since
-   * {@code savepoint}, if any. That is 0 or a negative handle of {@link
-   * Request.RollbackToSavepoint}.
-   */
-  public ReplayStep withSavepoint(@Nullable Integer savepoint) {
-    if (savepoint == null) {
-      return this;
-    }
-    // A marker's value is never 0.
-    return withMarker(VolatileValues.SAVEPOINT_MARKER, savepoint - 1L);
-  }
-
-  /** Returns this step, which has not run, as a query with the previous statement's snapshot. */
-  public ReplayStep withKeptSnapshot() {
-    return withMarker(VolatileValues.KEPT_SNAPSHOT_MARKER, 1);
-  }
-
   boolean keepsSnapshot() {
     return VolatileValues.findMarker(volatileValues, VolatileValues.KEPT_SNAPSHOT_MARKER) != 0;
   }
 
-  private ReplayStep withMarker(long marker, long value) {
-    return withValues(
-        VolatileValues.appendDraws(volatileValues, marker, new long[] {value}), false);
-  }
-
-  /** Returns the argument of {@link #withSavepoint}. */
-  public @Nullable Integer findSavepoint() {
+  /** Returns the savepoint as of which a session of cluster version 3 reads its own writes. */
+  @Nullable Integer findSavepoint() {
     long marker = VolatileValues.findMarker(volatileValues, VolatileValues.SAVEPOINT_MARKER);
     return marker == 0 ? null : (int) (marker + 1);
   }

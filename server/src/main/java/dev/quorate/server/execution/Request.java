@@ -105,8 +105,8 @@ public sealed interface Request {
 
     /**
      * At each multiple of the row limit, a query whose rows have side effects sends its rows and
-     * computes no more until it is continued. Any other ignores the limit. Sessions send it only
-     * at cluster version 3, which has no {@link PortalCall}.
+     * computes no more until it is continued. Any other ignores the limit. Sessions send it only at
+     * cluster version 3, which has no {@link PortalCall}.
      */
     public static final int PAUSE_AT_ROW_LIMIT = 64;
 
@@ -117,8 +117,12 @@ public sealed interface Request {
     public static final int BOTH_FORMATS = 128;
 
     public Execute(
-        StatementSource source, Parameters parameters, Formats resultFormats,
-        @Nullable ResultSignature expectedResult, int rowLimit, int flags) {
+        StatementSource source,
+        Parameters parameters,
+        Formats resultFormats,
+        @Nullable ResultSignature expectedResult,
+        int rowLimit,
+        int flags) {
       this(source, parameters, resultFormats, expectedResult, rowLimit, flags, null);
     }
 
@@ -127,7 +131,8 @@ public sealed interface Request {
     }
 
     public Execute withFlag(int flag) {
-      return new Execute(source, parameters, resultFormats, expectedResult, rowLimit, flags | flag, portalCall);
+      return new Execute(
+          source, parameters, resultFormats, expectedResult, rowLimit, flags | flag, portalCall);
     }
 
     @Override

@@ -229,7 +229,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     streamingError = error;
   }
 
-  /** Returns whether the running attempt repeats one whose reply the client has, and so cannot stream. */
+  /**
+   * Returns whether the running attempt repeats one whose reply the client has, and so cannot
+   * stream.
+   */
   boolean isAnswered() {
     return streamingError != null;
   }

@@ -1,6 +1,5 @@
 package dev.quorate.server.forward;
 
-import dev.quorate.server.execution.Request.PortalCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder;
@@ -11,6 +10,7 @@ import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.error.SqlException;
@@ -73,8 +73,7 @@ final class ForwardingCodec {
   static Request readRequest(ByteBuf input, StateSynchronizer state) {
     int type = input.readByte();
     return switch (type) {
-      case EXECUTE ->
-readExecute(input);
+      case EXECUTE -> readExecute(input);
       case PORTAL_CALL -> {
         PortalCall call = new PortalCall(PORTAL_ACTIONS[input.readByte()], input.readInt());
         yield readExecute(input).withPortalCall(call);
@@ -207,8 +206,7 @@ readExecute(input);
     return input.readString(input.readInt(), UTF_8);
   }
 
-  private static void writeExecute(
-      ByteBuf output, Request.Execute execute) {
+  private static void writeExecute(ByteBuf output, Request.Execute execute) {
     PortalCall call = execute.portalCall();
     if (call == null) {
       output.writeByte(EXECUTE);
@@ -224,17 +222,16 @@ readExecute(input);
   }
 
   private static Request.Execute readExecute(ByteBuf input) {
-    return           new Request.Execute(
-              readSource(input),
-              new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
-              Formats.read(input),
-              readSignature(input),
-              input.readInt(),
-              input.readByte());
+    return new Request.Execute(
+        readSource(input),
+        new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
+        Formats.read(input),
+        readSignature(input),
+        input.readInt(),
+        input.readByte());
   }
 
-  private static void writeSignature(
-      ByteBuf output, @Nullable ResultSignature signature) {
+  private static void writeSignature(ByteBuf output, @Nullable ResultSignature signature) {
     if (signature == null) {
       output.writeByte(NO_SIGNATURE);
     } else {

@@ -128,9 +128,6 @@ public final class Router implements Routes {
     return new LocalBackend(services, eventLoop, pacer, state, null);
   }
 
-
-
-
   @Override
   public boolean supportsPortalCalls() {
     return node.getClusterVersion().isAtLeast(ClusterVersion.V4);

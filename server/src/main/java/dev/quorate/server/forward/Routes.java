@@ -1,6 +1,5 @@
 package dev.quorate.server.forward;
 
-import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;

@@ -1,8 +1,5 @@
 package dev.quorate.server.routing;
 
-import dev.quorate.server.execution.Request.PortalCall;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,6 +11,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.TransactionPacer.Work;
 import dev.quorate.server.forward.Routes;
@@ -26,11 +24,12 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls;
 import dev.quorate.sql.runtime.SessionState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +111,6 @@ public final class RoutedTransaction {
     link = new CoordinatorLink(session, routes);
   }
 
-
   /** See {@link Routes#supportsPortalCalls}. */
   public boolean supportsPortalCalls() {
     return routes.supportsPortalCalls();
@@ -156,8 +154,6 @@ public final class RoutedTransaction {
     return dispatch(request, isReadWrite() && admitLocally(request));
   }
 
-
-
   /** Returns a savepoint as the reply's value. See {@link #submitOrStart}. */
   public CompletableFuture<Reply> createSavepoint(boolean expectsNoWrites) {
     return submitWithCancelDelay(() -> submitOrStart(Step.CREATE_SAVEPOINT, expectsNoWrites));
@@ -185,13 +181,7 @@ public final class RoutedTransaction {
     return savepointReply;
   }
 
-
-
-
-
-
-  private CompletableFuture<Reply> dispatch(
-      Request request, boolean mayRunLocally) {
+  private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
     if (request != Step.STOP && isInterrupted()) {
       return failInterruptedStatement();
     }
@@ -220,8 +210,7 @@ public final class RoutedTransaction {
     return (isStatementSuspended ? stopStatement() : COMPLETED).thenApply(_ -> failure);
   }
 
-  private CompletableFuture<Reply> route(
-      Request request, boolean mayRunLocally) {
+  private CompletableFuture<Reply> route(Request request, boolean mayRunLocally) {
     if (isClosed || unreportedFailure != null) {
       return completedFuture(takeFailure());
     }
@@ -486,7 +475,10 @@ public final class RoutedTransaction {
     return link.send(ReplayStep.of(forwarded, session))
         .thenCompose(reply -> {
           link.getRecord().forbidReplay();
-          return mayEndAtOnce && reply.status() == Status.COMPLETE && !reply.tag().equals(Reply.SUSPENDED_TAG) && link.getTransactionId() == 0
+          return mayEndAtOnce
+                  && reply.status() == Status.COMPLETE
+                  && !reply.tag().equals(Reply.SUSPENDED_TAG)
+                  && link.getTransactionId() == 0
               ? link.rollback().thenApply(_ -> reply)
               : completedFuture(reply);
         });
@@ -498,7 +490,8 @@ public final class RoutedTransaction {
     if (call != null && call.action() != PortalCall.Action.OPEN) {
       return forwardedPortalIds.contains(call.portalId());
     }
-    boolean isForwarded = (state == State.STALE || session.isReadOnly()) && needsCoordinator(request);
+    boolean isForwarded =
+        (state == State.STALE || session.isReadOnly()) && needsCoordinator(request);
     if (call != null && isForwarded) {
       if (link.isUnopened()) {
         forwardedPortalIds.clear();
@@ -716,10 +709,7 @@ public final class RoutedTransaction {
         && request instanceof Request.Execute
         && (session.isInTransactionBlock() || !request.hasFlag(Request.Execute.COMMIT_FOLLOWS))) {
       link.getRecord()
-          .addSent(
-              step.withValues(values, false)
-                  .withSavepoint(step.findSavepoint())
-                  .withResult(ReplyDigest.of(reply), null, false));
+          .addSent(step.withValues(values, false).withResult(ReplyDigest.of(reply), null, false));
     } else {
       link.getRecord().forbidReplay();
     }

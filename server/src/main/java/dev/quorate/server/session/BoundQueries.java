@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.StatementKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.pgwire.FrontendMessage;
@@ -14,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a query the snapshot of its Bind, unless its Execute follows at once. At cluster version 3, only
- * a query without side effects gets it, by running early.
+ * Gives a query the snapshot of its Bind, unless its Execute follows at once. At cluster version 3,
+ * only a query without side effects gets it, by running early.
  */
 final class BoundQueries {
   private final Session session;
@@ -91,7 +90,9 @@ final class BoundQueries {
           portal.prepared = analyzed;
           boolean canSuspend = session.transaction.supportsPortalCalls();
           boolean needsSnapshot =
-              requireNonNull(analyzed.getStatement()).getSyntacticEffects().contains(Effect.READS_RELATIONS);
+              requireNonNull(analyzed.getStatement())
+                  .getSyntacticEffects()
+                  .contains(Effect.READS_RELATIONS);
           if (!analyzed.isPureQuery() && !(canSuspend && needsSnapshot)) {
             return CompletableFuture.completedFuture(null);
           }
@@ -99,7 +100,9 @@ final class BoundQueries {
               .prepareForStatement()
               .thenCompose(_ -> {
                 session.block.startBoundQuery();
-                return canSuspend ? dataStatements.openQuery(portal, 0, 0, false) : runEarly(portal);
+                return canSuspend
+                    ? dataStatements.openQuery(portal, 0, 0, false)
+                    : runEarly(portal);
               });
         });
   }

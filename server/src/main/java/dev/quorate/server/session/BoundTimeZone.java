@@ -14,8 +14,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives the literals and text parameters of a portal the time zone of its Bind. They are
- * read when the portal starts, so they get explicit offsets if the zone has changed by then.
+ * Gives the literals and text parameters of a portal the time zone of its Bind. They are read when
+ * the portal starts, so they get explicit offsets if the zone has changed by then.
  */
 final class BoundTimeZone {
   static final String TIME_ZONE = "TimeZone";

@@ -1,11 +1,11 @@
 package dev.quorate.server.session;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-import dev.quorate.server.execution.Request;
+
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.routing.RoutedTransaction;
@@ -14,10 +14,11 @@ import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a statement that the client reads in parts. It asks the statement for no row
- * before the client does, unless it is drained.
+ * The rows of a statement that the client reads in parts. It asks the statement for no row before
+ * the client does, unless it is drained.
  */
 final class BufferedResult implements AutoCloseable {
   /** Receives the DataRow messages that a read moves over. */
@@ -186,7 +187,8 @@ final class BufferedResult implements AutoCloseable {
     CompletableFuture<Reply> reply =
         switch (state) {
           case RUNNING -> transaction.submit(Step.CONTINUE);
-          case SUSPENDED -> portalRequests.fetchRows(requireNonNull(opening), rowCount - getRowCount());
+          case SUSPENDED ->
+              portalRequests.fetchRows(requireNonNull(opening), rowCount - getRowCount());
           case TRUNCATED ->
               throw new SqlException(
                   SqlState.INSUFFICIENT_RESOURCES,

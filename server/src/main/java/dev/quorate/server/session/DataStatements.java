@@ -101,7 +101,8 @@ final class DataStatements {
             && options.isExtended()
             && !PipelineLookahead.mayBufferRows(portal, rowLimit);
     int flags = options.describeFlags() | (isLimitedQuery ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
-    CompletableFuture<Reply> firstReply = start(portal, flags, isLimitedQuery ? rowLimit : 0, false);
+    CompletableFuture<Reply> firstReply =
+        start(portal, flags, isLimitedQuery ? rowLimit : 0, false);
     if (canPrefetch) {
       session.transaction.prefetch(lookahead);
     }
@@ -117,7 +118,8 @@ final class DataStatements {
       return attachResult(portal, reply, false)
           .thenCompose(result ->
               Steps.runAfter(
-                  isLimitedQuery ? Steps.DONE : result.fill(Long.MAX_VALUE), () -> resume(result, rowLimit)))
+                  isLimitedQuery ? Steps.DONE : result.fill(Long.MAX_VALUE),
+                  () -> resume(result, rowLimit)))
           .thenAccept(_ -> {});
     });
   }
@@ -186,8 +188,10 @@ final class DataStatements {
    * Gives the query of {@code portal} its plan and snapshot, and computes {@code rowCount} rows. It
    * stays suspended while other statements run. This needs cluster version 4.
    */
-  CompletableFuture<BufferedResult> openQuery(Portal portal, int flags, int rowCount, boolean isScrollable) {
-    Request.Execute opening = session.portals.requests.createOpening(portal.createRequest(flags, rowCount));
+  CompletableFuture<BufferedResult> openQuery(
+      Portal portal, int flags, int rowCount, boolean isScrollable) {
+    Request.Execute opening =
+        session.portals.requests.createOpening(portal.createRequest(flags, rowCount));
     return submit(getStatement(portal), opening, false)
         .thenCompose(this::relayIntermediate)
         .thenCompose(reply -> attachResult(portal, reply.requireSuccess(), opening, isScrollable));
@@ -216,14 +220,14 @@ final class DataStatements {
   }
 
   private CompletableFuture<Reply> submit(Portal portal, int flags, int rowLimit, boolean isAlone) {
-    return submit(getStatement(portal), portal.createRequest(flags,  rowLimit), isAlone);
+    return submit(getStatement(portal), portal.createRequest(flags, rowLimit), isAlone);
   }
 
-  private CompletableFuture<Reply> submit(SqlStatement statement, Request.Execute request, boolean isAlone) {
+  private CompletableFuture<Reply> submit(
+      SqlStatement statement, Request.Execute request, boolean isAlone) {
     if (!session.transaction.isStarted()
         && !statement.needsSnapshot()
-        && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)
-        && !(statement.getSyntaxTree() instanceof UtilityStatement.SetConstraints)) {
+        && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)) {
       // It only checks a setting against the catalog, which must fix no snapshot and no mode.
       return session.transaction.submitOutsideTransaction(request);
     }
@@ -242,7 +246,8 @@ final class DataStatements {
       Portal portal, Reply firstReply, Request.@Nullable Execute opening, boolean isScrollable) {
     Description description = portal.prepared.getDescription();
     BufferedResult result =
-        createResult(portal, description == null ? null : description.columns(), opening, isScrollable);
+        createResult(
+            portal, description == null ? null : description.columns(), opening, isScrollable);
     session.portals.attachResult(portal, result);
     return result.accept(firstReply).thenApply(_ -> result);
   }
@@ -261,7 +266,10 @@ final class DataStatements {
   }
 
   private BufferedResult createResult(
-      Portal portal, @Nullable List<Column> columns, Request.@Nullable Execute opening, boolean isScrollable) {
+      Portal portal,
+      @Nullable List<Column> columns,
+      Request.@Nullable Execute opening,
+      boolean isScrollable) {
     return new BufferedResult(
         session.transaction,
         session.portals.requests,

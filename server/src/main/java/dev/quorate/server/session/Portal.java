@@ -61,7 +61,6 @@ final class Portal {
     return argumentBinder == null ? Steps.DONE : argumentBinder.get();
   }
 
-
   Request.Execute createRequest(int flags, int rowLimit) {
     return new Request.Execute(
         prepared.getSource(),

@@ -1,14 +1,15 @@
 package dev.quorate.server.session;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.PortalCall;
+import dev.quorate.server.routing.RoutedTransaction;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Future;
 import java.util.concurrent.CompletableFuture;
-import dev.quorate.server.execution.Reply;
-import dev.quorate.server.execution.Request.PortalCall;
-import dev.quorate.server.execution.Request;
-import dev.quorate.server.routing.RoutedTransaction;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.Future;
 
 /** Sends the {@link PortalCall}s of one session that follow the opening of a query. */
 final class PortalRequests {
@@ -59,7 +60,8 @@ final class PortalRequests {
   }
 
   /** The call has the statement's source, by which it is routed and replayed as its opening is. */
-  private static Request.Execute createCall(Request.Execute opening, PortalCall.Action action, int rowLimit) {
+  private static Request.Execute createCall(
+      Request.Execute opening, PortalCall.Action action, int rowLimit) {
     return new Request.Execute(
         opening.source(),
         Request.Parameters.NONE,

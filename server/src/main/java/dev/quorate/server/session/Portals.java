@@ -4,17 +4,15 @@ import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The portals and cursors of a session. Any number of queries can be suspended. At most one
- * portal is running instead: an autocommit WITH HOLD cursor, or a query at cluster version 3. Before
+ * The portals and cursors of a session. Any number of queries can be suspended. At most one portal
+ * is running instead: an autocommit WITH HOLD cursor, or a query at cluster version 3. Before
  * anything else runs, the rest of its rows is buffered.
  */
 final class Portals {

@@ -1,12 +1,10 @@
 package dev.quorate.server.session;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.quorate.server.execution.ResultEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
@@ -15,7 +13,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +100,9 @@ final class RowReformatter {
   }
 
   private byte[] reformatValue(DataType type, byte[] text, byte @Nullable [] binary) {
-    if (binary == null && type.hasFloats() && storedSettings.stream().anyMatch(stored -> stored.floatDigits() <= 0)) {
+    if (binary == null
+        && type.hasFloats()
+        && storedSettings.stream().anyMatch(stored -> stored.floatDigits() <= 0)) {
       // The digits that were rounded off are lost.
       return text;
     }
@@ -115,5 +117,4 @@ final class RowReformatter {
       return text;
     }
   }
-
 }

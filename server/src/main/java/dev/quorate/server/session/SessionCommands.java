@@ -14,7 +14,6 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.TemporaryObjects;
-import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -291,7 +289,6 @@ final class SessionCommands {
         .start(cursor, Request.Execute.BOTH_FORMATS, 0, isAlone)
         .thenCompose(reply -> dataStatements.attachResult(cursor, reply, declare.scroll()));
   }
-
 
   private CompletableFuture<?> fetch(
       SessionStatement.Fetch fetch, Portal portal, ExecuteOptions options) {

@@ -252,10 +252,7 @@ final class StatementDispatcher {
     session.block.checkAllowed(statement);
     return statement.getKind() == StatementKind.TRANSACTION_CONTROL
             && statement.getSyntaxTree() instanceof TransactionStatement.Savepoint
-        ? session.block.runSavepointStep(
-            statement,
-            () ->
-execute(portal, statement, options))
+        ? session.block.runSavepointStep(statement, () -> execute(portal, statement, options))
         : prepareAndExecute(portal, statement, options);
   }
 

@@ -63,7 +63,8 @@ class RunningStatementTest {
                       default -> null;
                     });
     return new RunningStatement(
-        transaction, new OpenPortals(Runnable::run, () -> false),
+        transaction,
+        new OpenPortals(Runnable::run, () -> false),
         Runnable::run,
         workers,
         false,

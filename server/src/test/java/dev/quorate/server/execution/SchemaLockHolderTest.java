@@ -29,7 +29,13 @@ class SchemaLockHolderTest {
       }
 
       CompletableFuture<Reply> reply =
-          new RunningStatement(holder, new OpenPortals(Runnable::run, () -> false), Runnable::run, workers, false, _ -> Reply.COMPLETE)
+          new RunningStatement(
+                  holder,
+                  new OpenPortals(Runnable::run, () -> false),
+                  Runnable::run,
+                  workers,
+                  false,
+                  _ -> Reply.COMPLETE)
               .start(true);
 
       assertThat(reply).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(Reply.COMPLETE);

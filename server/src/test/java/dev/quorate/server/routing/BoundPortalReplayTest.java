@@ -72,7 +72,8 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
   void lostSnapshotFailsNoTransactionThatFetchesNoMore() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT generate_series(1, 3) AS id");
-    session.query("BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+    session.query(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
     session.query("FETCH c; DELETE FROM item WHERE id = 1");
     failOver(true);
     assertThat(session.query("COMMIT; TABLE item")).isEqualTo("D(2) D(3) C(SELECT 2)");

@@ -1,14 +1,13 @@
 package dev.quorate.server.session;
 
-import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens between the Bind of a portal and its Execute does not change its meaning. */
 class BoundPortalTest extends WireSessionTest {
@@ -107,9 +106,11 @@ class BoundPortalTest extends WireSessionTest {
     try (WireClient holder = connect()) {
       holder.query("BEGIN; LOCK item IN EXCLUSIVE MODE; INSERT INTO item VALUES (2)");
       client.query("BEGIN ISOLATION LEVEL READ COMMITTED");
-      FutureTask<String> bind = new FutureTask<>(client.parse("", "TABLE item FOR UPDATE").bind("p", "")::sync);
+      FutureTask<String> bind =
+          new FutureTask<>(client.parse("", "TABLE item FOR UPDATE").bind("p", "")::sync);
       Thread.startVirtualThread(bind);
-      TestCluster.waitUntil(() -> cluster.database.getCoordinator().listLocks().stream().anyMatch(lock -> !lock.granted()));
+      TestCluster.waitUntil(() ->
+          cluster.database.getCoordinator().listLocks().stream().anyMatch(lock -> !lock.granted()));
       holder.query("COMMIT");
       assertThat(bind.get()).isEqualTo("1 2 Z(T)");
     }

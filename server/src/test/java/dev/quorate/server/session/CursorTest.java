@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CursorTest extends WireSessionTest {
   @Test
@@ -246,14 +245,16 @@ class CursorTest extends WireSessionTest {
   void lockingCursorLocksOnlyTheRowsThatAreFetched() throws IOException {
     client.query("INSERT INTO item VALUES (2), (3)");
     client.query("BEGIN; DECLARE c CURSOR FOR TABLE item FOR UPDATE; FETCH c; SELECT");
-    assertThat(queryInOtherSession("TABLE item FOR UPDATE SKIP LOCKED")).startsWith("T D(2) D(3) C");
+    assertThat(queryInOtherSession("TABLE item FOR UPDATE SKIP LOCKED"))
+        .startsWith("T D(2) D(3) C");
     assertThat(client.query("DELETE FROM item WHERE id = 2; FETCH ALL c")).contains("T D(3) C");
   }
 
   @Test
   void errorOfARowWaitsForItsFetch() throws IOException {
     client.query("BEGIN; DECLARE c CURSOR FOR SELECT 2 / (3 - n) FROM generate_series(1, 5) n");
-    assertThat(client.query("FETCH 2 c; SAVEPOINT s")).isEqualTo("T D(1) D(2) C(FETCH 2) C(SAVEPOINT) Z(T)");
+    assertThat(client.query("FETCH 2 c; SAVEPOINT s"))
+        .isEqualTo("T D(1) D(2) C(FETCH 2) C(SAVEPOINT) Z(T)");
     assertThat(client.query("FETCH c")).endsWith("E(22012) Z(E)");
     assertThat(client.query("ROLLBACK TO s; FETCH c")).endsWith("E(55000) Z(E)");
   }
@@ -264,14 +265,16 @@ class CursorTest extends WireSessionTest {
     client.query("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT nextval('s') FROM item; FETCH c");
     client.query("DECLARE d CURSOR WITH HOLD FOR SELECT nextval('t') FROM item");
     client.query("DELETE FROM item; COMMIT");
-    assertThat(client.query("FETCH ALL c; FETCH ALL d")).isEqualTo("T D(2) C(FETCH 1) T D(1) D(2) C(FETCH 2) Z(I)");
+    assertThat(client.query("FETCH ALL c; FETCH ALL d"))
+        .isEqualTo("T D(2) C(FETCH 1) T D(1) D(2) C(FETCH 2) Z(I)");
   }
 
   @Test
   void suspendedScanKeepsItsRowsThroughSchemaChanges() throws IOException {
     client.query("INSERT INTO item VALUES (2)");
     String declare = "DECLARE c CURSOR FOR SELECT id, current_user FROM item";
-    for (String sql : List.of("TRUNCATE item", "ALTER TABLE item ALTER id TYPE text", "DROP TABLE item")) {
+    for (String sql :
+        List.of("TRUNCATE item", "ALTER TABLE item ALTER id TYPE text", "DROP TABLE item")) {
       assertThat(client.query("BEGIN; " + declare + "; " + sql + "; FETCH ALL c; ROLLBACK"))
           .as(sql)
           .contains("T D(1,quorate) D(2,quorate) C");
@@ -284,11 +287,13 @@ class CursorTest extends WireSessionTest {
   @Test
   void parallelScanContinuesAfterOtherStatements() throws IOException {
     client.query("INSERT INTO item SELECT generate_series(2, 100000)");
-    String query = "SELECT id, current_user FROM item WHERE length(md5(id::text)) + id % 25000 = 32";
+    String query =
+        "SELECT id, current_user FROM item WHERE length(md5(id::text)) + id % 25000 = 32";
     client.query("SET parallel_setup_cost = 0; SET max_parallel_workers_per_gather = 2");
     client.query("BEGIN; DECLARE c CURSOR FOR " + query);
     for (int id = 25_000; id <= 100_000; id += 25_000) {
-      assertThat(client.query("DELETE FROM item WHERE id = " + id + "; FETCH c")).contains("D(" + id + ",quorate)");
+      assertThat(client.query("DELETE FROM item WHERE id = " + id + "; FETCH c"))
+          .contains("D(" + id + ",quorate)");
     }
     assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
   }
@@ -296,7 +301,9 @@ class CursorTest extends WireSessionTest {
   @Test
   void readOnlyCursorTakesItsAdvisoryLocksAtFetch() throws IOException {
     for (String source : List.of("item", "generate_series(1, 2) id")) {
-      client.query("BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(id) FROM " + source);
+      client.query(
+          "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(id) FROM "
+              + source);
       assertThat(queryInOtherSession("SELECT pg_try_advisory_xact_lock(1)")).contains("D(t)");
       assertThat(client.query("TABLE item; FETCH c")).as(source).contains("D(t)");
       assertThat(queryInOtherSession("SELECT pg_try_advisory_xact_lock(1)")).contains("D(f)");

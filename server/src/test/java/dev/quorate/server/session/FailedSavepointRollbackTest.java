@@ -1,10 +1,10 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
+import dev.quorate.sql.catalog.ClusterVersion;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -34,6 +34,13 @@ class MemoryPressureTest {
   private static final String LARGE_VALUE_REPLY = "T D(200000) C(SELECT 1) Z(I)";
 
   private final MemoryReservation others = BUDGET.createReservation(MemoryUse.STATEMENTS, null);
+
+  /**
+   * Earlier tests of the process can leave reservations, such as those of crashed simulated nodes.
+   */
+  private final long[] initialBytes =
+      Arrays.stream(MemoryUse.values()).mapToLong(BUDGET::getUsedBytes).toArray();
+
   private TestCluster cluster;
   private WireClient client;
   private WireClient other;
@@ -47,12 +54,17 @@ class MemoryPressureTest {
   }
 
   @AfterEach
+  @Timeout(30)
   void stopClusterAndCheckForLeaks() throws Exception {
     others.close();
     client.close();
     other.close();
-    waitUntil(() -> sumUsedBytes() == 0);
+    waitUntil(() -> Arrays.stream(MemoryUse.values()).allMatch(use -> getAddedBytes(use) == 0));
     cluster.close();
+  }
+
+  private long getAddedBytes(MemoryUse use) {
+    return Math.max(0, BUDGET.getUsedBytes(use) - initialBytes[use.ordinal()]);
   }
 
   private static long sumUsedBytes() {
@@ -81,7 +93,7 @@ class MemoryPressureTest {
     client.query("BEGIN; INSERT INTO t SELECT generate_series(1, 20000)");
     fillBudget();
     other.query(LARGE_VALUE_QUERY);
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS) == 0);
+    waitUntil(() -> getAddedBytes(MemoryUse.TRANSACTIONS) == 0);
 
     assertThat(client.query("COMMIT")).isEqualTo("E(53200) Z(I)");
     assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("T D(0) C(SELECT 1) Z(I)");
@@ -94,7 +106,7 @@ class MemoryPressureTest {
     fillBudget();
 
     assertThat(other.query(LARGE_VALUE_QUERY)).isEqualTo(LARGE_VALUE_REPLY);
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == others.getSizeBytes());
+    waitUntil(() -> getAddedBytes(MemoryUse.STATEMENTS) == others.getSizeBytes());
     others.close();
     assertThat(client.query("MOVE ALL c")).isEqualTo("E(53200) Z(E)");
   }
@@ -108,8 +120,8 @@ class MemoryPressureTest {
       assertThat(client.query("INSERT INTO t VALUES (%d, repeat('x', 2000))".formatted(id)))
           .isEqualTo("C(INSERT 0 1) Z(T)");
     }
-    assertThat(BUDGET.getUsedBytes(MemoryUse.SPILLABLE)).isZero();
-    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isPositive();
+    assertThat(getAddedBytes(MemoryUse.SPILLABLE)).isZero();
+    assertThat(getAddedBytes(MemoryUse.TRANSACTIONS)).isPositive();
     assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
   }
 
@@ -252,10 +264,10 @@ class MemoryPressureTest {
         .execute("", 0)
         .add('S')
         .flush();
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) > value.length);
+    waitUntil(() -> getAddedBytes(MemoryUse.STATEMENTS) > value.length);
     other.query("SELECT pg_advisory_unlock(1)");
     assertThat(client.readUntil('Z')).contains("D(100000)");
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == 0);
+    waitUntil(() -> getAddedBytes(MemoryUse.STATEMENTS) == 0);
   }
 
   @ParameterizedTest
@@ -283,7 +295,7 @@ class MemoryPressureTest {
     long maxBytes = 0;
     for (int count = 0; count < 200; count++) {
       assertThat(client.query(query)).isEqualTo("T D(0) C(SELECT 1) Z(T)");
-      maxBytes = Math.max(maxBytes, BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS));
+      maxBytes = Math.max(maxBytes, getAddedBytes(MemoryUse.TRANSACTIONS));
     }
     assertThat(maxBytes).isBetween(7L << 20, 9L << 20);
   }
@@ -291,7 +303,7 @@ class MemoryPressureTest {
   @Test
   void sessionLocksAreCounted() throws IOException {
     client.query("SELECT count(pg_advisory_lock(g)) FROM generate_series(1, 1000) g");
-    assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isGreaterThan(1_000_000);
+    assertThat(getAddedBytes(MemoryUse.SESSIONS)).isGreaterThan(1_000_000);
   }
 
   @Test
@@ -306,7 +318,7 @@ class MemoryPressureTest {
       }
       assertThat(replies).startsWith("C(SET) C(SAVEPOINT) Z(T)").contains("C(SET) E(53200) Z(E)");
       assertThat(client.query("ROLLBACK")).isEqualTo("C(ROLLBACK) Z(I)");
-      assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isEqualTo(sessions.getSizeBytes());
+      assertThat(getAddedBytes(MemoryUse.SESSIONS)).isEqualTo(sessions.getSizeBytes());
     }
   }
 
@@ -314,7 +326,7 @@ class MemoryPressureTest {
   void stalledReaderOutsideATransactionTimesOut() throws Exception {
     client.query("SET idle_in_transaction_session_timeout = 500");
     client.add('Q', "SELECT repeat('x', 1000) FROM generate_series(1, 1000000)").flush();
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 0);
+    waitUntil(() -> getAddedBytes(MemoryUse.NETWORK) > 0);
     waitUntil(() -> other.query("SELECT count(*) FROM pg_stat_activity").contains("D(1)"));
   }
 
@@ -333,13 +345,13 @@ class MemoryPressureTest {
       client.add('Q', "SELECT '" + "x".repeat(1_000) + "'");
     }
     client.flush();
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 100_000);
+    waitUntil(() -> getAddedBytes(MemoryUse.NETWORK) > 100_000);
 
     try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
       connections.forceResize(BUDGET.getCapacityBytes() / 4);
       waitUntil(() -> {
         BUDGET.relievePressure();
-        return BUDGET.getUsedBytes(MemoryUse.NETWORK) == connections.getSizeBytes();
+        return getAddedBytes(MemoryUse.NETWORK) == connections.getSizeBytes();
       });
     }
     assertThat(client.readUntil('E')).isEqualTo("E(53200)");
@@ -351,7 +363,7 @@ class MemoryPressureTest {
     client
         .add('Q', "SELECT repeat('x', %d) FROM generate_series(1, 100)".formatted(rowBytes))
         .flush();
-    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > rowBytes);
+    waitUntil(() -> getAddedBytes(MemoryUse.NETWORK) > rowBytes);
     try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
       connections.forceResize(BUDGET.getCapacityBytes() / 4 - (1 << 20));
       waitUntil(() -> {

@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import java.nio.charset.StandardCharsets;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.planner.QueryTraits;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -27,6 +26,7 @@ import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.PlanPrinter;
 import dev.quorate.sql.planner.Planner;
 import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.planner.QueryTraits;
 import dev.quorate.sql.planner.RowLock;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultColumn;

@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.planner.QueryTraits;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
@@ -9,6 +8,7 @@ import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.planner.QueryTraits;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultColumn;
@@ -109,13 +109,14 @@ public final class DataPlan implements StatementPlan {
   }
 
   /** Computes the outputs of {@code frame} into {@code row}, and passes it to {@code consumer}. */
-  public void sendRow(Object[] frame, Object[] row, ExecutionContext context, RowConsumer consumer) {
-          consumer.startRow();
-          long rowBytes = 0;
-          for (int index = 0; index < row.length; index++) {
-            row[index] = outputs[index].evaluate(frame, context);
-            rowBytes = Scalars.reserveRow(rowBytes, outputs[index], row[index]);
-          }
-          consumer.addRow(row);
+  public void sendRow(
+      Object[] frame, Object[] row, ExecutionContext context, RowConsumer consumer) {
+    consumer.startRow();
+    long rowBytes = 0;
+    for (int index = 0; index < row.length; index++) {
+      row[index] = outputs[index].evaluate(frame, context);
+      rowBytes = Scalars.reserveRow(rowBytes, outputs[index], row[index]);
+    }
+    consumer.addRow(row);
   }
 }

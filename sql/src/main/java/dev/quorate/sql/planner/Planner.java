@@ -1,6 +1,5 @@
 package dev.quorate.sql.planner;
 
-import java.util.LinkedHashSet;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.CountRuns;
@@ -34,6 +33,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -111,7 +111,8 @@ public final class Planner {
 
   /** Describes the query that the last call of {@link #planOutputs} completed. */
   public QueryTraits getQueryTraits() {
-    return new QueryTraits(compiler.isImmutable(), isLastResultSingleRow, List.copyOf(lockedTableOids));
+    return new QueryTraits(
+        compiler.isImmutable(), isLastResultSingleRow, List.copyOf(lockedTableOids));
   }
 
   /**

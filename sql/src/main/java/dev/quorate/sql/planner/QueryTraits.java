@@ -9,4 +9,5 @@ import java.util.List;
  * @param isSingleRow whether it returns at most one row
  * @param lockedTableOids the tables of its locking clauses
  */
-public record QueryTraits(boolean isImmutable, boolean isSingleRow, List<Integer> lockedTableOids) {}
+public record QueryTraits(
+    boolean isImmutable, boolean isSingleRow, List<Integer> lockedTableOids) {}

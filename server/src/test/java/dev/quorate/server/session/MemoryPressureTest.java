@@ -21,12 +21,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("own-jvm")
 @Timeout(60)
 class MemoryPressureTest {
   private static final MemoryBudget BUDGET = MemoryBudget.PROCESS;
@@ -34,13 +36,6 @@ class MemoryPressureTest {
   private static final String LARGE_VALUE_REPLY = "T D(200000) C(SELECT 1) Z(I)";
 
   private final MemoryReservation others = BUDGET.createReservation(MemoryUse.STATEMENTS, null);
-
-  /**
-   * Earlier tests of the process can leave reservations, such as those of crashed simulated nodes.
-   */
-  private final long[] initialBytes =
-      Arrays.stream(MemoryUse.values()).mapToLong(BUDGET::getUsedBytes).toArray();
-
   private TestCluster cluster;
   private WireClient client;
   private WireClient other;
@@ -59,12 +54,8 @@ class MemoryPressureTest {
     others.close();
     client.close();
     other.close();
-    waitUntil(() -> Arrays.stream(MemoryUse.values()).allMatch(use -> getAddedBytes(use) == 0));
+    waitUntil(() -> sumUsedBytes() == 0);
     cluster.close();
-  }
-
-  private long getAddedBytes(MemoryUse use) {
-    return Math.max(0, BUDGET.getUsedBytes(use) - initialBytes[use.ordinal()]);
   }
 
   private static long sumUsedBytes() {
@@ -93,7 +84,7 @@ class MemoryPressureTest {
     client.query("BEGIN; INSERT INTO t SELECT generate_series(1, 20000)");
     fillBudget();
     other.query(LARGE_VALUE_QUERY);
-    waitUntil(() -> getAddedBytes(MemoryUse.TRANSACTIONS) == 0);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS) == 0);
 
     assertThat(client.query("COMMIT")).isEqualTo("E(53200) Z(I)");
     assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("T D(0) C(SELECT 1) Z(I)");
@@ -106,7 +97,7 @@ class MemoryPressureTest {
     fillBudget();
 
     assertThat(other.query(LARGE_VALUE_QUERY)).isEqualTo(LARGE_VALUE_REPLY);
-    waitUntil(() -> getAddedBytes(MemoryUse.STATEMENTS) == others.getSizeBytes());
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == others.getSizeBytes());
     others.close();
     assertThat(client.query("MOVE ALL c")).isEqualTo("E(53200) Z(E)");
   }
@@ -120,8 +111,8 @@ class MemoryPressureTest {
       assertThat(client.query("INSERT INTO t VALUES (%d, repeat('x', 2000))".formatted(id)))
           .isEqualTo("C(INSERT 0 1) Z(T)");
     }
-    assertThat(getAddedBytes(MemoryUse.SPILLABLE)).isZero();
-    assertThat(getAddedBytes(MemoryUse.TRANSACTIONS)).isPositive();
+    assertThat(BUDGET.getUsedBytes(MemoryUse.SPILLABLE)).isZero();
+    assertThat(BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS)).isPositive();
     assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
   }
 
@@ -264,10 +255,10 @@ class MemoryPressureTest {
         .execute("", 0)
         .add('S')
         .flush();
-    waitUntil(() -> getAddedBytes(MemoryUse.STATEMENTS) > value.length);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) > value.length);
     other.query("SELECT pg_advisory_unlock(1)");
     assertThat(client.readUntil('Z')).contains("D(100000)");
-    waitUntil(() -> getAddedBytes(MemoryUse.STATEMENTS) == 0);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.STATEMENTS) == 0);
   }
 
   @ParameterizedTest
@@ -295,7 +286,7 @@ class MemoryPressureTest {
     long maxBytes = 0;
     for (int count = 0; count < 200; count++) {
       assertThat(client.query(query)).isEqualTo("T D(0) C(SELECT 1) Z(T)");
-      maxBytes = Math.max(maxBytes, getAddedBytes(MemoryUse.TRANSACTIONS));
+      maxBytes = Math.max(maxBytes, BUDGET.getUsedBytes(MemoryUse.TRANSACTIONS));
     }
     assertThat(maxBytes).isBetween(7L << 20, 9L << 20);
   }
@@ -303,7 +294,7 @@ class MemoryPressureTest {
   @Test
   void sessionLocksAreCounted() throws IOException {
     client.query("SELECT count(pg_advisory_lock(g)) FROM generate_series(1, 1000) g");
-    assertThat(getAddedBytes(MemoryUse.SESSIONS)).isGreaterThan(1_000_000);
+    assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isGreaterThan(1_000_000);
   }
 
   @Test
@@ -318,7 +309,7 @@ class MemoryPressureTest {
       }
       assertThat(replies).startsWith("C(SET) C(SAVEPOINT) Z(T)").contains("C(SET) E(53200) Z(E)");
       assertThat(client.query("ROLLBACK")).isEqualTo("C(ROLLBACK) Z(I)");
-      assertThat(getAddedBytes(MemoryUse.SESSIONS)).isEqualTo(sessions.getSizeBytes());
+      assertThat(BUDGET.getUsedBytes(MemoryUse.SESSIONS)).isEqualTo(sessions.getSizeBytes());
     }
   }
 
@@ -326,7 +317,7 @@ class MemoryPressureTest {
   void stalledReaderOutsideATransactionTimesOut() throws Exception {
     client.query("SET idle_in_transaction_session_timeout = 500");
     client.add('Q', "SELECT repeat('x', 1000) FROM generate_series(1, 1000000)").flush();
-    waitUntil(() -> getAddedBytes(MemoryUse.NETWORK) > 0);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 0);
     waitUntil(() -> other.query("SELECT count(*) FROM pg_stat_activity").contains("D(1)"));
   }
 
@@ -345,13 +336,13 @@ class MemoryPressureTest {
       client.add('Q', "SELECT '" + "x".repeat(1_000) + "'");
     }
     client.flush();
-    waitUntil(() -> getAddedBytes(MemoryUse.NETWORK) > 100_000);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 100_000);
 
     try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
       connections.forceResize(BUDGET.getCapacityBytes() / 4);
       waitUntil(() -> {
         BUDGET.relievePressure();
-        return getAddedBytes(MemoryUse.NETWORK) == connections.getSizeBytes();
+        return BUDGET.getUsedBytes(MemoryUse.NETWORK) == connections.getSizeBytes();
       });
     }
     assertThat(client.readUntil('E')).isEqualTo("E(53200)");
@@ -363,7 +354,7 @@ class MemoryPressureTest {
     client
         .add('Q', "SELECT repeat('x', %d) FROM generate_series(1, 100)".formatted(rowBytes))
         .flush();
-    waitUntil(() -> getAddedBytes(MemoryUse.NETWORK) > rowBytes);
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > rowBytes);
     try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
       connections.forceResize(BUDGET.getCapacityBytes() / 4 - (1 << 20));
       waitUntil(() -> {

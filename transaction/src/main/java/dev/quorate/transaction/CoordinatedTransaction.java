@@ -28,9 +28,6 @@ public interface CoordinatedTransaction extends Transaction {
    */
   long getAbsentKeyStamp();
 
-  /** Returns whether the commit of a previous holder of its locks may not be durable yet. */
-  boolean hasPendingLockHolder();
-
   /** Gives the running attempt the {@link #getAbsentKeyLsn} of an earlier execution. */
   void watchAbsentKeys(long lsn);
 

@@ -53,17 +53,14 @@ public interface StatementOperations {
   /**
    * Returns what must complete before any result or error of the statements so far leaves the
    * server, or null if nothing must. It fails with {@link TransactionException} if the results must
-   * be dropped. A statement that is followed at once by {@link Transaction#commit} needs only
-   * {@link #getSequenceBarrier}.
+   * be dropped. Some replies need less; see
+   * {@link #getReplyBarrier(ReplyKind)}.
    */
   @Nullable CompletableFuture<?> getReplyBarrier();
 
-  /**
-   * Returns the part of {@link #getReplyBarrier} that reserves the sequence values drawn so far. No
-   * commit stands in for it: the values outlive a lost commit, in the session and in a replay.
-   */
-  default @Nullable CompletableFuture<?> getSequenceBarrier() {
-    return null;
+  /** Returns the part of {@link #getReplyBarrier()} that a reply of {@code kind} must wait for. */
+  default @Nullable CompletableFuture<?> getReplyBarrier(ReplyKind kind) {
+    return kind == ReplyKind.DIRECT ? getReplyBarrier() : null;
   }
 
   /** Lets later snapshot reads of the running statement see its writes so far. */

@@ -181,16 +181,16 @@ final class Replayer {
     long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
     Predicate<LockContention> acceptsContention =
         hasOrderedValues ? contention -> acceptContention(step, contention) : null;
-    boolean isBarrierWaived = isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
+    boolean isReplyWithheld = isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     return backend
         .startStatement(
             transaction,
             execute.source(),
-            isBarrierWaived,
+            isReplyWithheld,
             statement -> {
               // An access log does not tell a locking clause from the lock of a write.
               if (accessLog != null
-                  && !isBarrierWaived
+                  && !isReplyWithheld
                   && execute
                       .source()
                       .resolve(engine)
@@ -205,11 +205,8 @@ final class Replayer {
                 if (VolatileValues.hasRewoundValue(step.volatileValues(), transaction)) {
                   throw Reply.MISMATCH_ERROR;
                 }
-                // The reply is that of a durable snapshot, whichever pending commits survive.
-                if (!transaction.hasPendingLockHolder()) {
-                  statement.waiveReplyBarrier();
-                }
-                return REPEATED;
+                statement.markRepeated();
+return REPEATED;
               }
               if (isAnswered) {
                 statement.forbidStreaming(Reply.MISMATCH_ERROR);

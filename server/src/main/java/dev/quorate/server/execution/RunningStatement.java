@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.transaction.ReplyKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.StatementStoppedException;
@@ -91,7 +92,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private volatile @Nullable ClientWait clientWait;
 
   // These hold for one attempt.
-  private boolean isReplyBarrierWaived;
+  private ReplyKind replyKind = ReplyKind.DIRECT;
   private @Nullable RuntimeException streamingError;
 
   /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
@@ -210,7 +211,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     if (reason != null) {
       throw reason;
     }
-    isReplyBarrierWaived = commitFollows;
+    replyKind = commitFollows ? ReplyKind.WITHHELD : ReplyKind.DIRECT;
     streamingError = null;
     Reply reply = attempt.apply(this);
     if (followUp != null) {
@@ -219,9 +220,8 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     return reply;
   }
 
-  /** Declares that a successful reply of the running attempt reveals no pending commit. */
-  void waiveReplyBarrier() {
-    isReplyBarrierWaived = true;
+  /** Declares that a successful reply of the running attempt is that of a durable snapshot. */
+ void markRepeated() { replyKind = commitFollows ? ReplyKind.WITHHELD : ReplyKind.REPEATED;
   }
 
   /** Makes the running attempt fail with {@code error} instead of sending intermediate replies. */
@@ -452,9 +452,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
     CompletableFuture<Reply> awaited = Objects.requireNonNull(awaitedReply);
     CompletableFuture<?> barrier =
-        isReplyBarrierWaived && reply.error() == null
-            ? transaction.getSequenceBarrier()
-            : transaction.getReplyBarrier();
+        transaction.getReplyBarrier(reply.error() == null ? replyKind : ReplyKind.DIRECT);
     if (barrier != null) {
       barrier.whenComplete((_, failure) ->
           eventLoop.execute(

@@ -35,6 +35,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
   final MemoryAccount memory;
   final LockOwner locks;
   final WriteSet writes;
+ final ReplyBarrier replies;
   private final Isolation isolation;
 
   KeyAccessTransaction(Coordinator coordinator, long id, Isolation isolation, LockGroup lockGroup) {
@@ -44,7 +45,8 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
     memory = coordinator.createMemoryAccount();
     locks = new LockOwner(id, lockGroup, coordinator.rows, control, memory);
     locks.setBatchEndFinder(this::findBatchEnd);
-    writes = new WriteSet(id, coordinator.log, memory);
+    replies = new ReplyBarrier(coordinator);
+ writes = new WriteSet(id, coordinator.log, memory);
   }
 
   abstract StatementRunner getStatements();
@@ -66,7 +68,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
 
   private byte @Nullable [] readKey(byte[] key, long columnMask, boolean isValidated) {
     Snapshot current = getStatements().startOperation();
-    getStatements().noteRevealedColumns(columnMask);
+    replies.noteRevealedColumns(columnMask);
     Key hashedKey = new Key(key);
     RowEntry entry = coordinator.rows.find(hashedKey);
     Version own = entry == null ? null : writes.findExposed(entry);
@@ -105,7 +107,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
       boolean reverse,
       @Nullable RangeRead read,
       OpenCursors owner) {
-    getStatements().noteRevealedColumns(ColumnMasks.ALL);
+    replies.noteRevealedColumns(ColumnMasks.ALL);
     Overlay recentCommits =
         current.createOverlay(from, to, reverse, read == null ? ColumnMasks.ALL : read.columnMask);
     Overlay ownWrites = writes.createOverlay(from, to, reverse);
@@ -174,8 +176,8 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
 
   private byte @Nullable [] readLocked(
       Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
-    getStatements().noteRevealedColumns(revealedMask);
-    getStatements().noteRowLock(entry.key);
+    replies.noteRevealedColumns(revealedMask);
+    replies.noteLock(entry.key);
     Version newest = entry.newest;
     if (newest != null && writes.isOwn(newest)) {
       // The write may be derived from undurable commits that no reply has revealed yet.
@@ -208,7 +210,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
   public void dependOnPendingChanges(
       byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
     if (givesSameReply == null) {
-      getStatements().noteRevealedColumns(columnMask);
+      replies.noteRevealedColumns(columnMask);
     }
     getStatements()
         .getSnapshot()

@@ -182,7 +182,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     Snapshot newest = current.openNewest();
     try {
       KeyCursor cursor = openCursor(newest, from, to, false, null, cursors);
-      Optional.ofNullable(newest.getDependency()).ifPresent(current::dependOn);
+      Optional.ofNullable(newest.replies.getCommit()).ifPresent(current::dependOn);
       return cursor;
     } finally {
       newest.close();

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.ReplyKind;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
@@ -57,9 +58,6 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   /** Null until {@link #linkSequenceCopy}. */
   private @Nullable Map<Long, OriginalSequence> originalsByCopyId;
 
-  /** The newest commit that reserved or set a sequence value for this transaction. */
-  private @Nullable Commit lastReservation;
-
   volatile boolean hasBulkLoad;
   private boolean idRevealed;
   private boolean ended;
@@ -99,17 +97,15 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public @Nullable CompletableFuture<?> getReplyBarrier() {
-    return statements.getReplyBarrier();
+    return replies.findWait(ReplyKind.DIRECT);
   }
 
   @Override
-  public @Nullable CompletableFuture<?> getSequenceBarrier() {
-    return lastReservation == null
-        ? null
-        : Coordinator.joinBarriers(lastReservation.durability, COMPLETED);
+  public @Nullable CompletableFuture<?> getReplyBarrier(ReplyKind kind) {
+    return replies.findWait(kind);
   }
 
-  @Override
+@Override
   public void recordConstraintScan(byte[] from, byte[] to) {
     if (!savepoints.isEmpty()) {
       statements.getSnapshot().recordLockedRange(new RangeRead(from, to, ColumnMasks.ALL, null));
@@ -180,7 +176,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void dependOnEarlierCommits() {
-    statements.dependOnEarlierCommits();
+    replies.dependOnEarlierCommits();
   }
 
   @Override
@@ -188,10 +184,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     statements.attempt.dependsOnLockHolders = true;
   }
 
-  @Override
-  public boolean hasPendingLockHolder() {
-    return statements.hasPendingLockHolder();
-  }
+  
 
   @Override
   public void requestRerun() {
@@ -238,7 +231,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void expectCommit() {
-    statements.expectCommit();
+    replies.expectCommit(); locks.expectCommit();
   }
 
   @Override
@@ -260,7 +253,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
       statements.noteIntentLock(tableId, isNewLock);
     } else if (mode != TableLockMode.READ) {
       // The previous holder may have had an intent lock, which leaves no stamp.
-      statements.dependOnLockHolder(coordinator.history.getLast().sequence);
+      replies.dependOnLockHolder(coordinator.history.getLast().sequence);
     }
     // This comes last, since the lock is not new to a rerun.
     if (isNewLock) {
@@ -275,7 +268,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void lockSchema() {
-    statements.noteRowLock(schema.lockSchema().key);
+    replies.noteLock(schema.lockSchema().key);
     statements.getMovingSnapshot().advance();
     // Catching up may already have moved the snapshot past a change, which advance() then misses.
     statements.getMovingSnapshot().advanceIfSchemaChanged();
@@ -284,7 +277,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void lockSchemaKeepingPlan() {
-    statements.noteRowLock(schema.lockSchema().key);
+    replies.noteLock(schema.lockSchema().key);
     statements.getMovingSnapshot().adoptNewestSchema();
     statements.checkNotStale();
   }
@@ -351,21 +344,14 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
     coordinator.sequences.cacheState(sequenceId, control);
     Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, generator);
-    dependOnReservation(draw.reservation());
+    replies.dependOnReservation(draw.reservation());
     OriginalSequence original =
         originalsByCopyId == null ? null : originalsByCopyId.get(sequenceId);
     if (original != null) {
-      dependOnReservation(
+      replies.dependOnReservation(
           coordinator.sequences.reserveValue(original.id(), original.range(), draw.value()));
     }
     return draw.value();
-  }
-
-  private void dependOnReservation(Commit reservation) {
-    statements.getSnapshot().dependOn(reservation);
-    if (lastReservation == null || reservation.sequence > lastReservation.sequence) {
-      lastReservation = reservation;
-    }
   }
 
   @Override
@@ -381,7 +367,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     if (originalsByCopyId != null) {
       originalsByCopyId.remove(sequenceId);
     }
-    dependOnReservation(
+    replies.dependOnReservation(
         coordinator.sequences.setState(sequenceId, state, increment, locks.getGroup()));
   }
 
@@ -562,13 +548,8 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     return end(true, awaited.handle((result, failure) -> null));
   }
 
-  /**
-   * Returns whether an end without a commit record waits for the earlier commits. Its client may
-   * have waited for the previous holders in order to read their commits next, which a replica has
-   * only once they are durable.
-   */
   private boolean mustAwaitLockHolders() {
-    return statements.followsPendingCommit || (!hasEffects() && locks.held.getLockCount() > 0);
+    return replies.mustAwaitLockHolders(!hasEffects() && locks.held.getLockCount() > 0);
   }
 
   /**
@@ -595,7 +576,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
    * A transaction without a commit record matters only if it drew values, and counts as the next.
    */
   private void stampLocks() {
-    if (hasEffects() || lastReservation != null) {
+    if (hasEffects() || replies.hasReservation()) {
       long sequence =
           hasEffects() ? writes.commit.sequence : coordinator.history.getLast().sequence + 1;
       locks.held.forEachKey(key -> coordinator.lockStamps.addStamp(key, sequence));

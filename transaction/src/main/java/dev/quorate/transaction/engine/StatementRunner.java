@@ -52,24 +52,13 @@ final class StatementRunner {
   private final StatementControl control;
   private final WriteLogger logger;
   private final LockOwner locks;
+ private final ReplyBarrier replies;
 
   /** That of the outermost frame. Null before the first statement and after the end. */
   private @Nullable Snapshot snapshot;
 
   /** The innermost frame; the call stack has the others. It is null when {@link #snapshot} is. */
   private @Nullable StatementFrame frame;
-
-  /** The quorum round that shows that no later term had begun when the snapshot was taken. */
-  private @Nullable CompletableFuture<?> confirmation;
-
-  /** The round of an earlier READ COMMITTED statement. */
-  private @Nullable CompletableFuture<?> earlierConfirmation;
-
-  /** Once it is durable, so are the commits of the previous holders of this transaction's locks. */
-  private @Nullable Commit lastLockHolder;
-
-  /** Whether any statement has taken a lock whose previous holder's commit may be pending. */
-  boolean followsPendingCommit;
 
   private int statementCount;
 
@@ -85,8 +74,7 @@ final class StatementRunner {
   private @Nullable Object rerunInput;
 
   private boolean isAdmitted;
-  private boolean expectsCommit;
-  private boolean revealsColumns;
+  
 
   StatementRunner(
       Coordinator coordinator,
@@ -102,6 +90,7 @@ final class StatementRunner {
     control = transaction.control;
     logger = new WriteLogger(transaction);
     locks = transaction.locks;
+ replies = transaction.replies;
   }
 
   <T extends @Nullable Object> T runStatement(Supplier<T> body) {
@@ -118,14 +107,11 @@ final class StatementRunner {
         getSnapshot().finishSkippingScans();
         checkNotStale();
         reserveReads();
-        if (!expectsCommit || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
+        if (!replies.expectsCommit() || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
           logger.logWrites();
         }
-        if (confirmation == null && !revealsColumns && writes.size() > statementStart) {
-          // A write by key reports no stored value, and only its commit can make it true.
-          confirmation = earlierConfirmation;
-        }
-        endStatement();
+        if (writes.size() > statementStart) { replies.noteSuccessfulWrite(); }
+endStatement();
         return result;
       } catch (RuntimeException | StackOverflowError e) {
         cursors.closeFrom(firstCursor);
@@ -187,7 +173,7 @@ final class StatementRunner {
         coordinator.checkOpen();
         // It stays where it is if a definition that those statements used has changed.
         snapshot.tryCommitAfter(coordinator.history.getLast());
-        confirmation = null;
+        replies.discardConfirmation();
       }
       snapshot.startAttempt(!transaction.cursors.isEmpty(), followsWait);
     }
@@ -204,7 +190,8 @@ final class StatementRunner {
       }
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
       frame = new StatementFrame(snapshot, snapshot, 0);
-      snapshot.startAttempt(false, false);
+      replies.setDependency(snapshot.replies);
+ snapshot.startAttempt(false, false);
     }
     getFrame().firstWriteIndex = writes.size();
     if (statementCount % HEAP_CHECK_INTERVAL_STATEMENTS == HEAP_CHECK_INTERVAL_STATEMENTS - 1
@@ -215,16 +202,8 @@ final class StatementRunner {
     }
 
     awaitCleanup(snapshot);
-    if (isolation == Isolation.READ_COMMITTED) {
-      earlierConfirmation = confirmation == null ? earlierConfirmation : confirmation;
-      confirmation = null;
-      revealsColumns = false;
-    }
-    if (expectsCommit) {
-      // No reply needs less, and a hot row's pending versions are then not searched under its lock.
-      snapshot.dependOn(coordinator.history.getLast());
-    }
-    writes.expose();
+    replies.startAttempt(isolation);
+writes.expose();
   }
 
   /** Makes a long statement wait until earlier large commits have released their memory. */
@@ -238,16 +217,6 @@ final class StatementRunner {
       current.requireView(0);
       current.catchUpIfLagging();
     }
-  }
-
-  void expectCommit() {
-    expectsCommit = true;
-    locks.expectCommit();
-  }
-
-  /** Notes that the running attempt's reply can depend on the values of {@code columnMask}. */
-  void noteRevealedColumns(long columnMask) {
-    revealsColumns |= columnMask != ColumnMasks.NONE;
   }
 
   /** Keeps the reads so far for the validation of later statements and of the commit. */
@@ -318,41 +287,10 @@ final class StatementRunner {
     return rerunInput;
   }
 
-  /** Follows the grant of the row lock of {@code key}. */
-  void noteRowLock(Key key) {
-    long holderSequence = coordinator.lockStamps.findPendingHolder(key);
-    if (holderSequence != 0) {
-      dependOnLockHolder(holderSequence);
-    }
-  }
-
-  /**
-   * Makes replies wait for the commit {@code sequence}, which has released a lock before becoming
-   * durable. A client that is granted the lock expects every session to see that commit.
-   */
-  void dependOnLockHolder(long sequence) {
-    followsPendingCommit = true;
-    // With expectsCommit, the only reply is that of the commit or rollback, and both wait.
-    if (!expectsCommit && (lastLockHolder == null || lastLockHolder.sequence < sequence)) {
-      lastLockHolder = coordinator.history.findCommitAtOrAfter(sequence);
-      getSnapshot().dependOn(lastLockHolder);
-    }
-  }
-
-  boolean hasPendingLockHolder() {
-    return lastLockHolder != null && !lastLockHolder.isDurable();
-  }
-
   /** The holder of a table lock has excluded the lockers of all rows, but stamps none of them. */
   void noteIntentLock(long tableId, boolean isNewLock) {
     if (attempt.dependsOnLockHolders || isNewLock) {
-      noteRowLock(LockOwner.getTableKey(tableId));
-    }
-  }
-
-  void dependOnEarlierCommits() {
-    if (snapshot != null) {
-      snapshot.dependOn(coordinator.history.getLast());
+      replies.noteLock(LockOwner.getTableKey(tableId));
     }
   }
 
@@ -392,18 +330,6 @@ final class StatementRunner {
     control.requireBlocking();
     checkNotStale();
     attempt.state = State.FINAL;
-  }
-
-  @Nullable CompletableFuture<?> getReplyBarrier() {
-    if (snapshot == null) {
-      return null;
-    }
-    if (confirmation == null) {
-      confirmation = coordinator.log.confirmTerm();
-    }
-    Commit dependency = snapshot.getDependency();
-    return Coordinator.joinBarriers(
-        confirmation, dependency == null ? BaseTransaction.COMPLETED : dependency.durability);
   }
 
   <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
@@ -486,6 +412,7 @@ final class StatementRunner {
       snapshot.close();
       snapshot = null;
       frame = null;
+ replies.setDependency(null);
     }
   }
 }

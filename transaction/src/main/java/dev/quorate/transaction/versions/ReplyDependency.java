@@ -11,11 +11,11 @@ public final class ReplyDependency {
 
   private @Nullable Commit dependency;
 
-  @Nullable Commit getCommit() {
+  public @Nullable Commit getCommit() {
     return dependency;
   }
 
-  void dependOn(Commit commit) {
+  public void dependOn(Commit commit) {
     if (dependency == null || commit.sequence > dependency.sequence) {
       dependency = commit;
     }

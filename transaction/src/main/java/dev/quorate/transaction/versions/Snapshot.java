@@ -141,10 +141,6 @@ public final class Snapshot {
         && history.isCompleteAfter(position);
   }
 
-  public @Nullable Commit getDependency() {
-    return replies.getCommit();
-  }
-
   public void dependOn(Commit commit) {
     replies.dependOn(commit);
   }

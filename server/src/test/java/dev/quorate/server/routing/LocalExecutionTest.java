@@ -424,6 +424,8 @@ class LocalExecutionTest {
     execute(session, read + "; " + INCREMENT.replace("id = 1", "id = 2"));
     String lockedEntry = queryValue(session, insert.formatted("9"));
     cluster.failOverTo(TestCluster.FOLLOWER);
+    // Otherwise the transaction could miss a whole term, whose lock holders no successor knows.
+    cluster.getNode(nodeId).awaitViewRefresh();
     execute(session, INCREMENT);
     cluster.failOverTo(TestCluster.COORDINATOR);
     execute(session, "COMMIT");

@@ -83,6 +83,11 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
     listener.accept(newView);
   }
 
+  /** Waits until every event loop has handled the last {@link #setView}. */
+  public void awaitViewRefresh() {
+    eventLoops.forEach(eventLoop -> eventLoop.submit(() -> {}).syncUninterruptibly());
+  }
+
   /** Closes the channels that this node has opened, as a network fault would. */
   public void closeForwardingChannels() {
     outgoingChannels.close().syncUninterruptibly();

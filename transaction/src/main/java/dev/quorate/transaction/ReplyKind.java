@@ -1,6 +1,5 @@
 package dev.quorate.transaction;
 
-
 /** What a statement's reply can tell its client. It decides what the reply must wait for. */
 public enum ReplyKind {
   /** The client gets it at once. Errors and partial results are always of this kind. */

@@ -53,8 +53,7 @@ public interface StatementOperations {
   /**
    * Returns what must complete before any result or error of the statements so far leaves the
    * server, or null if nothing must. It fails with {@link TransactionException} if the results must
-   * be dropped. Some replies need less; see
-   * {@link #getReplyBarrier(ReplyKind)}.
+   * be dropped. Some replies need less; see {@link #getReplyBarrier(ReplyKind)}.
    */
   @Nullable CompletableFuture<?> getReplyBarrier();
 

@@ -25,6 +25,12 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   void reserveMemory(long sizeBytes);
 
   /**
+   * Declares that the running statement has an effect besides its key writes, such as a deferred
+   * check, so that a replay must execute it instead of repeating its accesses.
+   */
+  default void invalidateAccessLog() {}
+
+  /**
    * Returns how much of the size limit the transaction's locks and writes take, from 0 to about 1.
    * Unless it is small, those of all others count too, since they share one budget.
    */

@@ -104,16 +104,12 @@ final class ExecuteAttempt extends ResultEncoder {
     session.setEffectListener(this::announceEffect);
     try {
       Reply reply = execute(engine, session);
-      if (transaction instanceof CoordinatedTransaction coordinated) {
-        volatileValues.addMarker(VolatileValues.ABSENT_KEY_MARKER, coordinated.getAbsentKeyStamp());
-      }
-      volatileValues.addMarker(VolatileValues.ABSENT_KEY_LSN_MARKER, transaction.getAbsentKeyLsn());
       long[] recording = volatileValues.getRecording();
       return recording == null
               || transaction.isReadOnly()
               || !isReplayable(statement.getSyntaxTree())
           ? reply
-          : reply.withDetail(new Reply.Recording(recording));
+          : reply.withDetail(new Reply.Recording(recording, summarizeLocks(volatileValues)));
     } finally {
       volatileValues.endAttempt();
       session.setEffectListener(null);
@@ -126,6 +122,15 @@ final class ExecuteAttempt extends ResultEncoder {
       running.announceStart();
     }
     isEffectAnnounced = true;
+  }
+
+  private LockSummary summarizeLocks(VolatileValues volatileValues) {
+    return new LockSummary(
+        volatileValues.hasViewLock(),
+        transaction instanceof CoordinatedTransaction coordinated
+            ? coordinated.getAbsentKeyStamp()
+            : 0,
+        transaction.getAbsentKeyLsn());
   }
 
   /** Returns whether a replay that gives the same reply has the effects that the client expects. */

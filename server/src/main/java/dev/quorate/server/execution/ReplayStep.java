@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * again.
  *
  * @param volatileValues see {@link VolatileValues}
+ * @param portalSnapshot null unless a node of cluster version 3 starts a bound portal late
  * @param accessLog see {@link CoordinatedTransaction#repeatAccesses}
  * @param expectedReply the reply of an earlier execution, if there was one
  * @param writesRows whether a local execution wrote anything, or another could with the same reply
@@ -24,10 +25,21 @@ public record ReplayStep(
     SessionSettings settings,
     long statementTimestamp,
     long[] volatileValues,
+    LockSummary locks,
+    @Nullable PortalSnapshot portalSnapshot,
     byte @Nullable [] accessLog,
     @Nullable ReplyDigest expectedReply,
     boolean writesRows,
     boolean hasProvisionalValues) {
+
+  /**
+   * What a query reads in place of its transaction's present state.
+   *
+   * @param savepoint if not null, it misses the writes since then. That is 0 or a negative handle
+   *     of {@link Request.RollbackToSavepoint}.
+   * @param keepsSnapshot whether it keeps the snapshot of the previous statement
+   */
+  public record PortalSnapshot(@Nullable Integer savepoint, boolean keepsSnapshot) {}
 
   /** Returns a step for a request that has not run, in the present state of {@code session}. */
   public static ReplayStep of(Request request, SessionState session) {
@@ -36,32 +48,26 @@ public record ReplayStep(
         session.getSessionSettings(),
         session.getStatementTimestamp(),
         VolatileValues.NONE,
+        LockSummary.NONE,
+        null,
         null,
         null,
         false,
         false);
   }
 
-  public ReplayStep withValues(long[] values, boolean areProvisional) {
+  public ReplayStep withValues(long[] values, LockSummary newLocks, boolean areProvisional) {
     return new ReplayStep(
         request,
         settings,
         statementTimestamp,
         values,
+        newLocks,
+        portalSnapshot,
         null,
         null,
         false,
         areProvisional && VolatileValues.hasOrderedValue(values));
-  }
-
-  boolean keepsSnapshot() {
-    return VolatileValues.findMarker(volatileValues, VolatileValues.KEPT_SNAPSHOT_MARKER) != 0;
-  }
-
-  /** Returns the savepoint as of which a session of cluster version 3 reads its own writes. */
-  @Nullable Integer findSavepoint() {
-    long marker = VolatileValues.findMarker(volatileValues, VolatileValues.SAVEPOINT_MARKER);
-    return marker == 0 ? null : (int) (marker + 1);
   }
 
   /** Returns this step after an execution that gave {@code reply}. */
@@ -72,6 +78,8 @@ public record ReplayStep(
         settings,
         statementTimestamp,
         volatileValues,
+        locks,
+        portalSnapshot,
         newAccessLog,
         reply,
         wroteRows,
@@ -86,6 +94,8 @@ public record ReplayStep(
             settings,
             statementTimestamp,
             volatileValues,
+            locks,
+            portalSnapshot,
             null,
             expectedReply,
             writesRows,
@@ -97,7 +107,7 @@ public record ReplayStep(
   public boolean mayLockStoredRows() {
     SqlStatement statement = request.findStatement();
     return (statement != null && statement.getSyntacticEffects().contains(Effect.LOCKS_STORED_ROWS))
-        || VolatileValues.findMarker(volatileValues, VolatileValues.VIEW_LOCK_MARKER) != 0;
+        || locks.locksThroughView();
   }
 
   /** See {@link VolatileValues#hasOrderedValue}. */

@@ -156,7 +156,7 @@ final class Replayer {
     // The session's node does not know the values that replaced the recorded ones of answered
     // steps.
     boolean isReplayable = !hasNewValues;
-    if (step.keepsSnapshot()) {
+    if (step.portalSnapshot() != null && step.portalSnapshot().keepsSnapshot()) {
       transaction.keepSnapshot();
     }
     return runStatement(step, execute, false)
@@ -206,15 +206,14 @@ final class Replayer {
                   throw Reply.MISMATCH_ERROR;
                 }
                 statement.markRepeated();
-return REPEATED;
+                return REPEATED;
               }
               if (isAnswered) {
                 statement.forbidStreaming(Reply.MISMATCH_ERROR);
-                transaction.watchAbsentKeys(
-                    VolatileValues.findMarker(
-                        step.volatileValues(), VolatileValues.ABSENT_KEY_LSN_MARKER));
+                transaction.watchAbsentKeys(step.locks().absentKeyLsn());
               }
-              Integer savepoint = step.findSavepoint();
+              Integer savepoint =
+                  step.portalSnapshot() == null ? null : step.portalSnapshot().savepoint();
               if (savepoint != null) {
                 transaction.hideWritesSince(backend.resolveSavepoint(savepoint));
               }
@@ -251,7 +250,7 @@ return REPEATED;
    */
   private void compareExecutions(ReplayStep step, Reply reply, boolean isAnswered) {
     boolean hasSameDrawCount = false;
-    if (reply.detail() instanceof Reply.Recording(long[] values)) {
+    if (reply.detail() instanceof Reply.Recording(long[] values, _)) {
       long[] earlierIds = listVisibleSequenceIds(step.volatileValues());
       long[] ids = listVisibleSequenceIds(values);
       hasSameDrawCount = ids.length == earlierIds.length;
@@ -273,8 +272,7 @@ return REPEATED;
     long stamp = transaction.getAbsentKeyStamp();
     return (stamp == 0 || step.writesRows() || step.accessLog() != null)
         ? transaction.hasAbsentKeyRace()
-        : stamp
-            != VolatileValues.findMarker(step.volatileValues(), VolatileValues.ABSENT_KEY_MARKER);
+        : stamp != step.locks().absentKeyStamp();
   }
 
   /** Omits row IDs, whose sequence has the OID of their table. */

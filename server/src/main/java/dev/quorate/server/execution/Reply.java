@@ -87,7 +87,7 @@ public record Reply(
   }
 
   /** The statement can be replayed with {@code volatileValues}. */
-  public record Recording(long[] volatileValues) implements Detail {}
+  public record Recording(long[] volatileValues, LockSummary locks) implements Detail {}
 
   /**
    * Every step of a replay had its expected reply.

@@ -1,10 +1,10 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.transaction.ReplyKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.transaction.MemoryConsumer;
+import dev.quorate.transaction.ReplyKind;
 import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -221,7 +221,8 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   }
 
   /** Declares that a successful reply of the running attempt is that of a durable snapshot. */
- void markRepeated() { replyKind = commitFollows ? ReplyKind.WITHHELD : ReplyKind.REPEATED;
+  void markRepeated() {
+    replyKind = commitFollows ? ReplyKind.WITHHELD : ReplyKind.REPEATED;
   }
 
   /** Makes the running attempt fail with {@code error} instead of sending intermediate replies. */

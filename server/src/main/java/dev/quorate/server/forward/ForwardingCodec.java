@@ -8,6 +8,7 @@ import dev.quorate.pgwire.Formats;
 import dev.quorate.pgwire.FrontendDecoder;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.Errors;
+import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.PortalCall;
@@ -105,7 +106,8 @@ final class ForwardingCodec {
       case null -> output.writeByte(NO_DETAIL);
       case Reply.Analysis analysis ->
           writeDescription(output.writeByte(DESCRIPTION), analysis.description());
-      case Reply.Recording(long[] values) -> writeLongs(output.writeByte(RECORDING), values);
+      case Reply.Recording(long[] values, LockSummary locks) ->
+          RecordingCodec.write(output.writeByte(RECORDING), values, locks);
       case Reply.Confirmation(boolean hasOtherWrites) ->
           output.writeByte(CONFIRMATION).writeBoolean(hasOtherWrites);
       case Reply.Mismatch(int stepIndex) -> output.writeByte(MISMATCH).writeInt(stepIndex);
@@ -138,7 +140,7 @@ final class ForwardingCodec {
     return switch (type) {
       case NO_DETAIL -> null;
       case DESCRIPTION -> readAnalysis(input, traits, resolvedSql);
-      case RECORDING -> new Reply.Recording(readLongs(input));
+      case RECORDING -> RecordingCodec.read(input).recording();
       case CONFIRMATION -> new Reply.Confirmation(input.readBoolean());
       case MISMATCH -> new Reply.Mismatch(input.readInt());
       case DRAWN_VALUES -> new Reply.DrawnValues(readLongs(input));

@@ -3,6 +3,7 @@ package dev.quorate.server.forward;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.SequenceRange;
 import io.netty.buffer.ByteBuf;
@@ -93,7 +94,8 @@ final class ReplayCodec {
     if (hasOwnSettings) {
       StateSynchronizer.writeSettings(output, step.settings());
     }
-    ForwardingCodec.writeLongs(output.writeLong(step.statementTimestamp()), step.volatileValues());
+    RecordingCodec.write(
+        output.writeLong(step.statementTimestamp()), step.volatileValues(), step.locks());
     if (accessLog != null) {
       ForwardingCodec.writeBytes(output, accessLog);
     }
@@ -105,13 +107,20 @@ final class ReplayCodec {
 
   private static ReplayStep readStep(ByteBuf input, StateSynchronizer state) {
     int flags = input.readByte();
-    return new ReplayStep(
-        ForwardingCodec.readRequest(input, state),
+    Request request = ForwardingCodec.readRequest(input, state);
+    SessionSettings settings =
         (flags & HAS_OWN_SETTINGS) != 0
             ? state.readSettings(input)
-            : state.getState().getSessionSettings(),
-        input.readLong(),
-        ForwardingCodec.readLongs(input),
+            : state.getState().getSessionSettings();
+    long statementTimestamp = input.readLong();
+    RecordingCodec.Fields fields = RecordingCodec.read(input);
+    return new ReplayStep(
+        request,
+        settings,
+        statementTimestamp,
+        fields.recording().volatileValues(),
+        fields.recording().locks(),
+        fields.portalSnapshot(),
         (flags & HAS_ACCESS_LOG) != 0 ? ForwardingCodec.readBytes(input) : null,
         (flags & HAS_EXPECTED_REPLY) != 0
             ? new ReplyDigest(ForwardingCodec.readString(input), ForwardingCodec.readBytes(input))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.ReplyDigest;
@@ -284,7 +285,8 @@ final class LocalExecution {
           }
           // The coordinator's execution leaves its own deferred checks.
           session.rollBackTo(checkpoint);
-          if (!needsValues && reply.detail() instanceof Reply.Recording(long[] values)) {
+          if (!needsValues
+              && reply.detail() instanceof Reply.Recording(long[] values, LockSummary locks)) {
             // With other rows it may write and still give this reply, so it counts as a write.
             boolean writesRows =
                 effects.writesRows()
@@ -292,7 +294,7 @@ final class LocalExecution {
                         .getSyntacticEffects()
                         .contains(Effect.WRITES_UNCOUNTED_ROWS);
             ReplayStep executed =
-                addValues(step, values, effects)
+                addValues(step, values, locks, effects)
                     .withResult(ReplyDigest.of(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(
@@ -346,7 +348,11 @@ final class LocalExecution {
                   VolatileValues.getSource(demand.sequenceId(), transaction),
                   Arrays.copyOf(drawn, demand.count()));
           return fetchValues(
-              request, addValues(step, values, effects), effects, demandIndex + 1, fetchCount);
+              request,
+              addValues(step, values, LockSummary.NONE, effects),
+              effects,
+              demandIndex + 1,
+              fetchCount);
         });
   }
 
@@ -407,11 +413,12 @@ final class LocalExecution {
         && !effects.contains(Effect.REVEALS_INSERT_CONFLICT);
   }
 
-  private ReplayStep addValues(ReplayStep step, long[] values, StatementEffects effects) {
-    return values.length == 0
+  private ReplayStep addValues(
+      ReplayStep step, long[] values, LockSummary locks, StatementEffects effects) {
+    return values.length == 0 && locks.equals(LockSummary.NONE)
         ? step
         : step.withValues(
-            values, effects.locksStoredRow() || link.getRecord().hasDeferredRowLocks());
+            values, locks, effects.locksStoredRow() || link.getRecord().hasDeferredRowLocks());
   }
 
   private Result handOver(ReplayStep step) {

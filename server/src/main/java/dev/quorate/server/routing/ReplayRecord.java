@@ -1,5 +1,6 @@
 package dev.quorate.server.routing;
 
+import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Request;
 import dev.quorate.sql.SqlStatement;
@@ -95,7 +96,8 @@ final class ReplayRecord {
     return statement != null
         && statement.getKind() == StatementKind.READ
         && statement.isQueryWithoutWrites()
-        // A view that locks rows or draws from a sequence leaves a value.
+        // A view can lock rows or draw from a sequence.
+        && step.locks().equals(LockSummary.NONE)
         && step.volatileValues().length == 0
         // With this flag, only the commit confirms the reply.
         && !step.request().hasFlag(Request.Execute.COMMIT_FOLLOWS);

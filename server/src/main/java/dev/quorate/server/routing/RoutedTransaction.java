@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
@@ -705,11 +706,12 @@ public final class RoutedTransaction {
       return reply;
     }
     // An autocommit statement is run again instead, since its client has seen nothing.
-    if (reply.detail() instanceof Reply.Recording(long[] values)
+    if (reply.detail() instanceof Reply.Recording(long[] values, LockSummary locks)
         && request instanceof Request.Execute
         && (session.isInTransactionBlock() || !request.hasFlag(Request.Execute.COMMIT_FOLLOWS))) {
       link.getRecord()
-          .addSent(step.withValues(values, false).withResult(ReplyDigest.of(reply), null, false));
+          .addSent(
+              step.withValues(values, locks, false).withResult(ReplyDigest.of(reply), null, false));
     } else {
       link.getRecord().forbidReplay();
     }

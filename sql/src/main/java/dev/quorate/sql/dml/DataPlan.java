@@ -15,7 +15,6 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.runtime.StatementPlan;
-import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.TransactionException;
 import java.util.List;
@@ -104,7 +103,7 @@ public final class DataPlan implements StatementPlan {
       if (context.getTransaction() instanceof LocalTransaction) {
         throw TransactionException.createNeedsCoordinator();
       }
-      context.getSession().getVolatileValues().addMarker(VolatileValues.VIEW_LOCK_MARKER, 1);
+      context.getSession().getVolatileValues().recordViewLock();
     }
   }
 

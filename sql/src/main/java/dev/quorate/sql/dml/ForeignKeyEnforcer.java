@@ -217,6 +217,7 @@ final class ForeignKeyEnforcer {
 
   private void runOrDeferChecks(ExecutionContext context, List<PendingCheck> checks) {
     if (DeferredChecks.tryDefer(context.getSession(), mapping.child, mapping.constraint, checks)) {
+      context.getTransaction().invalidateAccessLog();
       context
           .getTransaction()
           .reserveMemory(checks.stream().mapToLong(DeferredChecks::estimateBytes).sum());

@@ -178,6 +178,7 @@ public final class IndexWriter {
 
   /** Throws 23505 if {@code row} has a duplicate, or queues the check of a deferred constraint. */
   public void checkOrDeferDuplicate(ExecutionContext context, Object[] row) {
+    context.getTransaction().invalidateAccessLog();
     context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(row));
     checkOrDeferDuplicates(context, List.<Object[]>of(row));
   }
@@ -306,6 +307,7 @@ public final class IndexWriter {
     }
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {
+      transaction.invalidateAccessLog();
       transaction.reserveMemory(DeferredChecks.estimateBytes(row));
       context.getAfterEvents().addFinalAction(duplicateCheck, row);
     }

@@ -15,25 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An array of values holds pairs of source and value, in the order of use. A source is a
  * sequence's ID with its rewind count in the upper 32 bits, or negative for a {@link
- * VolatileSource} or a marker of the statement's locks.
+ * VolatileSource}.
  */
 public final class VolatileValues {
   public static final long[] NONE = {};
-
-  /** Marks a statement that locks rows through a view. */
-  public static final long VIEW_LOCK_MARKER = Long.MIN_VALUE;
-
-  /** Marks the result of {@code CoordinatedTransaction.getAbsentKeyStamp}. */
-  public static final long ABSENT_KEY_MARKER = Long.MIN_VALUE + 1;
-
-  /** Marks the result of {@code Transaction.getAbsentKeyLsn}. Earlier releases ignore it. */
-  public static final long ABSENT_KEY_LSN_MARKER = Long.MIN_VALUE + 2;
-
-  /** Marks the savepoint as of which a query reads its transaction's writes; likewise ignored. */
-  public static final long SAVEPOINT_MARKER = Long.MIN_VALUE + 3;
-
-  /** Marks a query that keeps the snapshot of the previous statement; likewise ignored. */
-  public static final long KEPT_SNAPSHOT_MARKER = Long.MIN_VALUE + 4;
 
   /** These fill the 256 KB of a replay record. */
   private static final int MAX_LENGTH = 32_768;
@@ -47,6 +32,7 @@ public final class VolatileValues {
   private int recordedLength;
   private boolean isReplayable;
   private boolean requiresReplay;
+  private boolean hasViewLock;
 
   /**
    * Starts an attempt at a statement.
@@ -61,6 +47,7 @@ public final class VolatileValues {
     recordedLength = 0;
     isReplayable = true;
     requiresReplay = isLocal;
+    hasViewLock = false;
   }
 
   /** Makes whatever runs before the next attempt, such as a deferred check, generate its values. */
@@ -110,21 +97,13 @@ public final class VolatileValues {
     return false;
   }
 
-  /** Returns the value of {@code marker} in {@code values}, or 0. */
-  public static long findMarker(long[] values, long marker) {
-    for (int index = 0; index < values.length; index += 2) {
-      if (values[index] == marker) {
-        return values[index + 1];
-      }
-    }
-    return 0;
+  /** Notes that the attempt locks rows through a view, so that its later values follow a lock. */
+  public void recordViewLock() {
+    hasViewLock = true;
   }
 
-  /** Records {@code value} for {@link #findMarker}, unless it is 0. */
-  public void addMarker(long marker, long value) {
-    if (isReplayable && value != 0) {
-      record(marker, value);
-    }
+  public boolean hasViewLock() {
+    return hasViewLock;
   }
 
   /** Returns the source of a sequence's values since its last rewind. */

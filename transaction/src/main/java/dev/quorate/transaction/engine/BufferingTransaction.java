@@ -231,9 +231,12 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     isLogComplete = false;
   }
 
-  /** The caller keeps a deferred check, which the coordinator must also have. */
+  /** The coordinator counts it when it executes the statement. */
   @Override
-  public void reserveMemory(long sizeBytes) {
+  public void reserveMemory(long sizeBytes) {}
+
+  @Override
+  public void invalidateAccessLog() {
     isLogComplete = false;
   }
 

@@ -35,7 +35,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
   final MemoryAccount memory;
   final LockOwner locks;
   final WriteSet writes;
- final ReplyBarrier replies;
+  final ReplyBarrier replies;
   private final Isolation isolation;
 
   KeyAccessTransaction(Coordinator coordinator, long id, Isolation isolation, LockGroup lockGroup) {
@@ -46,7 +46,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadW
     locks = new LockOwner(id, lockGroup, coordinator.rows, control, memory);
     locks.setBatchEndFinder(this::findBatchEnd);
     replies = new ReplyBarrier(coordinator);
- writes = new WriteSet(id, coordinator.log, memory);
+    writes = new WriteSet(id, coordinator.log, memory);
   }
 
   abstract StatementRunner getStatements();

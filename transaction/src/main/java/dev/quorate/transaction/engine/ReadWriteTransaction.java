@@ -1,6 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.ReplyKind;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
@@ -9,6 +8,7 @@ import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockContention;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.ReplyKind;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
@@ -105,7 +105,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     return replies.findWait(kind);
   }
 
-@Override
+  @Override
   public void recordConstraintScan(byte[] from, byte[] to) {
     if (!savepoints.isEmpty()) {
       statements.getSnapshot().recordLockedRange(new RangeRead(from, to, ColumnMasks.ALL, null));
@@ -184,8 +184,6 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     statements.attempt.dependsOnLockHolders = true;
   }
 
-  
-
   @Override
   public void requestRerun() {
     statements.getMovingSnapshot().markStale();
@@ -231,7 +229,8 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   @Override
   public void expectCommit() {
-    replies.expectCommit(); locks.expectCommit();
+    replies.expectCommit();
+    locks.expectCommit();
   }
 
   @Override

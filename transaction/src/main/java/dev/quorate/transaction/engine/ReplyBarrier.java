@@ -1,18 +1,18 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.ReplyKind;
-import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ColumnMasks;
-import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.CoordinatedTransaction;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
+import dev.quorate.transaction.ReplyKind;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.ReplyDependency;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a reply of a read-write transaction may leave the server. Commits release their locks
- * before they are durable, and the coordinator may have been deposed, so a reply waits for:
+ * Decides when a reply of a read-write transaction may leave the server. Commits release their
+ * locks before they are durable, and the coordinator may have been deposed, so a reply waits for:
  *
  * <ul>
  *   <li>a quorum round that shows that no later term had begun when its snapshot was taken;
@@ -131,7 +131,9 @@ final class ReplyBarrier {
     boolean hasPendingLockHolder = lastLockHolder != null && !lastLockHolder.isDurable();
     if (kind == ReplyKind.WITHHELD || (kind == ReplyKind.REPEATED && !hasPendingLockHolder)) {
       // The session keeps its sequence values, for currval and replays, whatever the outcome.
-      return lastReservation == null ? null : Coordinator.joinBarriers(lastReservation.durability, BaseTransaction.COMPLETED);
+      return lastReservation == null
+          ? null
+          : Coordinator.joinBarriers(lastReservation.durability, BaseTransaction.COMPLETED);
     }
     if (dependency == null) {
       return null;
@@ -140,7 +142,8 @@ final class ReplyBarrier {
       confirmation = coordinator.log.confirmTerm();
     }
     Commit commit = dependency.getCommit();
-    return Coordinator.joinBarriers(confirmation, commit == null ? BaseTransaction.COMPLETED : commit.durability);
+    return Coordinator.joinBarriers(
+        confirmation, commit == null ? BaseTransaction.COMPLETED : commit.durability);
   }
 
   /**

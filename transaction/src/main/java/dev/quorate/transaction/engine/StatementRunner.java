@@ -1,6 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.HeapMonitor;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
@@ -12,7 +11,6 @@ import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.engine.StatementAttempt.State;
 import dev.quorate.transaction.locks.LockOwner;
 import dev.quorate.transaction.sequences.SequenceDraws;
-import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.Version;
@@ -52,7 +50,7 @@ final class StatementRunner {
   private final StatementControl control;
   private final WriteLogger logger;
   private final LockOwner locks;
- private final ReplyBarrier replies;
+  private final ReplyBarrier replies;
 
   /** That of the outermost frame. Null before the first statement and after the end. */
   private @Nullable Snapshot snapshot;
@@ -74,7 +72,6 @@ final class StatementRunner {
   private @Nullable Object rerunInput;
 
   private boolean isAdmitted;
-  
 
   StatementRunner(
       Coordinator coordinator,
@@ -90,7 +87,7 @@ final class StatementRunner {
     control = transaction.control;
     logger = new WriteLogger(transaction);
     locks = transaction.locks;
- replies = transaction.replies;
+    replies = transaction.replies;
   }
 
   <T extends @Nullable Object> T runStatement(Supplier<T> body) {
@@ -110,8 +107,10 @@ final class StatementRunner {
         if (!replies.expectsCommit() || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
           logger.logWrites();
         }
-        if (writes.size() > statementStart) { replies.noteSuccessfulWrite(); }
-endStatement();
+        if (writes.size() > statementStart) {
+          replies.noteSuccessfulWrite();
+        }
+        endStatement();
         return result;
       } catch (RuntimeException | StackOverflowError e) {
         cursors.closeFrom(firstCursor);
@@ -191,7 +190,7 @@ endStatement();
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
       frame = new StatementFrame(snapshot, snapshot, 0);
       replies.setDependency(snapshot.replies);
- snapshot.startAttempt(false, false);
+      snapshot.startAttempt(false, false);
     }
     getFrame().firstWriteIndex = writes.size();
     if (statementCount % HEAP_CHECK_INTERVAL_STATEMENTS == HEAP_CHECK_INTERVAL_STATEMENTS - 1
@@ -203,7 +202,7 @@ endStatement();
 
     awaitCleanup(snapshot);
     replies.startAttempt(isolation);
-writes.expose();
+    writes.expose();
   }
 
   /** Makes a long statement wait until earlier large commits have released their memory. */
@@ -412,7 +411,7 @@ writes.expose();
       snapshot.close();
       snapshot = null;
       frame = null;
- replies.setDependency(null);
+      replies.setDependency(null);
     }
   }
 }

@@ -1,0 +1,81 @@
+package dev.quorate.server.forward;
+
+import dev.quorate.server.execution.LockSummary;
+import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.sql.runtime.VolatileValues;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a statement's {@link VolatileValues} and its other replay data as one array of pairs. A
+ * field is a pair of its tag, which no source equals, and its value. It is omitted if that is 0.
+ */
+final class RecordingCodec {
+  record Fields(Reply.Recording recording, ReplayStep.@Nullable PortalSnapshot portalSnapshot) {}
+
+  private static final long VIEW_LOCK_TAG = Long.MIN_VALUE;
+  private static final long ABSENT_KEY_STAMP_TAG = Long.MIN_VALUE + 1;
+  private static final long ABSENT_KEY_LSN_TAG = Long.MIN_VALUE + 2;
+
+  /** The value is the savepoint less 1. */
+  private static final long SAVEPOINT_TAG = Long.MIN_VALUE + 3;
+
+  private static final long KEPT_SNAPSHOT_TAG = Long.MIN_VALUE + 4;
+
+  private RecordingCodec() {}
+
+  static void write(ByteBuf output, long[] values, LockSummary locks) {
+    int countIndex = output.writerIndex();
+    ForwardingCodec.writeLongs(output, values);
+    writeField(output, VIEW_LOCK_TAG, locks.locksThroughView() ? 1 : 0);
+    writeField(output, ABSENT_KEY_STAMP_TAG, locks.absentKeyStamp());
+    writeField(output, ABSENT_KEY_LSN_TAG, locks.absentKeyLsn());
+    output.setInt(countIndex, (output.writerIndex() - countIndex - Integer.BYTES) / Long.BYTES);
+  }
+
+  static Fields read(ByteBuf input) {
+    long[] pairs = ForwardingCodec.readLongs(input);
+    LockSummary locks =
+        new LockSummary(
+            findField(pairs, VIEW_LOCK_TAG) != 0,
+            findField(pairs, ABSENT_KEY_STAMP_TAG),
+            findField(pairs, ABSENT_KEY_LSN_TAG));
+    long savepoint = findField(pairs, SAVEPOINT_TAG);
+    boolean keepsSnapshot = findField(pairs, KEPT_SNAPSHOT_TAG) != 0;
+    return new Fields(
+        new Reply.Recording(removeFields(pairs), locks),
+        savepoint == 0 && !keepsSnapshot
+            ? null
+            : new ReplayStep.PortalSnapshot(
+                savepoint == 0 ? null : (int) (savepoint + 1), keepsSnapshot));
+  }
+
+  private static void writeField(ByteBuf output, long tag, long value) {
+    if (value != 0) {
+      output.writeLong(tag).writeLong(value);
+    }
+  }
+
+  private static long findField(long[] pairs, long tag) {
+    for (int index = 0; index < pairs.length; index += 2) {
+      if (pairs[index] == tag) {
+        return pairs[index + 1];
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the volatile values of {@code pairs}, which it overwrites. */
+  private static long[] removeFields(long[] pairs) {
+    int length = 0;
+    for (int index = 0; index < pairs.length; index += 2) {
+      if (pairs[index] > KEPT_SNAPSHOT_TAG) {
+        pairs[length++] = pairs[index];
+        pairs[length++] = pairs[index + 1];
+      }
+    }
+    return length == 0 ? VolatileValues.NONE : Arrays.copyOf(pairs, length);
+  }
+}

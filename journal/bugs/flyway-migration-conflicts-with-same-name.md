@@ -20,3 +20,5 @@ query without the join, and a read of other columns such as `relacl` keep their 
 
 **Test.** `CatalogReadTest.lookupByQualifiedNameDependsOnlyOnThatRelation` and `unrelatedChangeDoesNotFailTheCommit`.
 `CatalogReadIdTest` covers mixed clusters.
+
+**Later.** Since [cluster version 4](../cluster-version-4.md) every member marks the IDs of rows, so that branch and its test are deleted.

@@ -1,6 +1,6 @@
 # Definitions and rows of 0.1.0 can keep a wrong value after an upgrade
 
-Status: open
+Status: fixed
 
 **Found by** a developer (a model), as KB8.
 
@@ -17,4 +17,4 @@ would drop it.
 
 **Cost.** None.
 
-**Test.** `LiteralMigrationTest.literalKeepsTheTimeZoneOfItsAuthor` is expected to fail.
+**Later.** Since [cluster version 4](../cluster-version-4.md) such a literal is read in each session's zone, as in 0.1.0; one that an earlier upgrade resolved stays UTC. The rest also keeps 0.1.0's behavior. Test: `LiteralMigrationTest`.

@@ -16,5 +16,6 @@ NULL` now get 0A000 there while the coordinator is of that release.
 
 **Cost.** In that state every `REVOKE` of a privilege is refused, since only the coordinator can tell who the owner is.
 
-**Test.** `OlderCoordinatorTest.refusesTheStatementsThatTheFirstReleaseAcceptsWithoutEffect`.
-`IdempotencyKeysTest.keyFromBeforeTheUpgradeIsHiddenFromOtherRoles` is expected to fail.
+**Later.** Since [cluster version 4](../cluster-version-4.md) that release cannot share a cluster with a later one, so the refusal is deleted.
+
+**Test.** `IdempotencyKeysTest.keyFromBeforeTheUpgradeCountsForEveryRole`.

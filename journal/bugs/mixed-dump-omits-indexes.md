@@ -1,6 +1,6 @@
 # In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `mixed_dump_omits_indexes.py`.
 
@@ -12,4 +12,4 @@ Status: open
 
 **Cost.** Not measured.
 
-**Test.** `MixedClusterIndexTest.firstReleaseDumpsAnIndexWhoseEntriesCanDiffer`, expected to fail.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

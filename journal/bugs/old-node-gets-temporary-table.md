@@ -16,4 +16,4 @@ of statement.
 
 **Cost.** The builds before cluster version 2 get the refusal too, although they have temporary tables. A session that already has some keeps them.
 
-**Test.** `OlderCoordinatorTest.sessionOfTheFirstReleaseGetsNoTemporaryTable`.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

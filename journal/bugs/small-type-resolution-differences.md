@@ -30,7 +30,4 @@ That is a known issue: refusing the view would stop the dumps of earlier release
 
 **Cost.** A view still gives the left value. A new query that selects such a merged column and groups by the left one gets 42803, as in PostgreSQL.
 
-**Test.** `ScriptTest` with `type-resolution.sql`, and `MigrationTest.viewThatGroupsByTheLeftColumnOfUsingCanBeRestored` and
-`checkOfATimeInASkippedHourKeepsItsReleasedResult`.
-`KnownDifferencesTest.viewMergesToTheColumnWithoutACast`, `viewCannotGroupByTheUsingColumnWithACast`, `timeInASkippedHourHasTheEarlierOffset` and
-`nullEqualsNoElementOfNestedEmptyArrays` are expected to fail.
+**Later.** [Cluster version 4](../cluster-version-4.md) corrects the remaining forms. Tests: `type-resolution.sql`, `Version4MigrationTest`.

@@ -1,6 +1,6 @@
 # A stored regproc names another function after an upgrade
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), as a lead without a script.
 
@@ -12,4 +12,4 @@ Status: open
 **Fix.** None. Released builds have used different numberings, and a row does not record which one wrote it, so no fixed numbering or migration
 is right for all existing data. The changelog says to change such columns to `text` before the upgrade.
 
-**Test.** `KnownDifferencesTest.functionHasAFixedOid` is expected to fail. Its result was checked on PostgreSQL 15.
+**Later.** [Cluster version 4](../cluster-version-4.md) fixes the OIDs, translates older values and prints argument types. Tests: `FunctionOidMigrationTest`, `ClusterVersionTest`.

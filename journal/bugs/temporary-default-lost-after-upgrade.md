@@ -18,4 +18,4 @@ exists. Otherwise the `INSERT` gets 42P01 until the name exists again. The first
 
 **Cost.** A table from version 2 gets 42P01 after `DROP ... CASCADE` too.
 
-**Test.** `TemporaryUpgradeTest`.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

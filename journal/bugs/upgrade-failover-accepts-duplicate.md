@@ -1,6 +1,6 @@
 # In a rolling upgrade, older nodes trust index entries that a newer coordinator computed
 
-Status: open
+Status: fixed
 
 **Found by** a developer (a model), as KB7, and an independent tester (a model), with `upgrade_failover_accepts_duplicate.py`.
 
@@ -22,4 +22,4 @@ migration reports such duplicates afterwards.
 **Cost.** Older nodes lose those indexes until they are upgraded. In return, a portable index stays in use throughout an upgrade
 from version 2. Not measured.
 
-**Test.** `MixedClusterIndexTest`; its `firstReleaseStopsUsingAUniqueIndexWhoseEntriesCanDiffer` is expected to fail.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

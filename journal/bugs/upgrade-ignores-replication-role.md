@@ -14,4 +14,4 @@ read it.
 
 **Cost.** As there.
 
-**Test.** `OlderCoordinatorTest.refusesAWriteWhoseSessionStateWouldBeIgnored`.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

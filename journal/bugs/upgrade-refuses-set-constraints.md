@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** At that version it fixes the transaction's snapshot, as it did in the earlier releases.
 
-**Test.** `OlderCoordinatorTest.firstReleaseExecutesSetConstraintsItself`.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

@@ -17,4 +17,4 @@ it covers one kind of state, and refuses it under an upgraded coordinator too.
 announce the same version, so they get the refusal although they have temporary tables. Under any older coordinator each forwarded
 statement copies its settings; not measured.
 
-**Test.** `OlderCoordinatorTest.refusesAWriteWhoseSessionStateWouldBeIgnored`.
+**Later.** Since [cluster version 4](../cluster-version-4.md), these releases cannot share a cluster with a later one, so the code and the tests for that are deleted.

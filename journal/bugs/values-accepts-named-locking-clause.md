@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `stored-definitions.sql` in `ScriptTest`. `KnownDifferencesTest.valuesRefusesALockingClause`, without `OF`, is expected to fail.
+**Later.** [Cluster version 4](../cluster-version-4.md) refuses the clause without `OF` too. Tests: `stored-definitions.sql`, `Version4MigrationTest`.

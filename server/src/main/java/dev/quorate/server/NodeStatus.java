@@ -110,9 +110,10 @@ public record NodeStatus(
     public boolean supportsClusterVersion(int number) {
       return supportedClusterVersion != null && supportedClusterVersion >= number;
     }
+  }
 
-    public boolean supportsNewestVersion() {
-      return supportsClusterVersion(ClusterVersion.NEWEST.getNumber());
-    }
+  /** Returns whether this release can work with the cluster version that the node has applied. */
+  public boolean hasServedClusterVersion() {
+    return clusterVersion != null && clusterVersion >= ClusterVersion.OLDEST_SERVED.getNumber();
   }
 }

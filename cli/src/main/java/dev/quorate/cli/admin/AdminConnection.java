@@ -69,24 +69,18 @@ class AdminConnection implements AutoCloseable {
 
   /** Returns the status of the node that this session is on. */
   NodeStatus fetchStatus() throws SQLException, IOException {
-    return Json.parse((String) callFunction("quorate_status"), NodeStatus.class);
+    NodeStatus status = Json.parse((String) callFunction("quorate_status"), NodeStatus.class);
+    if (!status.hasServedClusterVersion()) {
+      throw new IOException(
+          "the cluster version of node %d is too old; use the quorate command of its release, or upgrade the cluster"
+              .formatted(status.nodeId()));
+    }
+    return status;
   }
 
-  /** Returns whether the cluster of that node has the functions for archives and backup ages. */
-  static boolean tracksBackups(NodeStatus status) {
-    return status.clusterVersion() != null && status.clusterVersion() >= 2;
-  }
-
-  /**
-   * Returns committed events from {@code fromLsn}; none if {@code source} has not applied that one.
-   */
-  List<LogEvent> readEvents(NodeStatus source, long fromLsn) throws SQLException {
-    boolean servesSlices = source.clusterVersion() != null && source.clusterVersion() >= 3;
-    ByteBuffer chunk =
-        ByteBuffer.wrap(
-            servesSlices
-                ? readLogSlices(fromLsn)
-                : (byte[]) callFunction("quorate_read_log", fromLsn));
+  /** Returns committed events from {@code fromLsn}; none if the node has not applied that one. */
+  List<LogEvent> readEvents(long fromLsn) throws SQLException {
+    ByteBuffer chunk = ByteBuffer.wrap(readLogSlices(fromLsn));
     List<LogEvent> events = new ArrayList<>();
     try {
       // A slice can end inside a later event, which the next call reads again.

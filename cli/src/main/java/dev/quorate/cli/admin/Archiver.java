@@ -140,9 +140,6 @@ final class Archiver implements Closeable {
   /** Checks that the node's cluster is the archive's, and has no other archive. */
   private ArchiveWriter openWriter(AdminConnection connection, NodeStatus status)
       throws IOException, SQLException {
-    if (!AdminConnection.tracksBackups(status)) {
-      throw new IOException("archiving needs cluster version 2; upgrade every member first");
-    }
     BackupStatus.ArchivePosition position = connection.fetchBackupStatus().archive();
     if (position != null && !position.archiveId().equals(ArchiveWriter.findArchiveId(directory))) {
       throw new IOException(
@@ -176,7 +173,7 @@ final class Archiver implements Closeable {
     IntervalTimer reportTimer = new IntervalTimer(REPORT_INTERVAL);
     IntervalTimer progressTimer = new IntervalTimer(PROGRESS_INTERVAL);
     while (true) {
-      List<LogEvent> events = connection.readEvents(source, nextLsn);
+      List<LogEvent> events = connection.readEvents(nextLsn);
       output.appendEvents(events);
       nextLsn += events.size();
       if (syncTimer.restartIfElapsed()) {
@@ -234,7 +231,7 @@ final class Archiver implements Closeable {
       if (archived.lsn() < Math.min(source.firstLsn(), manifest.lastLsn())) {
         continue;
       }
-      List<LogEvent> events = connection.readEvents(source, archived.lsn());
+      List<LogEvent> events = connection.readEvents(archived.lsn());
       if (events.isEmpty()) {
         throw new SQLException(
             "node " + source.nodeId() + " has not applied LSN " + archived.lsn());

@@ -51,10 +51,6 @@ public final class BackupCommand implements Callable<Integer> {
             "--base is a backup of cluster %s, not of cluster %s"
                 .formatted(base.manifest().clusterId(), status.clusterId()));
       }
-      if (base != null && status.clusterVersion() == null) {
-        throw new IOException(
-            "--base needs an upgraded node, and node " + status.nodeId() + " is not");
-      }
       System.out.printf(
           "Backing up node %d (%s) to %s%n", status.nodeId(), status.role(), directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
@@ -67,9 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
       output.markComplete();
     }
     System.out.println("The backup is complete and verified: " + backup.describeContents());
-    if (AdminConnection.tracksBackups(status)) {
-      recordBackup(backup, startedAt);
-    }
+    recordBackup(backup, startedAt);
     return 0;
   }
 

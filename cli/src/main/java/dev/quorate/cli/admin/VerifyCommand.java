@@ -1,7 +1,6 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.server.Json;
-import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.Verification;
 import dev.quorate.server.admin.Verification.ReplicaChecksum;
 import dev.quorate.server.archive.LogArchive;
@@ -78,11 +77,7 @@ public final class VerifyCommand implements Callable<Integer> {
   /** One node suffices, since the replicas have been compared. */
   private boolean verifyTables() throws SQLException, IOException, InterruptedException {
     ProgressPrinter progress = new ProgressPrinter();
-    try (AdminConnection connection = cluster.connect(VerifyCommand::isUpgraded)) {
-      if (!isUpgraded(connection.fetchStatus())) {
-        System.out.println("Indexes were not compared: that needs an upgraded node in --hosts.");
-        return false;
-      }
+    try (AdminConnection connection = cluster.connect()) {
       while (connection.callFunction("quorate_pending_migrations") instanceof Long count
           && count > 0) {
         progress.printProgress("waiting for the migration of " + count + " indexes and tables");
@@ -106,14 +101,6 @@ public final class VerifyCommand implements Callable<Integer> {
               : failedCount + " of " + tableOids.size() + " tables have PROBLEMS.");
       return failedCount == 0;
     }
-  }
-
-  /** An older node computes other index entries, and counts migrations that cannot start yet. */
-  private static boolean isUpgraded(NodeStatus status) {
-    return status.clusterVersion() != null
-        && status.members().stream()
-            .anyMatch(
-                member -> member.nodeId() == status.nodeId() && member.supportsNewestVersion());
   }
 
   private Verification compareReplicas() throws SQLException, IOException, InterruptedException {

@@ -1,33 +1,31 @@
 package dev.quorate.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.server.Json;
-import dev.quorate.server.NodeStatus;
 import dev.quorate.server.admin.Verification;
-import dev.quorate.sql.catalog.ClusterVersion;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * The host "old" stands for a node of 0.1.0, which cannot compare indexes, and "version2" for a
- * node that supports only cluster version 2.
- */
+/** A host's name is the JSON of its cluster version. */
 class VerifyCommandTest {
   @ParameterizedTest
-  @CsvSource({
-    "old new, stale index, 1",
-    "old new, '', 0",
-    "old, '', 1",
-    "version2 new, stale index, 1",
-    "version2 new, '', 0",
-    "version2, '', 1"
-  })
-  void succeedsOnlyIfAnUpgradedNodeComparedTheIndexes(
-      String hosts, String problems, int expectedExitCode) throws Exception {
+  @CsvSource({"3, stale index, 1", "3, '', 0", "4, stale index, 1", "4, '', 0"})
+  void succeedsOnlyIfTheIndexesAgree(String version, String problems, int expectedExitCode)
+      throws Exception {
+    assertThat(runVerify(version, problems)).isEqualTo(expectedExitCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"null", "2"})
+  void refusesAnOlderCluster(String version) {
+    assertThatThrownBy(() -> runVerify(version, "")).hasMessageContaining("is too old");
+  }
+
+  private static int runVerify(String version, String problems) throws Exception {
     VerifyCommand command = new VerifyCommand();
     command.cluster =
         new ClusterOptions() {
@@ -36,8 +34,8 @@ class VerifyCommandTest {
             return new FakeNode(host, problems);
           }
         };
-    command.cluster.hosts = List.of(hosts.split(" "));
-    assertThat(command.call()).isEqualTo(expectedExitCode);
+    command.cluster.hosts = List.of(version);
+    return command.call();
   }
 
   private static final class FakeNode extends AdminConnection {
@@ -51,28 +49,11 @@ class VerifyCommandTest {
     }
 
     @Override
-    NodeStatus fetchStatus() throws IOException {
-      String status =
-          """
-          {"node_id":%d, "cluster_version":1,
-           "members":[{"node_id":1, "supported_cluster_version":2},
-                      {"node_id":2, "supported_cluster_version":%d}]}
-          """
-              .formatted(host.equals("new") ? 2 : 1, ClusterVersion.NEWEST.getNumber());
-      return Json.parse(host.equals("old") ? "{}" : status, NodeStatus.class);
-    }
-
-    @Override
     Object callNullableFunction(String name, Object... arguments) {
       return switch (name) {
         case "quorate_verification_status" -> Json.format(new Verification(1, List.of()));
         case "quorate_verify_table" -> problems;
-        case "quorate_pending_migrations" -> {
-          assertThat(host)
-              .as("an older node's count stays above 0 in a mixed cluster")
-              .isEqualTo("new");
-          yield 0L;
-        }
+        case "quorate_status" -> "{\"cluster_version\":%s}".formatted(host);
         default -> 0L;
       };
     }

@@ -64,7 +64,7 @@ public record Reply(
    *
    * @param resolvedSql the result of {@link SqlEngine#resolveLiterals}
    * @param tableDigest that of {@link SqlEngine#digestTables} if there are such literals; 0 if
-   *     there are none, or an earlier release answered
+   *     there are none
    */
   public record Analysis(
       Description description, String resolvedSql, long tableDigest, boolean isPureQuery)

@@ -99,7 +99,7 @@ public sealed interface Request {
 
     /**
      * The statement keeps losing to concurrent writers, so a long one keeps them out of the tables
-     * that it changes. Earlier releases ignore it.
+     * that it changes.
      */
     public static final int EXCLUDE_WRITERS = 32;
 
@@ -110,10 +110,7 @@ public sealed interface Request {
      */
     public static final int PAUSE_AT_ROW_LIMIT = 64;
 
-    /**
-     * The rows are a cursor's; see {@link ResultEncoder#includeOtherFormat}. Earlier releases
-     * ignore it.
-     */
+    /** The rows are a cursor's; see {@link ResultEncoder#includeOtherFormat}. */
     public static final int BOTH_FORMATS = 128;
 
     public Execute(

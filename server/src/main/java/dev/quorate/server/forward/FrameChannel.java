@@ -38,7 +38,7 @@ abstract class FrameChannel extends ByteToMessageDecoder {
     REPLY,
     INTERRUPT,
     CLOSE_SESSION,
-    /** To the coordinator, from cluster version 2 on: a count of transaction IDs. */
+    /** To the coordinator: a count of transaction IDs. */
     RESERVE_IDS,
     /** From the coordinator: the first of the IDs, and their count. */
     RESERVED_IDS

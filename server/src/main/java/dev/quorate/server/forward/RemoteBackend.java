@@ -34,7 +34,7 @@ final class RemoteBackend implements Backend {
   /** A request's flag: a {@link CommitPrediction} follows. */
   static final int PREDICTS_COMMIT = 4;
 
-  /** A request's flag, from cluster version 2 on: the transaction's wait so far follows. */
+  /** A request's flag: the transaction's wait so far follows. */
   static final int HAS_WAITED = 8;
 
   private static final long MIN_REPORTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

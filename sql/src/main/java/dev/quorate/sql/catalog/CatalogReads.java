@@ -2,7 +2,6 @@ package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
@@ -55,7 +54,7 @@ public final class CatalogReads {
 
   /** Records a read of the OID and name in the row of {@code pg_namespace} with {@code name}. */
   public static void recordSchemaRow(Transaction transaction, String name) {
-    record(transaction, getNameId(canUseRowIds(transaction) ? SCHEMA_ROW : ANY_SCHEMA, name));
+    record(transaction, getNameId(SCHEMA_ROW, name));
   }
 
   /**
@@ -64,7 +63,7 @@ public final class CatalogReads {
    */
   public static void recordRelationRows(
       Transaction transaction, @Nullable String schemaName, String name) {
-    if (schemaName != null && canUseRowIds(transaction)) {
+    if (schemaName != null) {
       // A renamed schema marks only its own row, and the plan need not have scanned that.
       record(transaction, getRelationRowId(schemaName, name), getNameId(SCHEMA_ROW, schemaName));
     } else {
@@ -75,14 +74,6 @@ public final class CatalogReads {
   /** Records a read of the other columns of the rows with {@code name} in those two catalogs. */
   public static void recordRowProperties(Transaction transaction, String name) {
     record(transaction, getNameId(ROW_PROPERTIES, name), ROLE_NAMES_ID);
-  }
-
-  /**
-   * Earlier releases of the same cluster version do not mark the IDs of single rows. So only a
-   * transaction whose reads this process validates may record them.
-   */
-  private static boolean canUseRowIds(Transaction transaction) {
-    return transaction instanceof CoordinatedTransaction;
   }
 
   private static long getRelationRowId(String schemaName, String name) {

@@ -91,32 +91,36 @@ class DataFormatIT {
   }
 
   @Test
-void majorityServesOlderDataAtVersion3UntilEveryMemberRuns() throws Exception {
- extractFixture(Path.of("src/test/resources/fixtures/data-0.1.0.tar.gz"));
- restoreThreeNodes("restored");
-try (LocalCluster cluster = AdminCommands.createBuilder(directory.resolve("cluster")).nodeCount(3).start()) {
-  for (int nodeId : cluster.getNodeIds()) {
-   cluster.kill(nodeId);
-   cluster.wipe(nodeId);
-Files.move(directory.resolve("restored/node" + nodeId), cluster.getDataDirectory(nodeId));
-}
-  for (int nodeId : List.of(1, 2)) {
-// Restored disks otherwise wait for every voter.
-CommandResult.runQuorate("recover", "--trust-disk", "--data-dir=" + cluster.getDataDirectory(nodeId)).assertSuccess();
-cluster.start(nodeId);
-}
-  cluster.waitUntilCaughtUp();
-  assertThat(cluster.getStatus(1).orElseThrow().clusterVersion()).isEqualTo(3);
-  assertThat(runSql(cluster, 1, "SELECT label FROM large_parcel")).isEqualTo("flushed");
+  void majorityServesOlderDataAtVersion3UntilEveryMemberRuns() throws Exception {
+    extractFixture(Path.of("src/test/resources/fixtures/data-0.1.0.tar.gz"));
+    restoreThreeNodes("restored");
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("cluster")).nodeCount(3).start()) {
+      for (int nodeId : cluster.getNodeIds()) {
+        cluster.kill(nodeId);
+        cluster.wipe(nodeId);
+        Files.move(directory.resolve("restored/node" + nodeId), cluster.getDataDirectory(nodeId));
+      }
+      for (int nodeId : List.of(1, 2)) {
+        // Restored disks otherwise wait for every voter.
+        CommandResult.runQuorate(
+                "recover", "--trust-disk", "--data-dir=" + cluster.getDataDirectory(nodeId))
+            .assertSuccess();
+        cluster.start(nodeId);
+      }
+      cluster.waitUntilCaughtUp();
+      assertThat(cluster.getStatus(1).orElseThrow().clusterVersion()).isEqualTo(3);
+      assertThat(runSql(cluster, 1, "SELECT label FROM large_parcel")).isEqualTo("flushed");
 
-  cluster.start(3);
-  cluster.waitUntilCaughtUp();
-  assertThat(cluster.getStatus(3).orElseThrow().clusterVersion()).isEqualTo(ClusterVersion.NEWEST.getNumber());
-  checkExpressionIndexes(cluster, false);
- }
-}
+      cluster.start(3);
+      cluster.waitUntilCaughtUp();
+      assertThat(cluster.getStatus(3).orElseThrow().clusterVersion())
+          .isEqualTo(ClusterVersion.NEWEST.getNumber());
+      checkExpressionIndexes(cluster, false);
+    }
+  }
 
-private String restoreThreeNodes(String name, String... options) throws Exception {
+  private String restoreThreeNodes(String name, String... options) throws Exception {
     List<String> arguments = new ArrayList<>(List.of("restore", directory + "/backup"));
     arguments.addAll(List.of("--members=1,2,3", "--data-dir=" + directory.resolve(name)));
     arguments.addAll(List.of(options));

@@ -107,7 +107,7 @@ final class BackupStreams {
             checkpoint,
             output,
             (bytes, _) -> guard.checkSpace(bytes),
-            /* excludesOlderReaders= */ true);
+            replica.getClusterVersion().getNumber());
       } catch (CorruptDataException e) {
         replica.reportFailure(new DamagedRowsException(String.valueOf(e.getMessage())));
         throw e;

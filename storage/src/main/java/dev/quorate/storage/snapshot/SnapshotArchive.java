@@ -35,8 +35,11 @@ import org.rocksdb.SstFileReader;
 public final class SnapshotArchive {
   private static final int FORMAT_VERSION = 1;
 
-  /** Has the same layout. It makes the releases before cluster version 3 refuse the stream. */
-  private static final int MARKED_FORMAT_VERSION = 3;
+  /**
+   * All versions have one layout. A backup has its cluster version, so that older releases refuse
+   * it.
+   */
+  private static final int MAX_FORMAT_VERSION = 4;
 
   private static final int CHUNK_BYTES = 256 << 10;
 
@@ -63,15 +66,15 @@ public final class SnapshotArchive {
    */
   public static void moveToArchive(Path directory, OutputStream target, ProgressListener listener)
       throws IOException {
-    moveToArchive(directory, target, listener, false);
+    moveToArchive(directory, target, listener, FORMAT_VERSION);
   }
 
   /**
-   * Writes and deletes the files in {@code directory}. With {@code excludesOlderReaders}, releases
-   * before cluster version 3 refuse the archive.
+   * Writes and deletes the files in {@code directory}. Releases that lack {@code clusterVersion}
+   * refuse the archive.
    */
   public static void moveToArchive(
-      Path directory, OutputStream target, ProgressListener listener, boolean excludesOlderReaders)
+      Path directory, OutputStream target, ProgressListener listener, int clusterVersion)
       throws IOException {
     List<Path> files = DurableFiles.listDirectory(directory);
     long totalBytes = 0;
@@ -79,7 +82,7 @@ public final class SnapshotArchive {
       totalBytes += Files.size(file);
     }
     DataOutputStream output = new DataOutputStream(target);
-    output.writeInt(excludesOlderReaders ? MARKED_FORMAT_VERSION : FORMAT_VERSION);
+    output.writeInt(clusterVersion);
     output.writeInt(files.size());
     output.writeLong(totalBytes);
     byte[] chunk = new byte[CHUNK_BYTES];
@@ -120,12 +123,12 @@ public final class SnapshotArchive {
       InputStream source, Path directory, ProgressListener listener) throws IOException {
     DataInputStream input = new DataInputStream(source);
     int version = input.readInt();
-    if (version != FORMAT_VERSION && version != MARKED_FORMAT_VERSION) {
+    if (version < FORMAT_VERSION || version > MAX_FORMAT_VERSION) {
       throw new IOException(
           "the snapshot has format version "
               + version
               + "; this release reads "
-              + MARKED_FORMAT_VERSION);
+              + MAX_FORMAT_VERSION);
     }
     int fileCount = input.readInt();
     long totalBytes = input.readLong();

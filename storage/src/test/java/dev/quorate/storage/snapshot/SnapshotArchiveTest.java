@@ -58,6 +58,14 @@ class SnapshotArchiveTest {
         .hasMessageContaining("000007.sst");
   }
 
+  @Test
+  void refusesTheArchiveOfALaterClusterVersion() throws IOException {
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    SnapshotArchive.moveToArchive(source, archive, (_, _) -> {}, 99);
+    assertThatThrownBy(() -> extractArchive(archive.toByteArray()))
+        .hasMessageContaining("format version 99");
+  }
+
   private byte[] writeArchive() throws IOException {
     ByteArrayOutputStream archive = new ByteArrayOutputStream();
     SnapshotArchive.moveToArchive(source, archive, (_, _) -> {});

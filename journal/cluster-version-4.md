@@ -60,3 +60,5 @@ Waiting would have made one dead node an outage, since no session starts below v
 `scripts/upgrade-test` ran once from c8213dc3, with five nodes and the clients on 4 cores: 49,730 writes, none failed or lost. Its p99 of 4.4 s
 is a backlog from the first 24 s, before any upgraded node was ready. A second client wrote, through all nodes, a table whose generated column and unique partial
 index change at version 4. All 562 acknowledged rows had the new value afterwards, and `quorate verify` passed.
+
+A second run, without that client, had 40,160 writes, none failed or lost, a p99 of 414 ms and a longest write outage of 164 ms.

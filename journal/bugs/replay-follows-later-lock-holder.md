@@ -18,9 +18,11 @@ The holder then commits. The history is still strictly serializable.
 
 **Fix.** A replay gets 40001 if a lock *that a coordinator had granted* has since been held in a conflicting mode. Deferred writes, the default on hot rows, held none and still replay.
 `LockHistory` records releases only after a term starts or a channel is lost, until its 8 MB table is full. A replay that it cannot answer fails.
-A coordinator that revokes locks logs that under `ReservedKeys.LOCK_REVOCATION`, since its successor would otherwise assume that they had lasted to the end of the term.
+A coordinator that revokes locks logs that under `ReservedKeys.forLockRevocation`, since its successor would otherwise assume that they had lasted to the end of the term.
 
-**Limits.** The check needs cluster version 4. A successor knows only what was logged, so it misses a conflicting holder of the previous term in two cases that each need a lost channel
-and then a crash: that holder committed nothing and the crash came within one log sync of the revocation; or the transaction's `COMMIT` or replay had failed, that reply was lost, and the replay now succeeds.
+The first version logged only lost channels. A failed `COMMIT` whose reply was lost in a crash could then succeed in its replay, after another holder. So each rollback
+that a session of another node has not requested is logged too, unless it ends the transaction's first request.
+
+**Limits.** The check needs cluster version 4. If a crash loses a revocation before it is synced, the successor misses the holders since then; none of them has committed anything.
 
 **Test.** `ReplayExclusionTest`, `LockHistoryTest`, and `LockFenceTest.holderDoesNotCommitAfterItsWaiterHasHadTheLockInAFailover`, which now accepts the holder's 40001.

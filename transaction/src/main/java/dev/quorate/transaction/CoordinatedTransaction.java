@@ -67,6 +67,12 @@ public interface CoordinatedTransaction extends Transaction {
   void recordLockRevocation(long startMicros);
 
   /**
+   * Makes a rollback log that the locks ended before the term did, unless {@code startMicros}, the
+   * transaction's start time, is 0. A session that misses the reply of a failed commit replays it.
+   */
+  void logRevocationAtRollback(long startMicros);
+
+  /**
    * In a replay that has just taken the locks that it lost in {@code grantingTerm}, returns true
    * only if no other transaction has held one of them in a conflicting mode meanwhile.
    */

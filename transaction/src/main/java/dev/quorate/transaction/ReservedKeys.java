@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 public final class ReservedKeys {
   public static final byte[] APPLIED_STATE = {0, 'A'};
   public static final byte[] LAST_BACKUP = {0, 'B'};
-  public static final byte[] LOCK_REVOCATION = {0, 'K'};
   public static final byte[] LOG_ARCHIVE = {0, 'L'};
   public static final byte[] OUTCOME_RETENTION = {0, 'R'};
   public static final byte[] RETENTION_MARK_COUNT = {0, 'U'};
@@ -21,6 +20,11 @@ public final class ReservedKeys {
 
   public static byte[] forOutcomeChunk(long chunkIndex) {
     return encode('O', chunkIndex);
+  }
+
+  /** Stores a term, and the latest start time of a transaction whose locks were revoked in it. */
+  public static byte[] forLockRevocation(int sessionBucket) {
+    return encode('K', sessionBucket);
   }
 
   public static byte[] forSequence(long sequenceId) {

@@ -156,6 +156,14 @@ public final class LocalBackend implements Backend {
     }
   }
 
+  /** Precedes {@code request} of another node, which may have to replay the open transaction. */
+  public void prepareForLostReply(Request request) {
+    if (transaction instanceof CoordinatedTransaction open) {
+      open.logRevocationAtRollback(
+          request == Step.ROLLBACK ? 0 : session.getTransactionTimestamp());
+    }
+  }
+
   /** Starts a read-write transaction on this node's replica. A rollback request ends it. */
   public LocalTransaction beginLocalTransaction() {
     LocalTransaction local = services.database().beginLocal();

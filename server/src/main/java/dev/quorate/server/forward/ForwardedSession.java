@@ -167,6 +167,9 @@ final class ForwardedSession {
 
   private void run(Request request, @Nullable CommitPrediction prediction) {
     isRunning = true;
+    if (routes.supportsExclusionCheck()) {
+      backend.prepareForLostReply(request);
+    }
     awaitReply(
         backend.submit(request),
         reply -> {

@@ -89,6 +89,18 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     }
   }
 
+  @Test
+  void failedCommitIsNotReplayedAfterItsReplyIsLostInAFailover() {
+    holder.query("CREATE TABLE part (item_id int REFERENCES item INITIALLY DEFERRED)");
+    holder.query("BEGIN; SELECT FROM item WHERE id = 1 FOR UPDATE; INSERT INTO part VALUES (3)");
+    cluster.connections.forEach(connection -> connection.replies.cut());
+    var commit = holder.sendQuery("COMMIT");
+    assertThat(connect(1).query("UPDATE item SET total = 1; INSERT INTO item VALUES (3, 0)"))
+        .isEqualTo("C(INSERT 0 1)");
+    failOver(true);
+    assertThat(holder.awaitLastReply(commit)).isEqualTo("E(40001)");
+  }
+
   private void closeChannels() {
     List.copyOf(cluster.connections).forEach(connection -> connection.serverEnd.closeNow());
   }

@@ -12,7 +12,6 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.Outcome;
-import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.Transaction;
@@ -108,9 +107,13 @@ public final class Coordinator implements AutoCloseable {
         new LostLocks(
             term,
             previousTerm,
-            applied.rows().get(ReservedKeys.LOCK_REVOCATION),
+            applied.rows(),
             rows.lockHistory,
-            change -> commitInternal(Payload.COMMIT, List.of(change)));
+            change -> {
+              if (!closed) {
+                commitInternal(Payload.COMMIT, List.of(change));
+              }
+            });
   }
 
   public long getTerm() {

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Change;
@@ -9,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Knows when the transactions that may be replayed in this term lost their locks: with the previous
@@ -19,52 +19,61 @@ import org.jspecify.annotations.Nullable;
 final class LostLocks {
   private record Revocation(long startMicros, int epoch) {}
 
+  /** Sessions share a logged revocation time if their process IDs are equal modulo this. */
+  private static final int BUCKET_COUNT = 256;
+
   private final long term;
   private final long previousTerm;
   private final int previousTermEpoch;
   private final Consumer<Change> committer;
   private final Map<Integer, Revocation> revocationsByProcessId = new ConcurrentHashMap<>();
 
-  /**
-   * The previous coordinator may have revoked the locks of transactions that started up to then.
-   */
-  private final long previousRevokedStartMicros;
+  /** By bucket, the latest start time of a transaction whose locks this term has revoked. */
+  private final long[] revokedStartMicros = new long[BUCKET_COUNT];
 
-  private long maxRevokedStartMicros = Long.MIN_VALUE;
+  /** The same for the previous term. */
+  private final long[] previousRevokedStartMicros = new long[BUCKET_COUNT];
 
   /**
-   * @param previousTerm the term of the event before this term's opening event, or 0 if unknown
-   * @param storedRevocation the value of {@link ReservedKeys#LOCK_REVOCATION}: a term, and the
-   *     latest start time of a transaction whose locks were revoked in it
+   * {@code previousTerm} is that of the event before this term's opening event, or 0 if unknown.
    */
   LostLocks(
       long term,
       long previousTerm,
-      byte @Nullable [] storedRevocation,
+      RowSnapshot rows,
       LockHistory history,
       Consumer<Change> committer) {
     this.term = term;
     this.previousTerm = previousTerm;
     this.committer = committer;
     previousTermEpoch = previousTerm == 0 ? LockHistory.UNKNOWN_EPOCH : history.endEpoch();
-    ByteBuffer stored = storedRevocation == null ? null : ByteBuffer.wrap(storedRevocation);
-    previousRevokedStartMicros =
-        stored != null && stored.getLong() == previousTerm ? stored.getLong() : Long.MIN_VALUE;
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      byte[] stored = rows.get(ReservedKeys.forLockRevocation(bucket));
+      if (stored != null && ByteBuffer.wrap(stored).getLong() == previousTerm) {
+        previousRevokedStartMicros[bucket] = ByteBuffer.wrap(stored).getLong(Long.BYTES);
+      }
+    }
   }
 
-  /**
-   * Precedes the release of {@code locks}, so that the log has it before any later holder's commit.
-   */
+  /** Precedes the release of {@code locks} after the loss of their session's channel. */
   synchronized void recordRevocation(LockOwner locks, long startMicros) {
     // An interrupted replay has the earlier loss still to check.
     revocationsByProcessId.merge(
         locks.getGroup().processId,
         new Revocation(startMicros, locks.markLost()),
         (earlier, later) -> earlier.startMicros() == startMicros ? earlier : later);
-    if (startMicros > maxRevokedStartMicros) {
-      maxRevokedStartMicros = startMicros;
+    logRevocation(locks, startMicros);
+  }
+
+  /**
+   * Precedes the release of {@code locks}, so that the log has it before a later holder's commit.
+   */
+  synchronized void logRevocation(LockOwner locks, long startMicros) {
+    int bucket = locks.getGroup().processId % BUCKET_COUNT;
+    if (startMicros > revokedStartMicros[bucket]) {
+      revokedStartMicros[bucket] = startMicros;
       byte[] value = ByteBuffer.allocate(2 * Long.BYTES).putLong(term).putLong(startMicros).array();
-      committer.accept(Change.put(ReservedKeys.LOCK_REVOCATION, value));
+      committer.accept(Change.put(ReservedKeys.forLockRevocation(bucket), value));
     }
   }
 
@@ -79,7 +88,8 @@ final class LostLocks {
   }
 
   private int findLastHeldEpoch(int processId, long startMicros, long grantingTerm) {
-    if (grantingTerm == previousTerm && startMicros > previousRevokedStartMicros) {
+    if (grantingTerm == previousTerm
+        && startMicros > previousRevokedStartMicros[processId % BUCKET_COUNT]) {
       return previousTermEpoch;
     }
     Revocation revocation = grantingTerm == term ? revocationsByProcessId.get(processId) : null;

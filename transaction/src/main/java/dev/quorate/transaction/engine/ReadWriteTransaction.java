@@ -58,6 +58,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   /** Null until {@link #linkSequenceCopy}. */
   private @Nullable Map<Long, OriginalSequence> originalsByCopyId;
 
+  /** See {@link #logRevocationAtRollback}. */
+  private long revocationStartMicros;
+
   volatile boolean hasBulkLoad;
   private boolean idRevealed;
   private boolean ended;
@@ -220,6 +223,11 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   @Override
   public void recordLockRevocation(long startMicros) {
     coordinator.lostLocks.recordRevocation(locks, startMicros);
+  }
+
+  @Override
+  public void logRevocationAtRollback(long startMicros) {
+    revocationStartMicros = startMicros;
   }
 
   @Override
@@ -584,6 +592,9 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
 
   private void release(boolean undoesWrites) {
     if (undoesWrites) {
+      if (revocationStartMicros != 0) {
+        coordinator.lostLocks.logRevocation(locks, revocationStartMicros);
+      }
       writes.undo(0);
     } else {
       stampLocks();

@@ -19,6 +19,12 @@ public interface TermLog {
   CompletableFuture<?> appendDurably(long transactionId, EventStatus status, byte[] payload);
 
   /**
+   * Ships the appended events without waiting for a timer. It follows {@link #appendDurably},
+   * outside any lock, because waking a thread is a system call that may preempt the caller.
+   */
+  default void flushEvents() {}
+
+  /**
    * Completes when a quorum has confirmed this term in a round that began after the call. Callers
    * may share a future, and do not complete it.
    */

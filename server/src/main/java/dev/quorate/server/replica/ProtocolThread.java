@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class ProtocolThread implements AutoCloseable {
   private static final long TICK_MILLIS = 5;
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
+
+  /** The weight of a new sample in the mean wake-up time is the inverse of this. */
+  private static final int WAKE_UP_SAMPLE_COUNT = 64;
+
+  /** Keeps one pause of the process from looking like a lasting shortage of cores. */
+  private static final long MAX_WAKE_UP_SAMPLE_NANOS = MILLISECONDS.toNanos(3);
 
   /** An operator's request, or a query, to the state machine. */
   @FunctionalInterface
@@ -43,6 +50,8 @@ final class ProtocolThread implements AutoCloseable {
   private @Nullable Replica replica;
   private Consumer<Replica> cycleFinisher = _ -> {};
   private boolean ticked;
+  private long nextTickNanos;
+  private long meanWakeUpNanos;
   private volatile boolean stopped;
 
   ProtocolThread(Consumer<Throwable> failureHandler) {
@@ -61,7 +70,26 @@ final class ProtocolThread implements AutoCloseable {
           replica = factory.get();
         })
         .syncUninterruptibly();
-    var _ = eventLoop.scheduleWithFixedDelay(this::requestCycle, 0, TICK_MILLIS, MILLISECONDS);
+    nextTickNanos = System.nanoTime();
+    var _ = eventLoop.scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, MILLISECONDS);
+  }
+
+  /** The lateness of a tick is the time for which this thread waited for a core, or was busy. */
+  private void onTick() {
+    long nowNanos = System.nanoTime();
+    long latenessNanos = Math.clamp(nowNanos - nextTickNanos, 0, MAX_WAKE_UP_SAMPLE_NANOS);
+    meanWakeUpNanos += (latenessNanos - meanWakeUpNanos) / WAKE_UP_SAMPLE_COUNT;
+    nextTickNanos = nowNanos + MILLISECONDS.toNanos(TICK_MILLIS);
+    requestCycle();
+  }
+
+  /** Creates a pacer that requests a cycle after each hold, if {@code hasQueuedWork}. */
+  GroupPacer createPacer(BooleanSupplier hasQueuedWork) {
+    return new GroupPacer(eventLoop, () -> meanWakeUpNanos, () -> {
+      if (hasQueuedWork.getAsBoolean()) {
+        requestCycle();
+      }
+    });
   }
 
   /** Passes an input from any thread. After a stop it is dropped. */

@@ -3,36 +3,41 @@ package dev.quorate.server.replica;
 import dev.quorate.replication.Replica;
 import dev.quorate.transaction.ReadIndex;
 import dev.quorate.transaction.TransactionException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares confirmation rounds among reads. A read joins the round that has not started yet, and that
- * round starts when the previous one ends or has run for {@link #PIPELINE_NANOS}. So an idle node
- * adds no delay, and a busy one runs one round per round trip, however many reads there are.
+ * Shares confirmation rounds among reads. A read joins the round that has not started yet, and a
+ * {@link GroupPacer} decides when that round starts.
  */
 final class ReadBatcher implements ReadIndex {
-  private static final long PIPELINE_NANOS = Duration.ofMillis(1).toNanos();
-
   private record Round(long number, long startNanos, CompletableFuture<Long> result) {}
 
   private final ProtocolThread protocolThread;
   private final AtomicReference<@Nullable CompletableFuture<Long>> nextResult =
       new AtomicReference<>();
   private final Deque<Round> startedRounds = new ArrayDeque<>();
-  private volatile long holdUntilNanos = System.nanoTime();
+  private final GroupPacer pacer;
+
+  /** The reads of the next round, counted only as far as the pacer needs. */
+  private final AtomicInteger readCount = new AtomicInteger();
+
   private volatile @Nullable TransactionException closeReason;
 
   ReadBatcher(ProtocolThread protocolThread) {
     this.protocolThread = protocolThread;
+    pacer = protocolThread.createPacer(() -> nextResult.get() != null);
   }
 
   @Override
   public CompletableFuture<Long> requestReadLsn() {
+    if (readCount.get() < GroupPacer.FULL_SPACING_MEMBER_COUNT) {
+      readCount.incrementAndGet();
+    }
     CompletableFuture<Long> result = nextResult.get();
     if (result == null) {
       CompletableFuture<Long> created = new CompletableFuture<>();
@@ -42,7 +47,7 @@ final class ReadBatcher implements ReadIndex {
     TransactionException reason = closeReason;
     if (reason != null) {
       result.completeExceptionally(reason);
-    } else if (System.nanoTime() - holdUntilNanos >= 0) {
+    } else if (!pacer.isHolding()) {
       protocolThread.requestCycle();
     }
     return result;
@@ -51,8 +56,8 @@ final class ReadBatcher implements ReadIndex {
   // The remaining methods run on the protocol thread.
 
   void startRoundIfDue(Replica replica, long nowNanos) {
-    if (nowNanos - holdUntilNanos >= 0 && nextResult.get() != null) {
-      holdUntilNanos = nowNanos + PIPELINE_NANOS;
+    if (!pacer.isHolding() && nextResult.get() != null) {
+      pacer.onGroupStarted(readCount.getAndSet(0));
       CompletableFuture<Long> result = nextResult.getAndSet(null);
       if (result != null) {
         startedRounds.addLast(new Round(replica.requestRead(), nowNanos, result));
@@ -65,10 +70,7 @@ final class ReadBatcher implements ReadIndex {
       Round round = startedRounds.removeFirst();
       round.result().complete(readLsn);
       if (startedRounds.isEmpty()) {
-        holdUntilNanos = round.startNanos();
-        if (nextResult.get() != null) {
-          protocolThread.requestCycle();
-        }
+        pacer.onAllGroupsCompleted();
       }
     }
   }

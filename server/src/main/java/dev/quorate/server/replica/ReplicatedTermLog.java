@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The log of one term, between the sessions' threads and the protocol thread.
  *
- * <p>Events are shipped in groups. A group starts when the previous one has committed or has run
- * for {@link #PIPELINE_NANOS}; until then an append only enters a queue, and wakes no thread. See
- * journal/replica-threads.md.
+ * <p>Events are shipped in groups. While the {@link GroupPacer} holds the next group, an append
+ * only enters a queue, and wakes no thread.
  */
 final class ReplicatedTermLog implements TermLog {
-  private static final long PIPELINE_NANOS = Duration.ofMillis(1).toNanos();
   private static final int QUEUE_CHUNK_SIZE = 4096;
 
   /** Bounds one cycle, so that heartbeats are sent on time during a bulk load. */
@@ -65,7 +63,7 @@ final class ReplicatedTermLog implements TermLog {
   private final Gate allWorkGate = new Gate();
   private final Gate bulkWorkGate = new Gate();
   private final BulkWindow bulkWindow = new BulkWindow();
-  private volatile long holdUntilNanos = System.nanoTime();
+  private final GroupPacer pacer;
 
   private volatile @Nullable TransactionException endReason;
 
@@ -73,6 +71,7 @@ final class ReplicatedTermLog implements TermLog {
     this.term = term;
     this.protocolThread = protocolThread;
     confirmations = new ReadBatcher(protocolThread);
+    pacer = protocolThread.createPacer(() -> !queue.isEmpty());
   }
 
   @Override
@@ -99,10 +98,15 @@ final class ReplicatedTermLog implements TermLog {
     TransactionException reason = endReason;
     if (reason != null) {
       durability.completeExceptionally(reason);
-    } else if (System.nanoTime() - holdUntilNanos >= 0) {
-      protocolThread.requestCycle();
     }
     return durability;
+  }
+
+  @Override
+  public void flushEvents() {
+    if (!pacer.isHolding()) {
+      protocolThread.requestCycle();
+    }
   }
 
   @Override
@@ -125,7 +129,7 @@ final class ReplicatedTermLog implements TermLog {
 
   /** Passes the queued events and confirmation requests to the state machine, if they are due. */
   void submitQueuedWork(Replica replica, long nowNanos) {
-    if (nowNanos - holdUntilNanos >= 0) {
+    if (!pacer.isHolding()) {
       appendGroup(replica, nowNanos);
     }
     confirmations.startRoundIfDue(replica, nowNanos);
@@ -151,7 +155,7 @@ final class ReplicatedTermLog implements TermLog {
     if (groupBytes >= MAX_GROUP_BYTES) {
       protocolThread.requestCycle();
     } else if (commitWaiters.size() > waiterCount) {
-      holdUntilNanos = nowNanos + PIPELINE_NANOS;
+      pacer.onGroupStarted(commitWaiters.size() - waiterCount);
     }
   }
 
@@ -173,10 +177,7 @@ final class ReplicatedTermLog implements TermLog {
       commitWaiters.removeFirst().durability().complete(null);
     }
     if (waiterCount > 0 && commitWaiters.isEmpty()) {
-      holdUntilNanos = System.nanoTime();
-      if (!queue.isEmpty()) {
-        protocolThread.requestCycle();
-      }
+      pacer.onAllGroupsCompleted();
     }
     return waiterCount - commitWaiters.size();
   }

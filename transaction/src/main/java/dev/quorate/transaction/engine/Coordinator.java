@@ -422,6 +422,7 @@ public final class Coordinator implements AutoCloseable {
       validate(snapshot);
       append(commit, changesSchema, payload, sizeBytes);
     }
+    log.flushEvents();
   }
 
   /** Commits changes that no transaction reads or locks. */
@@ -432,11 +433,15 @@ public final class Coordinator implements AutoCloseable {
     synchronized (commitMutex) {
       append(commit, false, payload, 0);
     }
+    log.flushEvents();
     return commit;
   }
 
   CompletableFuture<?> logAbort(long transactionId) {
-    return log.appendDurably(transactionId, EventStatus.ABORTED, Payload.EMPTY);
+    CompletableFuture<?> durability =
+        log.appendDurably(transactionId, EventStatus.ABORTED, Payload.EMPTY);
+    log.flushEvents();
+    return durability;
   }
 
   Outcome getOutcome(long transactionId, DiskPolicy policy) {

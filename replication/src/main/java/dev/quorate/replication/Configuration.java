@@ -42,6 +42,10 @@ public record Configuration(long clusterId, List<Member> members) {
     return members.stream().map(Member::nodeId).toList();
   }
 
+  public List<Integer> listVoterIds() {
+    return members.stream().filter(Member::voter).map(Member::nodeId).toList();
+  }
+
   public boolean isVoter(int nodeId) {
     Member member = findMember(nodeId);
     return member != null && member.voter();

@@ -14,6 +14,9 @@ public interface Effects {
   /** Sends a message, or drops it if the peer is not connected or its queue is full. */
   void send(int recipientId, PeerMessage message);
 
+  /** Returns the cluster version that this node has applied, which limits what it may send. */
+  int getClusterVersion();
+
   /** Writes events, with consecutive LSNs, at the end of the log. */
   void appendToLog(List<LogEvent> events);
 

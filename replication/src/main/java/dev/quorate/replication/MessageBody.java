@@ -71,6 +71,35 @@ public sealed interface MessageBody {
 
   record ReadReply(long processId, long readRound, long readLsn) implements MessageBody {}
 
+  /** Asks the coordinator for a {@link CommitReport}, or a voter for a {@link TermConfirmation}. */
+  record ReadProbe(long processId, long readRound) implements MessageBody {
+    public static final int MIN_CLUSTER_VERSION = 4;
+
+    @Override
+    public int getMinClusterVersion() {
+      return MIN_CLUSTER_VERSION;
+    }
+  }
+
+  /**
+   * The coordinator's commit LSN, which is of its own term, and its newest configuration's voters.
+   */
+  record CommitReport(long processId, long readRound, long commitLsn, List<Integer> voterIds)
+      implements MessageBody {
+    @Override
+    public int getMinClusterVersion() {
+      return ReadProbe.MIN_CLUSTER_VERSION;
+    }
+  }
+
+  /** States that the sender is proven, and has not left the term of this message. */
+  record TermConfirmation(long processId, long readRound) implements MessageBody {
+    @Override
+    public int getMinClusterVersion() {
+      return ReadProbe.MIN_CLUSTER_VERSION;
+    }
+  }
+
   /** Asks the recipient to record the sender's incarnation durably. */
   record RecoveryRequest() implements MessageBody {}
 

@@ -5,9 +5,11 @@ import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.CommandLineReport;
+import dev.quorate.replication.MessageBody.CommitReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.PreVoteReply;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
+import dev.quorate.replication.MessageBody.ReadProbe;
 import dev.quorate.replication.MessageBody.ReadReply;
 import dev.quorate.replication.MessageBody.ReadRequest;
 import dev.quorate.replication.MessageBody.Readiness;
@@ -15,6 +17,7 @@ import dev.quorate.replication.MessageBody.RecoveryReply;
 import dev.quorate.replication.MessageBody.RecoveryRequest;
 import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.StaleNotice;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.MessageBody.VoteRequest;
 import java.nio.ByteBuffer;
@@ -47,7 +50,10 @@ public final class MessageCodec {
     RECOVERY_REPLY,
     STALE_NOTICE,
     ABORT_REQUEST,
-    COMMAND_LINE_REPORT
+    COMMAND_LINE_REPORT,
+    READ_PROBE,
+    COMMIT_REPORT,
+    TERM_CONFIRMATION
   }
 
   private static final Type[] TYPES = Type.values();
@@ -130,6 +136,16 @@ public final class MessageCodec {
               .putLong(body.processId())
               .putLong(body.readRound())
               .putLong(body.readLsn());
+      case ReadProbe body ->
+          putType(out, Type.READ_PROBE).putLong(body.processId()).putLong(body.readRound());
+      case CommitReport body ->
+          putType(out, Type.COMMIT_REPORT)
+              .putLong(body.processId())
+              .putLong(body.readRound())
+              .putLong(body.commitLsn())
+              .putList(body.voterIds(), WireWriter::putInt);
+      case TermConfirmation body ->
+          putType(out, Type.TERM_CONFIRMATION).putLong(body.processId()).putLong(body.readRound());
       case RecoveryRequest _ -> putType(out, Type.RECOVERY_REQUEST);
       case RecoveryReply body ->
           putType(out, Type.RECOVERY_REPLY)
@@ -176,6 +192,14 @@ public final class MessageCodec {
       case READ_REQUEST -> new ReadRequest(in.getLong(), in.getNonNegativeLong());
       case READ_REPLY ->
           new ReadReply(in.getLong(), in.getNonNegativeLong(), in.getNonNegativeLong());
+      case READ_PROBE -> new ReadProbe(in.getLong(), in.getNonNegativeLong());
+      case COMMIT_REPORT ->
+          new CommitReport(
+              in.getLong(),
+              in.getNonNegativeLong(),
+              in.getNonNegativeLong(),
+              in.getList(WireReader::getNodeId));
+      case TERM_CONFIRMATION -> new TermConfirmation(in.getLong(), in.getNonNegativeLong());
       case RECOVERY_REQUEST -> new RecoveryRequest();
       case RECOVERY_REPLY -> new RecoveryReply(in.getBallot(), in.getConfiguration());
       case STALE_NOTICE -> new StaleNotice();

@@ -10,10 +10,13 @@ import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.CommandLineReport;
+import dev.quorate.replication.MessageBody.CommitReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.ReadProbe;
 import dev.quorate.replication.MessageBody.ReadRequest;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.Resignation;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.ReplicaStatus.Takeover;
@@ -21,6 +24,7 @@ import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.TakeoverDecision;
 import dev.quorate.replication.TransactionIds;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,7 @@ final class CoordinatorRole implements ReplicaRole {
   private final long term;
   private final Takeover takeover;
   private final ReadConfirmer readConfirmer;
+  private final ReadProber readProber;
   private final Watchdog watchdog;
 
   /** The events that a majority has not applied, except those since the last flush. */
@@ -69,6 +74,7 @@ final class CoordinatorRole implements ReplicaRole {
       long clusterId = node.random.nextLong(1, Long.MAX_VALUE);
       appendConfiguration(new Configuration(clusterId, configuration.members()));
     }
+    readProber = new ReadProber(node, node.nodeId);
     readConfirmer = new ReadConfirmer(node, followers, openingLsn);
     watchdog = new Watchdog(node, followers, openingLsn);
     margin = new ReplicaMargin(node, followers, openingLsn);
@@ -152,10 +158,29 @@ final class CoordinatorRole implements ReplicaRole {
     switch (message.body()) {
       case Acknowledgment acknowledgment -> stream.onAcknowledgment(acknowledgment);
       case AppendRejection rejection -> stream.onRejection(rejection);
+      case ReadProbe probe -> answerProbe(message.senderId(), probe);
+      case TermConfirmation confirmation ->
+          readProber.onConfirmation(message.senderId(), confirmation);
       case ReadRequest request -> readConfirmer.add(message.senderId(), request);
       case AbortRequest request -> requestAbort(request, message.senderId());
       case CommandLineReport report -> stream.setCommandLineIds(report.nodeIds());
       default -> {} // Late votes and pre-votes.
+    }
+  }
+
+  void answerProbe(int readerId, ReadProbe probe) {
+    long commitLsn = node.log.getCommitLsn();
+    if (commitLsn < takeover.openingLsn()) {
+      readConfirmer.add(readerId, new ReadRequest(probe.processId(), probe.readRound()));
+      return;
+    }
+    List<Integer> voterIds = node.getConfiguration().listVoterIds();
+    CommitReport report =
+        new CommitReport(probe.processId(), probe.readRound(), commitLsn, voterIds);
+    if (readerId == node.nodeId) {
+      readProber.onReport(report);
+    } else {
+      node.send(readerId, report);
     }
   }
 
@@ -168,7 +193,7 @@ final class CoordinatorRole implements ReplicaRole {
   @Override
   public void flush() {
     advanceCommit();
-    ReadRequest ownRequest = node.readRounds.pollRequest(node.nowMillis);
+    ReadRequest ownRequest = readProber.flush();
     if (ownRequest != null) {
       readConfirmer.add(node.nodeId, ownRequest);
     }

@@ -7,11 +7,13 @@ import dev.quorate.replication.MessageBody.Acknowledgment;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.CommandLineReport;
+import dev.quorate.replication.MessageBody.CommitReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.ReadReply;
 import dev.quorate.replication.MessageBody.ReadRequest;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.Resignation;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.PeerMessage;
 
 /** Copies a coordinator's log, or waits for one to be elected. Learners have this role too. */
@@ -26,6 +28,7 @@ final class Follower implements ReplicaRole {
   private final int supportedId;
 
   private final String timeoutReason;
+  private final ReadProber readProber;
   private long deadlineMillis;
 
   /** The end of the prefix that is verified to equal the coordinator's log. */
@@ -49,6 +52,7 @@ final class Follower implements ReplicaRole {
     this.coordinatorId = coordinatorId;
     this.supportedId = supportedId;
     this.timeoutReason = timeoutReason;
+    readProber = new ReadProber(node, coordinatorId);
     deadlineMillis = node.drawElectionDeadline();
   }
 
@@ -123,6 +127,9 @@ final class Follower implements ReplicaRole {
 
   @Override
   public void onMessage(PeerMessage message) {
+    if (message.body() instanceof TermConfirmation confirmation) {
+      readProber.onConfirmation(message.senderId(), confirmation);
+    }
     if (message.senderId() != coordinatorId) {
       return;
     }
@@ -132,6 +139,10 @@ final class Follower implements ReplicaRole {
       case ReadReply reply -> {
         coordinatorCommitLsn = Math.max(coordinatorCommitLsn, reply.readLsn());
         node.readRounds.onReply(reply);
+      }
+      case CommitReport report -> {
+        coordinatorCommitLsn = Math.max(coordinatorCommitLsn, report.commitLsn());
+        readProber.onReport(report);
       }
       case Resignation resignation -> onResignation(resignation);
       default -> {} // Replies to an earlier role of this node.
@@ -243,8 +254,7 @@ final class Follower implements ReplicaRole {
       node.send(
           coordinatorId, new Acknowledgment(round, matchedLsn, durableLsn, appliedLsn, proven));
     }
-    ReadRequest request =
-        node.state.isProven() ? node.readRounds.pollRequest(node.nowMillis) : null;
+    ReadRequest request = node.state.isProven() ? readProber.flush() : null;
     if (request != null) {
       node.send(coordinatorId, request);
     }

@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 
 /**
  * Numbers the coordinator's heartbeat rounds, and answers a read request once a majority has
- * acknowledged a round that started after the request arrived.
+ * acknowledged a round that started after the request arrived. This takes a follower two round
+ * trips, so it serves only where a {@link ReadProber} cannot.
  */
 final class ReadConfirmer {
   private record PendingRead(int requesterId, long round, ReadReply reply) {}

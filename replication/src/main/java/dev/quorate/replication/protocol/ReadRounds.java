@@ -1,6 +1,7 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Effects;
+import dev.quorate.replication.MessageBody.ReadProbe;
 import dev.quorate.replication.MessageBody.ReadReply;
 import dev.quorate.replication.MessageBody.ReadRequest;
 import dev.quorate.replication.ReplicaSettings;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * request is sent, so any reply to it, even a late one to an earlier attempt, is recent enough.
  */
 final class ReadRounds {
-  /** A second round in flight shortens the wait; more would only shrink the batches. */
-  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  /** The driver starts at most one a millisecond, so this fills a round trip between regions. */
+  private static final int MAX_ROUNDS_IN_FLIGHT = 64;
 
   private final long processId;
   private final ReplicaSettings settings;
@@ -44,7 +45,7 @@ final class ReadRounds {
   @Nullable ReadRequest pollRequest(long nowMillis) {
     boolean mayStart =
         requestedRound > startedRound && startedRound - confirmedRound < MAX_ROUNDS_IN_FLIGHT;
-    boolean mustRetry = startedRound > confirmedRound && nowMillis >= retryMillis;
+    boolean mustRetry = hasRoundInFlight() && nowMillis >= retryMillis;
     if (!mayStart && !mustRetry) {
       return null;
     }
@@ -53,10 +54,37 @@ final class ReadRounds {
     return new ReadRequest(processId, startedRound);
   }
 
+  /** Returns a probe for all started rounds. */
+  ReadProbe createProbe() {
+    return new ReadProbe(processId, startedRound);
+  }
+
+  boolean hasRoundInFlight() {
+    return !isConfirmed(startedRound);
+  }
+
+  boolean isConfirmed(long round) {
+    return round <= confirmedRound;
+  }
+
+  /** Returns false for a reply to an earlier process, whose rounds had the same numbers. */
+  boolean isOwnProcess(long replyProcessId) {
+    return replyProcessId == processId;
+  }
+
   void onReply(ReadReply reply) {
-    if (reply.processId() == processId && reply.readRound() > confirmedRound) {
-      confirmedRound = reply.readRound();
-      effects.onReadConfirmed(confirmedRound, reply.readLsn());
+    if (isOwnProcess(reply.processId())) {
+      confirmThrough(reply.readRound(), reply.readLsn());
     }
+  }
+
+  /** Returns false if {@code round} was already confirmed. */
+  boolean confirmThrough(long round, long readLsn) {
+    if (isConfirmed(round)) {
+      return false;
+    }
+    confirmedRound = round;
+    effects.onReadConfirmed(round, readLsn);
+    return true;
   }
 }

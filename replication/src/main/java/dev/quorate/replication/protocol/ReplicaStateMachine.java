@@ -15,10 +15,12 @@ import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
+import dev.quorate.replication.MessageBody.ReadProbe;
 import dev.quorate.replication.MessageBody.RecoveryReply;
 import dev.quorate.replication.MessageBody.RecoveryRequest;
 import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.StaleNotice;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.VoteRequest;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
@@ -204,9 +206,17 @@ public final class ReplicaStateMachine implements Replica {
       }
       case Append _ -> followCoordinator(message.senderId(), !node.heartbeats.isExpired());
       case Resignation _ -> followCoordinator(message.senderId(), true);
+      case ReadProbe probe -> confirmTerm(message.senderId(), probe);
       default -> {} // The role alone handles the rest.
     }
     node.getRole().onMessage(message);
+  }
+
+  /** An unproven node may have forgotten its vote in a later term. */
+  private void confirmTerm(int readerId, ReadProbe probe) {
+    if (node.state.isProven() && !(node.getRole() instanceof CoordinatorRole)) {
+      node.send(readerId, new TermConfirmation(probe.processId(), probe.readRound()));
+    }
   }
 
   private void followCoordinator(int coordinatorId, boolean mayJoin) {

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Nodes, a network and a clock. Any step that violates safety throws an assertion error. */
@@ -33,6 +34,7 @@ public final class SimulatedCluster {
   private final List<String> trace = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private Consumer<SimulatedNode> milestoneListener = _ -> {};
+  private IntUnaryOperator versionByNodeId = _ -> 4;
   private long lastAcknowledgmentMillis;
   private long longestOutageMillis;
 
@@ -61,6 +63,15 @@ public final class SimulatedCluster {
   public SimulatedNode addNode() {
     nodes.add(new SimulatedNode(this, nodes.size() + 1));
     return nodes.getLast();
+  }
+
+  /** Sets the cluster version that each node has applied. */
+  public void setClusterVersions(IntUnaryOperator versionByNodeId) {
+    this.versionByNodeId = versionByNodeId;
+  }
+
+  int getClusterVersion(int nodeId) {
+    return versionByNodeId.applyAsInt(nodeId);
   }
 
   public void bootstrap() {

@@ -259,6 +259,11 @@ public final class SimulatedProcess implements Effects {
   }
 
   @Override
+  public int getClusterVersion() {
+    return cluster.getClusterVersion(node.getId());
+  }
+
+  @Override
   public void appendToLog(List<LogEvent> events) {
     beginEffect();
     long bytes = 0;

@@ -19,6 +19,7 @@ import dev.quorate.replication.Startup;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.replication.protocol.ReplicaStateMachine;
+import dev.quorate.sql.catalog.ClusterVersion;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
@@ -133,6 +134,11 @@ public final class ElectionWarmUp {
     @Override
     public void onCoordinatorReady(long term) {
       takeoverCount++;
+    }
+
+    @Override
+    public int getClusterVersion() {
+      return ClusterVersion.NEWEST.getNumber();
     }
 
     @Override

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the same for a group of any size, so groups should be large when cores are scarce.
  *
  * <p>A group holds the next one until all groups have completed, or for {@link #PIPELINE_NANOS}.
- * While threads wait for cores, and the group had several members, the hold also lasts for a minimum
- * spacing. A timer ends the hold, so work that is queued meanwhile wakes no thread. See
+ * While threads wait for cores, and the group had several members, the hold also lasts for a
+ * minimum spacing. A timer ends the hold, so work that is queued meanwhile wakes no thread. See
  * journal/protocol-groups.md.
  */
 final class GroupPacer {
@@ -50,7 +50,9 @@ final class GroupPacer {
     this.releaseListener = releaseListener;
   }
 
-  /** Any thread may call it. If it is true, the listener will see the work queued before the call. */
+  /**
+   * Any thread may call it. If it is true, the listener will see the work queued before the call.
+   */
   boolean isHolding() {
     return isHolding;
   }

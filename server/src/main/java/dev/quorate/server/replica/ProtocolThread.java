@@ -85,11 +85,14 @@ final class ProtocolThread implements AutoCloseable {
 
   /** Creates a pacer that requests a cycle after each hold, if {@code hasQueuedWork}. */
   GroupPacer createPacer(BooleanSupplier hasQueuedWork) {
-    return new GroupPacer(eventLoop, () -> meanWakeUpNanos, () -> {
-      if (hasQueuedWork.getAsBoolean()) {
-        requestCycle();
-      }
-    });
+    return new GroupPacer(
+        eventLoop,
+        () -> meanWakeUpNanos,
+        () -> {
+          if (hasQueuedWork.getAsBoolean()) {
+            requestCycle();
+          }
+        });
   }
 
   /** Passes an input from any thread. After a stop it is dropped. */

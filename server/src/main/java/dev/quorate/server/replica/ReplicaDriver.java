@@ -216,9 +216,14 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   @Override
   public void send(int recipientId, PeerMessage message) {
-    if (message.body().getMinClusterVersion() <= versions.getClusterVersion().getNumber()) {
+    if (message.body().getMinClusterVersion() <= getClusterVersion()) {
       links.sendMessage(recipientId, message);
     }
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return versions.getClusterVersion().getNumber();
   }
 
   @Override

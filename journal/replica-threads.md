@@ -43,6 +43,7 @@ at a load average over 30.
 A commit can wake the protocol thread at once, or wait for the group in flight. The driver waits
 until that group has committed or a limit has passed, so an idle cluster adds no delay, and a long
 round trip still has several groups in flight. Read confirmations are paced the same way.
+A [later change](protocol-groups.md) spaces the groups while cores are scarce.
 
 Five processes with no SQL, 12,000 transactions of six 130-byte writes a second, 4 s after 6 s of
 warm-up. Three rounds, alternating. The host had 32 cores and a load average of about 40 from other

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadProber {
   /** After this long without a confirmed round, the voters that were not asked are asked too. */
-  private static final long HEDGE_DELAY_MILLIS = 3;
+  private static final long HEDGE_DELAY_MILLIS = 5;
 
   /** A voter other than this node and the coordinator. */
   private static final class Peer {

@@ -3,16 +3,27 @@ package dev.quorate.replication.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.MessageBody.Acknowledgment;
+import dev.quorate.replication.MessageBody.CommitReport;
 import dev.quorate.replication.MessageBody.ReadReply;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus.Role;
 import dev.quorate.replication.simulation.SimulatedNetwork.Cut;
 import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** At cluster version 3 heartbeat rounds confirm the reads, and from version 4 probes do. */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class ReadTest {
   private final Scenario scenario = Scenario.start();
+
+  ReadTest(int clusterVersion) {
+    scenario.cluster.setClusterVersions(_ -> clusterVersion);
+  }
 
   @Test
   void followerReadCoversCommitThatItHasNotReceived() {
@@ -46,7 +57,10 @@ class ReadTest {
   @Test
   void repliesToEarlierRoundsConfirmNoLaterRead() {
     List<Intercepted> replies =
-        scenario.network.intercept((_, message) -> message.body() instanceof Acknowledgment);
+        scenario.network.intercept((_, message) ->
+            message.body() instanceof Acknowledgment || message.body() instanceof TermConfirmation);
+    // Only this first read precedes the earlier replies.
+    scenario.getProcess(1).requestRead();
     scenario.runFor(200);
     scenario.getProcess(1).requestRead();
     List<Intercepted> earlierReplies = List.copyOf(replies);
@@ -54,17 +68,18 @@ class ReadTest {
     scenario.network.deliver(earlierReplies);
     scenario.runFor(20);
     assertThat(earlierReplies).isNotEmpty();
-    assertThat(getReadLsns(1)).isEmpty();
+    assertThat(getReadLsns(1)).hasSize(1);
 
     scenario.network.deliver(replies);
     scenario.runFor(20);
-    assertThat(getReadLsns(1)).hasSize(1);
+    assertThat(getReadLsns(1)).hasSize(2);
   }
 
   @Test
   void replyToEarlierProcessConfirmsNoRead() {
     List<Intercepted> replies =
-        scenario.network.intercept((_, message) -> message.body() instanceof ReadReply);
+        scenario.network.intercept((_, message) ->
+            message.body() instanceof ReadReply || message.body() instanceof CommitReport);
     scenario.getProcess(2).requestRead();
     scenario.waitUntil(() -> !replies.isEmpty());
     List<Intercepted> earlierReplies = List.copyOf(replies);

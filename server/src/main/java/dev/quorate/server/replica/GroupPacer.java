@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * journal/protocol-groups.md.
  */
 final class GroupPacer {
-  static final long PIPELINE_NANOS = Duration.ofMillis(1).toNanos();
-  static final long MAX_SPACING_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long PIPELINE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_SPACING_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A thread that finds an idle core wakes within this time. */
   private static final long IDLE_WAKE_UP_NANOS = 100_000;

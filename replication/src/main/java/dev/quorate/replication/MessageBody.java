@@ -6,7 +6,11 @@ import java.util.List;
 public sealed interface MessageBody {
   /** Returns the cluster version from which every node can decode this type. */
   default int getMinClusterVersion() {
-    return 1;
+    return switch (this) {
+      case CommandLineReport _, Ping _, PingReply _ -> 4;
+      case AbortRequest _ -> 3;
+      default -> 1;
+    };
   }
 
   /** Asks whether the recipient would vote for the sender in the next term. Changes no state. */
@@ -114,20 +118,16 @@ public sealed interface MessageBody {
    *
    * @param exceedsDiskLimit false if only the configured limit is exceeded
    */
-  record AbortRequest(long transactionId, boolean exceedsDiskLimit) implements MessageBody {
-    @Override
-    public int getMinClusterVersion() {
-      return 3;
-    }
-  }
+  record AbortRequest(long transactionId, boolean exceedsDiskLimit) implements MessageBody {}
 
   /** Tells the coordinator of two voters which nodes the sender's --cluster lists. */
-  record CommandLineReport(List<Integer> nodeIds) implements MessageBody {
-    @Override
-    public int getMinClusterVersion() {
-      return 4;
-    }
-  }
+  record CommandLineReport(List<Integer> nodeIds) implements MessageBody {}
+
+  /** Measures a round trip. Its term and crash vector are ignored, as are those of its reply. */
+  record Ping(long sentMillis) implements MessageBody {}
+
+  /** Returns the timestamp of a {@link Ping}. */
+  record PingReply(long sentMillis) implements MessageBody {}
 
   /**
    * What a node's vote is worth.

@@ -7,6 +7,8 @@ import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.MessageBody.CommitReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.Ping;
+import dev.quorate.replication.MessageBody.PingReply;
 import dev.quorate.replication.MessageBody.PreVoteReply;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
 import dev.quorate.replication.MessageBody.ReadProbe;
@@ -53,7 +55,9 @@ public final class MessageCodec {
     COMMAND_LINE_REPORT,
     READ_PROBE,
     COMMIT_REPORT,
-    TERM_CONFIRMATION
+    TERM_CONFIRMATION,
+    PING,
+    PING_REPLY
   }
 
   private static final Type[] TYPES = Type.values();
@@ -158,6 +162,8 @@ public final class MessageCodec {
               .putBoolean(body.exceedsDiskLimit());
       case CommandLineReport body ->
           putType(out, Type.COMMAND_LINE_REPORT).putList(body.nodeIds(), WireWriter::putInt);
+      case Ping body -> putType(out, Type.PING).putLong(body.sentMillis());
+      case PingReply body -> putType(out, Type.PING_REPLY).putLong(body.sentMillis());
     }
   }
 
@@ -205,6 +211,8 @@ public final class MessageCodec {
       case STALE_NOTICE -> new StaleNotice();
       case ABORT_REQUEST -> new AbortRequest(in.getLong(), in.getBoolean());
       case COMMAND_LINE_REPORT -> new CommandLineReport(in.getList(WireReader::getNodeId));
+      case PING -> new Ping(in.getNonNegativeLong());
+      case PING_REPLY -> new PingReply(in.getNonNegativeLong());
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.replication;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param activeTransactionCount transactions with no decision in this node's log
  * @param currentReplicaCount on the coordinator, the voters that hold the recent commits; else 0
  * @param followers empty except on the coordinator
+ * @param roundTripMillisByPeer the recent median for each other member that has ever answered
  * @param waitReason why this node cannot serve; null if it can
  */
 public record ReplicaStatus(
@@ -27,6 +29,7 @@ public record ReplicaStatus(
     int activeTransactionCount,
     int currentReplicaCount,
     List<FollowerStatus> followers,
+    Map<Integer, Long> roundTripMillisByPeer,
     @Nullable Takeover lastTakeover,
     @Nullable String waitReason) {
   /** Ends a {@code waitReason} that names the nodes without which this one does not vote. */

@@ -52,7 +52,9 @@ class CodecTest {
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
           new MessageBody.AbortRequest(7, true),
-          new MessageBody.CommandLineReport(List.of(1, 2, 4)));
+          new MessageBody.CommandLineReport(List.of(1, 2, 4)),
+          new MessageBody.Ping(8),
+          new MessageBody.PingReply(8));
 
   record Sample(Object value, byte[] bytes, Function<ByteBuffer, Object> decoder) {
     Object decode(byte[] input) {

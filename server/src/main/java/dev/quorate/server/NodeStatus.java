@@ -97,6 +97,7 @@ public record NodeStatus(
    *
    * @param httpAddress HOST:PORT, known once the member has connected to this node
    * @param lagEvents on the coordinator, how far the member's durable log is behind the commit LSN
+   * @param roundTripMillis the recent median from this node, once the member has answered a ping
    * @param supportedClusterVersion known once the member has connected to this node
    */
   public record Member(
@@ -106,6 +107,7 @@ public record NodeStatus(
       boolean voter,
       boolean connected,
       @Nullable Long lagEvents,
+      @Nullable Long roundTripMillis,
       @Nullable Integer supportedClusterVersion) {
     public boolean supportsClusterVersion(int number) {
       return supportedClusterVersion != null && supportedClusterVersion >= number;

@@ -30,7 +30,8 @@ final class Candidate implements ReplicaRole {
             .thenComparing(Rank::nodeId, Comparator.reverseOrder());
   }
 
-  private record Response(Rank rank, long receivedMillis) {}
+  /** A provisional response is inferred from the peer's own request, until its reply arrives. */
+  private record Response(Rank rank, long receivedMillis, boolean isProvisional) {}
 
   /** An election in the current term; {@code voteVersion} is the metadata with the own vote. */
   private record Election(Electorate electorate, Map<Integer, Vote> votes, long voteVersion) {}
@@ -45,6 +46,10 @@ final class Candidate implements ReplicaRole {
   private Electorate preVoters;
   private @Nullable Election election;
   private long preVoteStartMillis;
+
+  /** The last time at which the pre-vote had no quorum. */
+  private long noQuorumMillis;
+
   private long deferenceMillis;
   private long nextRequestMillis;
 
@@ -84,8 +89,7 @@ final class Candidate implements ReplicaRole {
       }
     }
     // A vote waits for a disk, so only the silence in a pre-vote shows isolation.
-    if (election == null
-        && node.nowMillis - preVoteStartMillis >= node.settings.getIsolationTimeoutMillis()) {
+    if (election == null && !isWithin(node.settings.getIsolationTimeoutMillis(), 1)) {
       node.isolated =
           !node.getConfiguration()
               .hasMajority(id -> id == node.nodeId || responses.containsKey(id));
@@ -106,19 +110,20 @@ final class Candidate implements ReplicaRole {
   public void onMessage(PeerMessage message) {
     int senderId = message.senderId();
     switch (message.body()) {
-      case PreVoteRequest _ -> {
+      case PreVoteRequest request -> {
         // The sender has lost the coordinator too, so an earlier refusal is obsolete.
         Response response = responses.get(senderId);
         if (!isEngaged()
             && response != null
             && response.rank().readiness() == Readiness.INELIGIBLE) {
-          responses.remove(senderId);
+          Rank rank = new Rank(Readiness.READY, request.logEnd(), senderId);
+          responses.put(senderId, new Response(rank, node.nowMillis, true));
           node.send(senderId, new PreVoteRequest(node.log.getEnd()));
         }
       }
       case PreVoteReply reply when node.isAddressedToThisIncarnation(message) -> {
         Rank rank = new Rank(reply.readiness(), reply.ballot().logEnd(), senderId);
-        responses.put(senderId, new Response(rank, node.nowMillis));
+        responses.put(senderId, new Response(rank, node.nowMillis, false));
         if (reply.granted()) {
           preVoters.add(message, reply.ballot());
         } else {
@@ -150,6 +155,8 @@ final class Candidate implements ReplicaRole {
         startElection();
         preVoting = false;
       }
+    } else {
+      noQuorumMillis = node.nowMillis;
     }
     if (node.nowMillis >= nextRequestMillis) {
       nextRequestMillis = node.nowMillis + node.settings.getHeartbeatIntervalMillis();
@@ -178,9 +185,22 @@ final class Candidate implements ReplicaRole {
   private boolean isAwaitingReplies() {
     int silentCount =
         node.getConfiguration()
-            .countVoters(id -> id != node.nodeId && id != suspectId && !responses.containsKey(id));
-    return silentCount > 0
-        && node.nowMillis - preVoteStartMillis < node.settings.getHeartbeatIntervalMillis() / 2;
+            .countVoters(id -> id != node.nodeId && id != suspectId && !hasFinalReply(id));
+    return silentCount > 0 && isWithin(node.settings.getHeartbeatIntervalMillis() / 2, 1);
+  }
+
+  /** A refusal is not final if the peer may merely have lost the coordinator a moment later. */
+  private boolean hasFinalReply(int peerId) {
+    Response response = responses.get(peerId);
+    return response != null
+        && !response.isProvisional()
+        && (response.rank().readiness() != Readiness.INELIGIBLE || preVoters.contains(peerId));
+  }
+
+  /** Returns true if the pre-vote is younger than {@code millis} plus that many round trips. */
+  private boolean isWithin(long millis, long roundTripCount) {
+    return node.nowMillis - preVoteStartMillis
+        < millis + roundTripCount * node.roundTrips.getElectionMillis();
   }
 
   /** Waits briefly for the remaining replies, and longer for a better node to campaign. */
@@ -189,17 +209,26 @@ final class Candidate implements ReplicaRole {
       return true;
     }
     Rank ownRank = new Rank(node.getReadiness(), node.log.getEnd(), node.nodeId);
-    return node.nowMillis - preVoteStartMillis < deferenceMillis
-        && responses.values().stream()
+    long betterCount =
+        responses.values().stream()
             .map(Response::rank)
             .filter(rank -> !node.failover.isSuspected(rank.nodeId()))
-            .anyMatch(rank -> Rank.ORDER.compare(rank, ownRank) > 0 && canWin(rank.logEnd()));
+            .filter(rank -> Rank.ORDER.compare(rank, ownRank) > 0 && canWin(rank.logEnd()))
+            .count();
+    // A better node has its quorum at most a retry and half a round trip after this one, and its
+    // vote request takes the other half. Each rank waits that much longer, in case the best fails.
+    long roundTripMillis = node.roundTrips.getElectionMillis();
+    long retryMillis = node.settings.getHeartbeatIntervalMillis() * 3 / 2;
+    long stepMillis = roundTripMillis + Math.min(2 * roundTripMillis, retryMillis);
+    return betterCount > 0
+        && (node.nowMillis - preVoteStartMillis < deferenceMillis
+            || node.nowMillis - noQuorumMillis < betterCount * stepMillis);
   }
 
   /** Returns true if {@code candidateId} has just failed, and the others have yet to try. */
   boolean prefersOthersTo(int candidateId) {
     return node.failover.isSuspected(candidateId)
-        && node.nowMillis - preVoteStartMillis < node.settings.electionTimeoutMillis() / 2;
+        && isWithin(node.settings.electionTimeoutMillis() / 2, 2);
   }
 
   /** Returns false if so many voters are known to have a better log that no majority remains. */

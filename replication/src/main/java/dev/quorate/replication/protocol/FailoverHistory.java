@@ -26,6 +26,7 @@ final class FailoverHistory {
   private final Map<Integer, Long> failureMillisByCoordinator = new HashMap<>();
 
   private long lastWriteMillis;
+  private long contestedTerm;
 
   /** The terms that this node has entered since it last saw one commit an event. */
   private int uncommittedTermCount;
@@ -38,11 +39,27 @@ final class FailoverHistory {
 
   /** Records that this node has stopped supporting {@code nodeId}. */
   void onSupportEnded(int nodeId, boolean wasCoordinator) {
-    failureMillisByNode.put(nodeId, node.nowMillis);
+    // A split vote is no candidate's fault. If each voter suspected its own candidate, they would
+    // rank the nodes differently and split again.
+    if (wasCoordinator || contestedTerm != node.state.getTerm()) {
+      failureMillisByNode.put(nodeId, node.nowMillis);
+    }
     if (wasCoordinator) {
       failedCoordinatorIds.add(nodeId);
       failureMillisByCoordinator.put(nodeId, node.nowMillis);
     }
+  }
+
+  /** The successor's vote request overtook the resignation, so the coordinator has not failed. */
+  void onLateHandover(int coordinatorId) {
+    failureMillisByNode.remove(coordinatorId);
+    failedCoordinatorIds.remove(coordinatorId);
+    failureMillisByCoordinator.remove(coordinatorId);
+  }
+
+  /** Records that the current term has more than one candidate. */
+  void onRivalCandidate() {
+    contestedTerm = node.state.getTerm();
   }
 
   void onTermStarted() {

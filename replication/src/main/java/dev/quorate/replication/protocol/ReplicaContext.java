@@ -34,6 +34,7 @@ final class ReplicaContext {
   final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this);
   final ApplyLagMonitor applyLag = new ApplyLagMonitor();
   final RemovalDetector removal = new RemovalDetector(this);
+  final RoundTripMonitor roundTrips = new RoundTripMonitor(this);
   final CommitLatency commitLatency = new CommitLatency();
 
   private final Startup startup;
@@ -209,7 +210,7 @@ final class ReplicaContext {
   /** Returns when an election that starts now has failed; it is random, to break ties. */
   long drawElectionDeadline() {
     long minMillis = failover.getTimeoutMillis() * 3 / 10;
-    return nowMillis + minMillis + random.nextLong(minMillis);
+    return nowMillis + roundTrips.getElectionMillis() + minMillis + random.nextLong(minMillis);
   }
 
   void advanceCommit(long lsn) {

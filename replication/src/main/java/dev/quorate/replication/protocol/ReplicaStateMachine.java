@@ -14,6 +14,8 @@ import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.Ping;
+import dev.quorate.replication.MessageBody.PingReply;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
 import dev.quorate.replication.MessageBody.ReadProbe;
 import dev.quorate.replication.MessageBody.RecoveryReply;
@@ -78,6 +80,7 @@ public final class ReplicaStateMachine implements Replica {
     node.heartbeats.onPause(pauseMillis);
     node.getRole().tick(pauseMillis);
     node.removal.tick();
+    node.roundTrips.tick();
     node.commitLatency.update(node.log, node.nowMillis);
     if (node.recovery != null) {
       node.recovery.tick(pauseMillis);
@@ -136,6 +139,14 @@ public final class ReplicaStateMachine implements Replica {
     if (senderId == node.nodeId || senderId == Member.NO_NODE) {
       return;
     }
+    if (message.body() instanceof Ping(long sentMillis)) {
+      node.send(senderId, new PingReply(sentMillis));
+      return;
+    }
+    if (message.body() instanceof PingReply reply) {
+      node.roundTrips.onReply(senderId, reply);
+      return;
+    }
     if (node.recovery != null) {
       node.recovery.recordEvidence(message);
     }
@@ -157,6 +168,9 @@ public final class ReplicaStateMachine implements Replica {
           node.removal.onReply(reply);
         }
       }
+      case Resignation(int successorId)
+          when successorId != Member.NO_NODE && message.term() == node.state.getTerm() - 1 ->
+          node.failover.onLateHandover(senderId);
       default -> {
         if (message.term() < node.state.getTerm()) {
           sendStaleNotice(message);

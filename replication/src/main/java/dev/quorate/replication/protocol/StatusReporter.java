@@ -34,6 +34,7 @@ final class StatusReporter {
         log.getIndex().transactions.getActiveCount(),
         currentReplicaCount,
         followers,
+        node.roundTrips.getMillisByPeer(),
         log.getIndex().findLastTakeover(),
         describeWait(node));
   }

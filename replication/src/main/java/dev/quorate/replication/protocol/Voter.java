@@ -45,8 +45,11 @@ final class Voter {
 
   void onVoteRequest(int candidateId, VoteRequest request) {
     int votedFor = node.state.getVotedFor();
-    if ((votedFor != Member.NO_NODE && votedFor != candidateId)
-        || node.getRole().getCoordinatorId() != Member.NO_NODE
+    if (votedFor != Member.NO_NODE && votedFor != candidateId) {
+      node.failover.onRivalCandidate();
+      return;
+    }
+    if (node.getRole().getCoordinatorId() != Member.NO_NODE
         || !isElectable(candidateId, request.logEnd())) {
       return;
     }

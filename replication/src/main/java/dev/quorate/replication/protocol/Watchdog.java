@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Watchdog {
   private static final long MIN_TRANSFER_BYTES_PER_MILLI = 10_000;
 
+  /** Twice a detection, a pre-vote and a vote; then the opening event and the first write. */
+  private static final int ROUND_TRIPS_PER_OUTAGE = 7;
+
   private final ReplicaContext node;
   private final FollowerGroup followers;
   private final long openingLsn;
@@ -69,7 +72,7 @@ final class Watchdog {
 
   boolean isIsolated() {
     long timeoutMillis = node.settings.getIsolationTimeoutMillis();
-    return node.nowMillis - startMillis >= timeoutMillis
+    return node.nowMillis - startMillis >= timeoutMillis + node.roundTrips.getElectionMillis()
         && followers.countVoters(stream -> stream.wasHeardWithin(timeoutMillis)) + 1
             < followers.getMajority();
   }
@@ -82,7 +85,9 @@ final class Watchdog {
     // Clients have already waited for the election, so a new coordinator gets less time.
     boolean established = ready && node.log.getCommitLsn() > openingLsn;
     long electionTimeoutMillis = node.settings.electionTimeoutMillis();
-    long stallTimeoutMillis = node.settings.stallTimeoutMillis();
+    long stallTimeoutMillis = getStallTimeoutMillis();
+    long blockingTimeoutMillis =
+        Math.min(node.settings.getBlockingStallTimeoutMillis(), stallTimeoutMillis);
     resignationMillis = Long.MAX_VALUE;
 
     long shippingMillis = shippingTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
@@ -91,15 +96,15 @@ final class Watchdog {
       return "no majority received its events for " + shippingMillis + " ms";
     }
     long syncMillis = syncTimer.getStallMillis(nowMillis) - getTransferAllowanceMillis();
-    if (checkTimeout(syncMillis, chooseTimeoutMillis(established, stallTimeoutMillis / 2))) {
+    if (checkTimeout(
+        syncMillis, chooseTimeoutMillis(established, node.settings.stallTimeoutMillis() / 2))) {
       return "no majority synced its events for " + syncMillis + " ms";
     }
     long applyMillis = getApplyStallMillis(nowMillis);
     if (checkTimeout(applyMillis, chooseTimeoutMillis(ready, stallTimeoutMillis))) {
       return "its disk or row store stalled for " + applyMillis + " ms";
     }
-    if (backpressure == Backpressure.ALL_WORK
-        && checkTimeout(applyMillis, node.settings.getBlockingStallTimeoutMillis())) {
+    if (backpressure == Backpressure.ALL_WORK && checkTimeout(applyMillis, blockingTimeoutMillis)) {
       return describeBlockingStall(applyMillis);
     }
     // Not through checkTimeout, which would hold back the timestamp whenever a sync is pending.
@@ -110,15 +115,17 @@ final class Watchdog {
     long applierWaitMillis = node.awaitsApplier ? nowMillis - node.applierWaitStartMillis : 0;
     long blockedMillis = Math.max(node.readStallMillis, Math.min(applierWaitMillis, diskMillis));
     long blockedTimeoutMillis =
-        probation.chooseTimeoutMillis(
-            electionTimeoutMillis / 2, node.settings.getBlockingStallTimeoutMillis());
+        probation.chooseTimeoutMillis(electionTimeoutMillis / 2, blockingTimeoutMillis);
     if (blockedMillis >= electionTimeoutMillis / 2
         && hasHealthyMajorityOfFollowers()
         && checkTimeout(blockedMillis, blockedTimeoutMillis)) {
       return describeBlockingStall(blockedMillis);
     }
     if (!established && node.failover.isUrgent()) {
-      long stallMillis = Math.max(Math.max(shippingMillis, syncMillis), ready ? 0 : applyMillis);
+      long stallMillis =
+          Math.max(
+              Math.max(shippingMillis, syncMillis) - node.roundTrips.getElectionMillis(),
+              ready ? 0 : applyMillis);
       takeoverStallMillis += Math.clamp(stallMillis, 0, nowMillis - lastCheckMillis);
       if (checkTimeout(takeoverStallMillis, electionTimeoutMillis + 2 * slowDiskAllowanceMillis)) {
         return "its takeover stalled for " + takeoverStallMillis + " ms in total";
@@ -129,6 +136,13 @@ final class Watchdog {
     return checkTimeout(commitMillis, stallTimeoutMillis)
         ? "nothing committed for " + commitMillis + " ms"
         : null;
+  }
+
+  /** Returns the stall timeout less the time that two elections spend on the network. */
+  private long getStallTimeoutMillis() {
+    long timeoutMillis = node.settings.stallTimeoutMillis();
+    long networkMillis = ROUND_TRIPS_PER_OUTAGE * node.roundTrips.getElectionMillis();
+    return Math.max(timeoutMillis / 2, timeoutMillis - networkMillis);
   }
 
   private static String describeBlockingStall(long stallMillis) {

@@ -33,6 +33,7 @@ final class FaultInjector {
   /** For each faulty node, the LSN that it must apply, once repaired, to be healthy again. */
   private final Map<Integer, Long> catchUpLsns = new TreeMap<>();
 
+  private final Map<Integer, Long> repairMillisByNode = new TreeMap<>();
   private final Set<Integer> amnesicIds = new LinkedHashSet<>();
   private final Map<Integer, List<SimulatedDisk>> diskImages = new TreeMap<>();
   private boolean stopped;
@@ -113,10 +114,20 @@ final class FaultInjector {
         .removeIf(entry -> {
           SimulatedNode node = cluster.getNode(entry.getKey());
           return activeFaultCounts.getOrDefault(node.getId(), 0) == 0
+              && !isPartOfCurrentOutage(node)
               && node.isProven()
               && node.getProcess().getAppliedLsn() >= entry.getValue()
               && node.getProcess().getAppliedLsn() + 20 >= cluster.checker.getCommitLsn();
         });
+  }
+
+  /**
+   * On slow links, three seconds cover the elections after two faulty nodes and no more, so a node
+   * that recovers during an outage does not admit a third fault into it.
+   */
+  private boolean isPartOfCurrentOutage(SimulatedNode node) {
+    return profile.topology().roundTripMillis() > 0
+        && repairMillisByNode.get(node.getId()) >= cluster.getLastAcknowledgmentMillis();
   }
 
   private SimulatedNode pickNode() {
@@ -166,6 +177,7 @@ final class FaultInjector {
     scheduleRepair(() -> {
       cluster.trace(id, "end of " + fault);
       repair.run();
+      repairMillisByNode.put(id, cluster.getNowMillis());
       activeFaultCounts.merge(id, -1, Integer::sum);
       catchUpLsns.put(id, cluster.checker.getCommitLsn() + 1);
     });

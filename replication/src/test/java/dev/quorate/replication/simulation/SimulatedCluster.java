@@ -144,6 +144,10 @@ public final class SimulatedCluster {
     return Math.max(longestOutageMillis, getNowMillis() - lastAcknowledgmentMillis);
   }
 
+  long getLastAcknowledgmentMillis() {
+    return lastAcknowledgmentMillis;
+  }
+
   public void resetOutage() {
     longestOutageMillis = 0;
     lastAcknowledgmentMillis = getNowMillis();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntBinaryOperator;
 
 /** Delivers messages with delay, loss, duplication and reordering, unless a cut blocks them. */
 public final class SimulatedNetwork {
@@ -40,6 +41,17 @@ public final class SimulatedNetwork {
     public static final Conditions RELIABLE = new Conditions(1, 0, 0, 0, 0);
   }
 
+  /**
+   * Places the nodes in {@code zoneCount} zones in turn, which are {@code roundTripMillis} apart.
+   */
+  public record Topology(int zoneCount, int roundTripMillis) {
+    public static final Topology ONE_ZONE = new Topology(1, 0);
+
+    public int getDelayMillis(int senderId, int recipientId) {
+      return senderId % zoneCount == recipientId % zoneCount ? 0 : roundTripMillis / 2;
+    }
+  }
+
   private record Interceptor(MessageFilter filter, List<Intercepted> intercepted) {}
 
   private static final double CODEC_RATE = 0.02;
@@ -53,6 +65,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, Long> lastDeliveryMillis = new HashMap<>();
 
   private Conditions conditions = Conditions.RELIABLE;
+  private IntBinaryOperator delays = Topology.ONE_ZONE::getDelayMillis;
 
   SimulatedNetwork(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -61,6 +74,11 @@ public final class SimulatedNetwork {
 
   public void setConditions(Conditions conditions) {
     this.conditions = conditions;
+  }
+
+  /** Sets the milliseconds that are added to each message, by sender and recipient. */
+  public void setDelays(IntBinaryOperator delays) {
+    this.delays = delays;
   }
 
   public Cut addCut(Cut cut) {
@@ -131,7 +149,8 @@ public final class SimulatedNetwork {
         copies--) {
       long delayMillis =
           random.nextDouble() < conditions.stragglerRate()
-              ? random.nextInt(conditions.maxStragglerMillis())
+              ? delays.applyAsInt(message.senderId(), recipientId)
+                  + random.nextInt(conditions.maxStragglerMillis())
               : drawOrderedDelay(message.senderId(), recipientId, message.isBulk());
       cluster.scheduler.schedule(delayMillis, () -> recipient.receive(received));
     }
@@ -151,7 +170,10 @@ public final class SimulatedNetwork {
   private long drawOrderedDelay(int senderId, int recipientId, boolean bulk) {
     long nowMillis = cluster.scheduler.getNowMillis();
     int connection = (senderId << 13) | (recipientId << 1) | (bulk ? 1 : 0);
-    long deliveryMillis = nowMillis + random.nextInt(conditions.maxLatencyMillis() + 1);
+    long deliveryMillis =
+        nowMillis
+            + delays.applyAsInt(senderId, recipientId)
+            + random.nextInt(conditions.maxLatencyMillis() + 1);
     return lastDeliveryMillis.merge(connection, deliveryMillis, Math::max) - nowMillis;
   }
 

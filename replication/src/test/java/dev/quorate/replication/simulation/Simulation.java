@@ -6,6 +6,7 @@ import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.simulation.SimulatedNetwork.Conditions;
+import dev.quorate.replication.simulation.SimulatedNetwork.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -33,6 +34,7 @@ public final class Simulation implements SeededRun {
       boolean hasOperator,
       int maxWorkloadIntervalMillis,
       Conditions network,
+      Topology topology,
       ReplicaSettings settings) {
 
     static Profile draw(long seed) {
@@ -56,32 +58,47 @@ public final class Simulation implements SeededRun {
           random.nextInt(3) == 0,
           pick(random, 30, 60, 120),
           network,
-          drawSettings(random));
+          Topology.ONE_ZONE,
+          drawSettings(random, 16));
     }
 
     /** Returns a copy for five nodes that keep the whole log, with every earlier configuration. */
     Profile withGrowth() {
+      return copyWith(5, topology, settings.withCatchUp(CatchUpSettings.DEFAULTS));
+    }
+
+    /** A window must hold several round trips of the workload, as the default one does. */
+    Profile withSlowLinks(long seed) {
+      SplittableRandom random = new SplittableRandom(seed).split();
+      return copyWith(
+          nodeCount,
+          new Topology(pick(random, 2, 3, 5), pick(random, 30, 80, 150, 150)),
+          drawSettings(random, 128));
+    }
+
+    private Profile copyWith(int nodeCount, Topology topology, ReplicaSettings settings) {
       return new Profile(
           checksOutage,
-          5,
+          nodeCount,
           maxFaultGapMillis,
           maxFaultMillis,
           keepsBootstrapFlag,
           hasOperator,
           maxWorkloadIntervalMillis,
           network,
-          settings.withCatchUp(CatchUpSettings.DEFAULTS));
+          topology,
+          settings);
     }
 
     /** Sizes are scaled down with the workload, so that every limit is reached. */
-    private static ReplicaSettings drawSettings(SplittableRandom random) {
+    private static ReplicaSettings drawSettings(SplittableRandom random, long batchesPerWindow) {
       ReplicaSettings defaults = ReplicaSettings.DEFAULTS;
       int batchBytes = pick(random, 200, 1_000, 4_000);
       return new ReplicaSettings(
           defaults.electionTimeoutMillis(),
           defaults.stallTimeoutMillis(),
           batchBytes,
-          batchBytes * 16L,
+          batchBytes * batchesPerWindow,
           pick(random, 0, 2_000, 20_000),
           pick(random, 30_000, 100_000),
           new CatchUpSettings(
@@ -116,9 +133,13 @@ public final class Simulation implements SeededRun {
 
   /** With {@code grows}, the cluster starts with one voter, and has five before the first fault. */
   public Simulation(long seed, Application application, boolean grows) {
+    this(seed, application, grows, grows ? Profile.draw(seed).withGrowth() : Profile.draw(seed));
+  }
+
+  private Simulation(long seed, Application application, boolean grows, Profile profile) {
     this.seed = seed;
     this.grows = grows;
-    profile = grows ? Profile.draw(seed).withGrowth() : Profile.draw(seed);
+    this.profile = profile;
     cluster =
         new SimulatedCluster(
             seed, grows ? 1 : profile.nodeCount(), profile.settings(), application);
@@ -126,6 +147,12 @@ public final class Simulation implements SeededRun {
       // The nodes apply the upgrade to version 4 one after another, during the faults.
       cluster.setClusterVersions(nodeId -> cluster.getNowMillis() < nodeId * 3_000L ? 3 : 4);
     }
+  }
+
+  /** Returns a run whose nodes are in two, three or five zones, up to 150 ms apart. */
+  static Simulation withSlowLinks(long seed) {
+    return new Simulation(
+        seed, new ModelApplication(), false, Profile.draw(seed).withSlowLinks(seed));
   }
 
   @Override
@@ -160,6 +187,7 @@ public final class Simulation implements SeededRun {
 
   private long runPhases() {
     cluster.network.setConditions(profile.network());
+    cluster.network.setDelays(profile.topology()::getDelayMillis);
     cluster.bootstrap();
     Workload workload = Workload.start(cluster, profile.maxWorkloadIntervalMillis());
     if (profile.checksOutage() || cluster.random.nextInt(4) > 0) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SimulationTest {
   private static final int SEED_COUNT = 1_000;
   private static final int GROWTH_SEED_COUNT = 200;
+  private static final int SLOW_LINK_SEED_COUNT = 300;
   private static final int RECONFIGURATION_SEED_COUNT = 500;
 
   @Test
@@ -43,6 +44,16 @@ class SimulationTest {
             .mapToLong(result -> result.counters().get("elections"))
             .sum();
     assertThat(electionCount).isGreaterThan(2 * GROWTH_SEED_COUNT);
+  }
+
+  @Test
+  void slowLinksKeepSafetyAndTheOutageBound() {
+    long electionCount =
+        LongStream.range(0, SLOW_LINK_SEED_COUNT)
+            .parallel()
+            .map(seed -> Simulation.withSlowLinks(seed).run().counters().get("elections"))
+            .sum();
+    assertThat(electionCount).isGreaterThan(2 * SLOW_LINK_SEED_COUNT);
   }
 
   @ParameterizedTest

@@ -28,6 +28,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final List<StatusGauge> gauges = new ArrayList<>();
   private final Gauge diskGauge;
   private final MultiGauge lagGauge;
+  private final MultiGauge roundTripGauge;
   private final MultiGauge buildGauge;
 
   /** A gauge that is absent while its value is null. */
@@ -48,6 +49,8 @@ public final class NodeMetrics implements AutoCloseable {
     lagGauge =
         createGauge(
             "member.lag.events", "On the coordinator, committed events that a member lacks");
+    roundTripGauge =
+        createGauge("member.round.trip.seconds", "The recent median round trip to a member");
     buildGauge = createGauge("build.info", "Always 1; the label is the node's version");
     addGauge("ready", "1 if the node serves sessions", status -> status.ready() ? 1 : 0);
     addGauge(
@@ -81,6 +84,7 @@ public final class NodeMetrics implements AutoCloseable {
     // A MultiGauge would not register a row again that was removed without its knowledge.
     gauges.forEach(entry -> entry.gauge().register(List.of()));
     lagGauge.register(List.of());
+    roundTripGauge.register(List.of());
     buildGauge.register(List.of());
     for (Meter meter : registry.getMeters()) {
       if ((meter instanceof Gauge || meter instanceof FunctionCounter)
@@ -101,13 +105,18 @@ public final class NodeMetrics implements AutoCloseable {
               value == null ? List.of() : List.of(MultiGauge.Row.of(Tags.empty(), value)), true);
     }
     List<MultiGauge.Row<?>> lagRows = new ArrayList<>();
+    List<MultiGauge.Row<?>> roundTripRows = new ArrayList<>();
     for (NodeStatus.Member member : status.members()) {
+      Tags tags = Tags.of("member", Integer.toString(member.nodeId()));
+      if (member.roundTripMillis() != null) {
+        roundTripRows.add(MultiGauge.Row.of(tags, member.roundTripMillis() / 1000.0));
+      }
       if (member.lagEvents() != null) {
-        Tags tags = Tags.of("member", Integer.toString(member.nodeId()));
         lagRows.add(MultiGauge.Row.of(tags, member.lagEvents()));
       }
     }
     lagGauge.register(lagRows, true);
+    roundTripGauge.register(roundTripRows, true);
     buildGauge.register(
         List.of(MultiGauge.Row.of(Tags.of("version", BuildVersion.CURRENT), 1)), true);
     return registry.scrape();

@@ -125,6 +125,7 @@ public final class PeerEndpoint {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    RetransmissionTimeout.lowerMinimum(channel);
                     acceptChannel(channel);
                   }
                 })
@@ -230,7 +231,9 @@ public final class PeerEndpoint {
         .handler(
             new ChannelInitializer<>() {
               @Override
-              protected void initChannel(Channel channel) {}
+              protected void initChannel(Channel channel) {
+                RetransmissionTimeout.lowerMinimum(channel);
+              }
             })
         .connect(address);
   }

@@ -362,6 +362,7 @@ public final class LocalReplica {
         member.voter(),
         connected,
         lagEvents,
+        status.roundTripMillisByPeer().get(memberId),
         self
             ? Integer.valueOf(ClusterVersion.NEWEST.getNumber())
             : endpoint.getVersions().findSupportedVersion(memberId));

@@ -6,6 +6,7 @@ import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaStatus;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WaitingReasonTest {
@@ -29,6 +30,7 @@ class WaitingReasonTest {
             0,
             0,
             List.of(),
+            Map.of(),
             null,
             reason);
 

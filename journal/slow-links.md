@@ -1,0 +1,50 @@
+# Election waits follow the measured round trip
+
+- Area: Replication and failover
+- Decision: Every node pings every member, adds the round trip to a majority to its election waits, and subtracts it from its stall timeouts
+- Measured: At a round trip of 150 ms, 15 of 15 failovers took one term and 1.6 to 2.0 s; before, 22 of 40 took over 3 s
+
+## Problem
+
+[Candidates defer to the best log](elections.md) for 100 to 200 ms, and give up on an election after 150 to 300. At a round trip of
+150 ms, both had expired when the first reply arrived. Votes split for up to 17 terms.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Longer fixed waits | Every local failover with a second silent node would pay for them |
+| Time the heartbeats | Only the coordinator would know, and the election is between the followers |
+| Time the pre-vote | Its requests are repeated and carry no ID, and a voter needs the value before it has asked anything |
+| Pings between all members | Chosen. Four a second for each pair, and they also show a slow node |
+
+A ping carries no term, so a node that is cut off from the coordinator still disturbs nothing. The replies that end a pause give one
+sample, and the median of seven ignores it. The largest round trip would let one slow follower lengthen every failover, so the waits
+use the third of four.
+
+## Steps
+
+`scripts/simulate 0 N slow-links` fails a seed on an outage of 3 s with two faulty nodes. The changes were not measured one by one.
+
+| Step | Failed seeds |
+|---|---|
+| Add round trips to each wait, counted from the start of the pre-vote | 9 of 2,000 |
+| The next four changes, and two corrections of the new mode | 2 of 3,000 |
+| A split vote makes no candidate a suspect | 0 of 6,000 |
+
+- With three live nodes, a quorum appears only when the last one's timer ends. Every deference had expired by then, so it now also counts from the quorum.
+- A node near the coordinator notices its failure first, and got a refusal from a better node. That node's own request now ranks it.
+- An urgent takeover counted every round trip as a stall.
+- A stall of 2.2 s leaves no time for two distant elections. The timeout now falls by seven round trips, to 1.1 s, so distant clusters replace a stalled coordinator sooner.
+- After a split, each voter suspected its own candidate, so the nodes ranked each other differently and split again.
+
+The pings changed the random draws of a scripted test, which exposed an older race: if a successor's vote request overtook the
+resignation, a coordinator that had handed over became a suspect. The late resignation now clears that.
+
+The mode first kept the other modes' window of 3 KB, which is about one round trip of its workload. It also admitted a third and
+fourth faulty node into one outage. Three successive coordinators cost 1.1 s each at 150 ms, which no choice of waits fits into 3 s.
+
+## Packet loss
+
+At 5% loss, TCP's minimum retransmission timeout of 200 ms, doubled at each further loss, held the log for over a second, and the
+coordinator resigned. Longer stall timeouts would break the three seconds, so peer sockets set `TCP_RTO_MIN_US` to 50 ms.

@@ -19,7 +19,8 @@ those voters is also still in T. The order of these replies does not matter.
 - The voters must be the coordinator's. The reader's log may lack several changes, and a removed voter stays in T for ever.
 - Only a proven voter confirms, since any other may have forgotten its vote. A confirmation ends with its sender's incarnation, and with the reader's role.
 
-Six mutations, `probe-*.patch`, each break one rule.
+Six mutations, `probe-*.patch`, each break one rule. The scripted tests report a stale read for each. A hundred random seeds catch only the one that
+reads before the opening event commits.
 
 ## Whom to ask
 
@@ -31,3 +32,14 @@ Six mutations, `probe-*.patch`, each break one rule.
 
 A slow voter would delay every read, so the others are asked after 5 ms, and once in each heartbeat interval to find the nearest. The first value, 3 ms, was too close to the spacing
 of 2 ms on a clock of whole milliseconds. The limit of two rounds in flight made a read on a slow link wait for an earlier round, and is now 64.
+
+## The fourth round trip
+
+A ledger write on a follower now takes four internal round trips: this one, its first lock or sequence value, and two for the commit. Neither way to three has been built.
+
+| Design | Expected cost |
+|---|---|
+| Run a first locking read on the applied snapshot, and send it to the coordinator while the read round runs. Then repeat it on the confirmed snapshot, and roll back if its reply differs | One more execution. The lock is held while the node catches up. A row that the client has just written is usually stale, so the transaction diverges |
+| Draw a predicted sequence value with the first statement | Gaps after a wrong prediction, and values that are not in the order of the `nextval` calls, unlike PostgreSQL's |
+
+The first should pay only on slow links, so measure it with delays between the nodes and with `benchmarks/compare-contended.sh`.

@@ -38,3 +38,13 @@ A group of one gets no spacing, so a lone client on a busy host does not wait.
 
 A hold used to end at the next arrival or tick, so a commit could wait 5 ms, and a session woke the protocol thread while it held `commitMutex`. Now a timer on the protocol
 thread ends the hold. Sessions wake it only when no group is held, in `TermLog.flushEvents`, after the mutex.
+
+## Remaining bottlenecks
+
+The prototype's 46 µs was not reached, though its load differed. These are ranked by estimate; the new code has not been profiled.
+
+1. A read round has messages and wake-ups of its own. Starting it in the cycle that sends an acknowledgment would share one of each.
+2. The protocol thread completes each commit's future, and so wakes the SQL loops.
+3. Each group is measured and encoded once for each follower.
+4. A follower hands each group to the log writer and back, which is two wake-ups.
+5. [The fourth round trip](one-round-reads.md#the-fourth-round-trip).

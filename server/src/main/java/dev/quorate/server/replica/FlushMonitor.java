@@ -2,6 +2,8 @@ package dev.quorate.server.replica;
 
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.engine.Database;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 
 /**
@@ -19,9 +21,18 @@ final class FlushMonitor {
   private long lastFlushNanos = System.nanoTime();
   private volatile boolean isFlushRequested;
 
+  /** Sampled here, so that a scrape never waits for RocksDB's mutex. */
+  private volatile long pendingCompactionBytes;
+
   FlushMonitor(Database database, ProtocolThread protocolThread) {
     this.database = database;
     this.protocolThread = protocolThread;
+  }
+
+  void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("quorate.compaction.pending.bytes", () -> pendingCompactionBytes)
+        .description("The row store's estimated compaction backlog")
+        .register(registry);
   }
 
   /** Brings forward the next flush that lets the log be trimmed. Any thread may call it. */
@@ -31,6 +42,7 @@ final class FlushMonitor {
 
   void checkFlushedState() {
     database.checkIntact();
+    pendingCompactionBytes = database.getPendingCompactionBytes();
     AppliedState flushed = database.getFlushedState();
     if (flushed.appliedLsn() != flushedLsn) {
       flushedLsn = flushed.appliedLsn();

@@ -71,6 +71,7 @@ public final class LocalReplica {
     Database database = storage.database();
     ApplyThread applyThread = resources.add(new ApplyThread(database, protocolThread));
     FlushMonitor flushMonitor = new FlushMonitor(database, protocolThread);
+    flushMonitor.registerMetrics(registry);
     resources.add(
         new BatchWorker<Void>(
             "flush-monitor", _ -> flushMonitor.checkFlushedState(), protocolThread::fail));

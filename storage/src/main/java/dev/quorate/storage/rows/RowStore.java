@@ -127,6 +127,15 @@ public final class RowStore extends ReferenceCounted {
     }
   }
 
+  /** Returns RocksDB's estimate of the bytes to rewrite until each level is within its target. */
+  public long getPendingCompactionBytes() {
+    try {
+      return rocksDb.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
+    } catch (RocksDBException e) {
+      throw new RowStoreException(e);
+    }
+  }
+
   public ReadMonitor getReadMonitor() {
     return readMonitor;
   }

@@ -225,6 +225,13 @@ public final class Database implements AutoCloseable {
     return store.getReadMonitor();
   }
 
+  /** Returns {@link RowStore#getPendingCompactionBytes} of the current store. */
+  public long getPendingCompactionBytes() {
+    try (RowStore rows = acquireStore()) {
+      return rows.getPendingCompactionBytes();
+    }
+  }
+
   /** Makes everything applied so far durable in the row store. */
   public void flush() {
     try (RowStore rows = acquireStore()) {

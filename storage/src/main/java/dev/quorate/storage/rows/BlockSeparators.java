@@ -22,14 +22,14 @@ import org.rocksdb.WriteOptions;
  * itself, so it changes no result. See journal/bugs/coordinator-exceeds-memory-in-the-mix.md.
  */
 final class BlockSeparators {
-  /** RocksDB then ends a block before an entry that does not fit, if it is over 1% full. */
-  static final int BLOCK_SIZE_DEVIATION_PERCENT = 99;
+  /** RocksDB then ends a block before an entry that does not fit, if it is over 4% full. */
+  static final int BLOCK_SIZE_DEVIATION_PERCENT = 96;
 
-  /** Over 1% of a block. */
-  private static final int PADDING_BYTES = 200;
+  /** Over 4% of a block. */
+  private static final int PADDING_BYTES = 680;
 
   /** A separator row's key is a table prefix and a run of 0x00 or 0xFF, as no SQL key is. */
-  static final int ROW_KEY_BYTES = 240;
+  static final int ROW_KEY_BYTES = 720;
 
   private static final byte[] ROW_VALUE = "\0quorate block separator 1".getBytes(US_ASCII);
 

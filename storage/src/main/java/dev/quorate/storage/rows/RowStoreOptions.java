@@ -23,8 +23,14 @@ final class RowStoreOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final long MAX_MEMTABLE_BYTES = 160 * MIB;
 
-  /** The ratio for small rows that compress well. */
-  private static final int STORED_BYTES_PER_FILTER_BYTE = 16;
+  /**
+   * The size of an index partition. RocksDB gives a filter partition only the percentage of it that
+   * {@link BlockSeparators#BLOCK_SIZE_DEVIATION_PERCENT} leaves, which is about 1,000 keys.
+   */
+  private static final int METADATA_BLOCK_BYTES = 32 << 10;
+
+  /** Never reached. A limit of 0 would make RocksDB always use all its compaction threads. */
+  private static final long PENDING_COMPACTION_LIMIT_BYTES = Long.MAX_VALUE / 4;
 
   /** Compresses to about one page of the disk, and needs a quarter of the default's index. */
   private static final int BLOCK_BYTES = 16 << 10;
@@ -76,6 +82,8 @@ final class RowStoreOptions implements AutoCloseable {
             .setBlockCache(blockCache)
             .setBlockSize(BLOCK_BYTES)
             .setBlockSizeDeviation(BlockSeparators.BLOCK_SIZE_DEVIATION_PERCENT)
+            .setMetadataBlockSize(METADATA_BLOCK_BYTES)
+            .setEnableIndexCompression(false)
             .setFilterPolicy(bloomFilter)
             // Indexes and filters count against the budget, and are loaded in small partitions.
             .setCacheIndexAndFilterBlocks(true)
@@ -83,6 +91,9 @@ final class RowStoreOptions implements AutoCloseable {
             .setPartitionFilters(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     int coreCount = Runtime.getRuntime().availableProcessors();
+    int maxOpenFiles = computeMaxOpenFiles();
+    // At terabytes, the last level's files are 8 times this size, so all files can stay open.
+    long baseFileBytes = Math.clamp(storedBytes / maxOpenFiles / 4, 64 * MIB, 256 * MIB);
     options =
         new Options()
             .setCreateIfMissing(true)
@@ -99,17 +110,22 @@ final class RowStoreOptions implements AutoCloseable {
             .setAllowConcurrentMemtableWrite(false)
             .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
             .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
-            // A filter that cannot stay cached costs a disk read, and so saves none.
-            .setOptimizeFiltersForHits(storedBytes / STORED_BYTES_PER_FILTER_BYTE > cacheBytes / 2)
+            .setTargetFileSizeBase(baseFileBytes)
+            .setTargetFileSizeMultiplier(2)
+            .setMaxCompactionBytes(64 * baseFileBytes)
             // RocksDB adds jobs only under a backlog. Subcompactions would take cores in bursts.
             .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
             // RocksDB's defaults throttle early and hard, which stalls the applier for seconds.
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(80)
             .setDelayedWriteRate(128 * MIB)
+            // Dropping a large table shrinks each level's target, on all replicas at once. That
+            // raises the estimated backlog, but slows no read, so only level 0 throttles writes.
+            .setSoftPendingCompactionBytesLimit(PENDING_COMPACTION_LIMIT_BYTES)
+            .setHardPendingCompactionBytesLimit(PENDING_COMPACTION_LIMIT_BYTES)
             // Small syncs keep compaction from delaying the log's fdatasync.
             .setBytesPerSync(MIB)
-            .setMaxOpenFiles(computeMaxOpenFiles())
+            .setMaxOpenFiles(maxOpenFiles)
             // The last reader of an obsolete file or memtable may be an event loop.
             .setAvoidUnnecessaryBlockingIO(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

@@ -31,6 +31,9 @@ final class BlockSeparators {
   /** A separator row's key is a table prefix and a run of 0x00 or 0xFF, as no SQL key is. */
   static final int ROW_KEY_BYTES = 720;
 
+  /** The separator row of a deleted range is permanent, so small tables get none. */
+  private static final int MIN_SEPARATED_DELETION_COUNT = 10_000;
+
   private static final byte[] ROW_VALUE = "\0quorate block separator 1".getBytes(US_ASCII);
 
   private final Set<Long> pendingPrefixes = ConcurrentHashMap.newKeySet();
@@ -58,6 +61,26 @@ final class BlockSeparators {
           if (isAbsent(rocksDb, key, true)) {
             rocksDb.put(options, key, ROW_VALUE);
           }
+        }
+      }
+    }
+  }
+
+  /**
+   * Ends each large range that was just deleted with a separator row. A backward step from the next
+   * table stops there. RocksDB would otherwise pass each deleted row that an older snapshot
+   * retains, regardless of the iterator's bounds. Only the thread that writes may call it.
+   */
+  void writeRowsAfterDeletion(RocksDB rocksDb, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException {
+    for (RowBatch.KeyRange range : deletedRanges) {
+      byte[] key = encodeRowKey(Keys.getTablePrefix(range.to()) - 1, true);
+      if (writesRows
+          && range.contains(key)
+          && RangeUsage.estimateStored(rocksDb, range.from(), range.to()).estimateKeyCount()
+              >= MIN_SEPARATED_DELETION_COUNT) {
+        try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
+          rocksDb.put(options, key, ROW_VALUE);
         }
       }
     }

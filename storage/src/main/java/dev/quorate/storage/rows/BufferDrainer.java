@@ -43,8 +43,10 @@ final class BufferDrainer implements AutoCloseable {
   /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
   void drain(WriteBuffer buffer) throws RocksDBException, IOException {
     if (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes) {
-      ingester.ingestRuns(buffer.getRuns(), buffer.getBoundaries().getFirst().deletedRanges());
+      List<RowBatch.KeyRange> deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
+      ingester.ingestRuns(buffer.getRuns(), deletedRanges);
       PendingDeletions.applyRecord(rocksDb);
+      separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
       return;
     }
 
@@ -61,6 +63,7 @@ final class BufferDrainer implements AutoCloseable {
       }
       separators.writePendingRows(rocksDb);
       writeAndClear();
+      separators.writeRowsAfterDeletion(rocksDb, boundary.deletedRanges());
       if (boundary.snapshot() != null) {
         try (StoredSnapshot stored = new StoredSnapshot(rocksDb)) {
           boundary.snapshot().setLayers(WriteBuffer.NO_RUNS, stored);

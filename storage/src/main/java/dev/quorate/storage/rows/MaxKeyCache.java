@@ -43,9 +43,12 @@ final class MaxKeyCache {
 
   /** Raises the maximum keys to cover {@code batch}, which is sorted, before it becomes visible. */
   void update(RowBatch batch, long batchNumber) {
-    if (batch.hasRangeDeletion() || maxKeysByPrefix.size() > MAX_ENTRY_COUNT) {
-      // Dropped tables would otherwise keep their entries.
+    if (maxKeysByPrefix.size() > MAX_ENTRY_COUNT) {
       maxKeysByPrefix.clear();
+    }
+    for (RowBatch.KeyRange range : batch.deletedRanges) {
+      // A dropped table would otherwise keep its entry.
+      maxKeysByPrefix.remove(Keys.getTablePrefix(range.from()));
     }
     batch.forEachLastPutOfTable(key -> {
       long prefix = Keys.getTablePrefix(key);

@@ -6,25 +6,20 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 
 /** The row store between two batches. Any thread that holds a reference may read it. */
 public final class RowSnapshot extends ReferenceCounted {
-  private record RangeUsage(long fileBytes, long unflushedKeyCount) {}
-
   private static final int MAX_SIZE_SAMPLE_BYTES = 64 << 10;
 
   /** An iterator keeps every file that compaction replaces, so a long scan uses many in turn. */
   private static final int MAX_BYTES_PER_ITERATOR = 8 << 20;
 
-  private static final int TYPICAL_STORED_ROW_BYTES = 24;
   private static final int MAX_SKIPPED_KEY_COUNT = 64;
   private static final byte[] FIRST_KEY = {};
 
@@ -194,8 +189,7 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** Estimates the keys in [{@code from}, {@code to}) from indexes and memtable samples. */
   public long estimateKeyCount(byte[] from, byte[] to) {
-    RangeUsage usage = estimateUsage(from, to);
-    return usage.fileBytes() / TYPICAL_STORED_ROW_BYTES + usage.unflushedKeyCount();
+    return estimateUsage(from, to).estimateKeyCount();
   }
 
   /**
@@ -224,13 +218,9 @@ public final class RowSnapshot extends ReferenceCounted {
       int count = run.findLowerBound(new SearchKey(to)) - run.findLowerBound(new SearchKey(from));
       bufferedCount += Math.max(0, count);
     }
-    try (Slice start = new Slice(from);
-        Slice limit = new Slice(to);
-        var _ = startRead()) {
-      Range range = new Range(start, limit);
-      return new RangeUsage(
-          rocksDb.getApproximateSizes(List.of(range), SizeApproximationFlag.INCLUDE_FILES)[0],
-          rocksDb.getApproximateMemTableStats(range).count + bufferedCount);
+    try (var _ = startRead()) {
+      RangeUsage stored = RangeUsage.estimateStored(rocksDb, from, to);
+      return new RangeUsage(stored.fileBytes(), stored.unflushedKeyCount() + bufferedCount);
     }
   }
 

@@ -115,6 +115,38 @@ class BlockSeparatorsTest {
     assertThat(countStoredSeparatorRows()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void backwardScanStopsAtALargeDeletedRange(boolean isStaged) throws RocksDBException {
+    Path checkpoint = directory.resolve("checkpoint");
+    try (RowStore store = RowStore.open(directory, MEMORY_BYTES)) {
+      store.enableSeparatorRows();
+      RowBatch rows = new RowBatch();
+      for (int id = 0; id < 100_000; id++) {
+        rows.put(encodeKey(1, id), new byte[0]);
+      }
+      rows.put(encodeKey(2, 1), new byte[0]);
+      store.write(rows);
+      try (var _ = store.createSnapshot()) {
+        StagedWrites staged = new StagedWrites();
+        staged.add(createWideBatch(1));
+        RowBatch truncation = isStaged ? new RowBatch(staged, false) : new RowBatch();
+        truncation.deleteRange(encodePrefix(1), encodePrefix(2));
+        store.write(truncation);
+        store.createCheckpoint(checkpoint);
+      }
+    }
+
+    try (RowStoreOptions options = new RowStoreOptions(MEMORY_BYTES, 0);
+        RocksDB rocksDb = RocksDB.openReadOnly(options.get(), checkpoint.toString());
+        RocksIterator iterator = rocksDb.newIterator()) {
+      iterator.seekForPrev(encodePrefix(2));
+      assertThat(iterator.isValid()).isTrue();
+      assertThat(iterator.key())
+          .isEqualTo(BlockSeparators.encodeRowKey(Keys.getTablePrefix(encodePrefix(1)), true));
+    }
+  }
+
   private long countStoredSeparatorRows() {
     return Stream.of(false, true)
         .filter(

@@ -33,9 +33,10 @@ class MaxKeyCacheTest {
     store.write(batch);
   }
 
-  private static void discardTable(RowStore store, int tableId) {
+  /** Deletes a range without rows, so that the next put reads the maximum key again. */
+  private static void evictMaxKey(RowStore store, int tableId) {
     RowBatch batch = new RowBatch();
-    batch.deleteRange(encodeKey(tableId, 0), encodeKey(tableId + 1, 0));
+    batch.deleteRange(encodeKey(tableId, 0), encodeKey(tableId, 1));
     store.write(batch);
   }
 
@@ -55,10 +56,20 @@ class MaxKeyCacheTest {
   }
 
   @Test
+  void rangeDeletionKeepsTheMaxKeysOfOtherTables() {
+    try (RowStore store = RowStore.open(directory, 8 << 20)) {
+      put(store, encodeKey(1, 50), encodeKey(2, 50));
+      evictMaxKey(store, 2);
+      assertThat(store.maxKeyCache.isAboveMaxKey(encodeKey(1, 51), 2)).isTrue();
+      assertThat(store.maxKeyCache.isAboveMaxKey(encodeKey(2, 51), 2)).isFalse();
+    }
+  }
+
+  @Test
   void coversKeysInTheWriteBuffer() {
     try (RowStore store = RowStore.open(directory, 8 << 20)) {
       put(store, encodeKey(1, 50));
-      discardTable(store, 7);
+      evictMaxKey(store, 1);
       put(store, encodeKey(1, 10));
       assertThat(store.maxKeyCache.isAboveMaxKey(encodeKey(1, 50), 3)).isFalse();
       assertThat(store.maxKeyCache.isAboveMaxKey(encodeKey(1, 51), 3)).isTrue();
@@ -71,7 +82,7 @@ class MaxKeyCacheTest {
       put(store, encodeKey(1, 50));
       try (RowSnapshot older = store.createSnapshot()) {
         deleteIds(store, 50, 50);
-        discardTable(store, 7);
+        evictMaxKey(store, 1);
         put(store, encodeKey(1, 10));
         assertThat(older.get(encodeKey(1, 50))).isEqualTo(VALUE);
       }
@@ -84,7 +95,7 @@ class MaxKeyCacheTest {
       put(store, encodeKey(1, 50));
       deleteIds(store, 100, 30_000);
       store.flush();
-      discardTable(store, 7);
+      evictMaxKey(store, 1);
       put(store, encodeKey(1, 10));
       try (RowSnapshot snapshot = store.createSnapshot()) {
         assertThat(snapshot.get(encodeKey(1, 50))).isEqualTo(VALUE);

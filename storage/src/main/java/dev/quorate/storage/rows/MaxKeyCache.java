@@ -4,6 +4,7 @@ import static dev.quorate.storage.rows.Keys.TABLE_PREFIX_BYTES;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -22,8 +23,31 @@ final class MaxKeyCache {
 
   private static final int MAX_ENTRY_COUNT = 65_536;
 
-  /** No snapshot from {@code batchNumber} on has a key of the table above {@code key}. */
-  private record MaxKey(long batchNumber, byte @Nullable [] key) {}
+  /** The maximum key until the batch {@code endBatchNumber} raised it. */
+  private record EarlierMaxKey(long endBatchNumber, long bufferNumber, byte[] key) {}
+
+  /**
+   * No snapshot from {@code batchNumber} on has a key of the table above {@code key}. {@code newer}
+   * and {@code older} are its values at the start of the last two write buffers that raised it.
+   */
+  private record MaxKey(
+      long batchNumber,
+      byte @Nullable [] key,
+      @Nullable EarlierMaxKey newer,
+      @Nullable EarlierMaxKey older) {
+    MaxKey(long batchNumber, byte @Nullable [] key) {
+      this(batchNumber, key, null, null);
+    }
+
+    MaxKey raiseTo(byte[] higherKey, long raisingBatchNumber, long bufferNumber) {
+      if (newer != null && newer.bufferNumber() == bufferNumber) {
+        return new MaxKey(batchNumber, higherKey, newer, older);
+      }
+      EarlierMaxKey replaced =
+          new EarlierMaxKey(raisingBatchNumber, bufferNumber, Objects.requireNonNull(key));
+      return new MaxKey(batchNumber, higherKey, replaced, newer);
+    }
+  }
 
   private final RocksDB rocksDb;
   private final WritePipeline pipeline;
@@ -36,9 +60,31 @@ final class MaxKeyCache {
 
   /** Returns true only if the snapshot at {@code batchNumber} lacks {@code key}. */
   boolean isAboveMaxKey(byte[] key, long batchNumber) {
-    MaxKey maxKey =
-        key.length < TABLE_PREFIX_BYTES ? null : maxKeysByPrefix.get(Keys.getTablePrefix(key));
+    MaxKey maxKey = findMaxKey(key);
     return maxKey != null && maxKey.batchNumber() <= batchNumber && isAbove(key, maxKey);
+  }
+
+  /**
+   * Returns true only if {@code key} was absent just before the batch {@code batchNumber}. Keys
+   * from a sequence commit out of order, but are still above all that precede the write buffers.
+   */
+  boolean isAboveMaxKeyBefore(byte[] key, long batchNumber) {
+    MaxKey maxKey = findMaxKey(key);
+    return maxKey != null
+        && maxKey.batchNumber() < batchNumber
+        && (isAboveEarlier(key, maxKey.older(), batchNumber)
+            || isAboveEarlier(key, maxKey.newer(), batchNumber));
+  }
+
+  private static boolean isAboveEarlier(
+      byte[] key, @Nullable EarlierMaxKey earlier, long batchNumber) {
+    return earlier != null
+        && batchNumber <= earlier.endBatchNumber()
+        && Arrays.compareUnsigned(key, earlier.key()) > 0;
+  }
+
+  private @Nullable MaxKey findMaxKey(byte[] key) {
+    return key.length < TABLE_PREFIX_BYTES ? null : maxKeysByPrefix.get(Keys.getTablePrefix(key));
   }
 
   /** Raises the maximum keys to cover {@code batch}, which is sorted, before it becomes visible. */
@@ -54,7 +100,7 @@ final class MaxKeyCache {
       long prefix = Keys.getTablePrefix(key);
       MaxKey maxKey = maxKeysByPrefix.computeIfAbsent(prefix, _ -> readMaxKey(prefix, batchNumber));
       if (isAbove(key, maxKey)) {
-        maxKeysByPrefix.put(prefix, new MaxKey(maxKey.batchNumber(), key));
+        maxKeysByPrefix.put(prefix, maxKey.raiseTo(key, batchNumber, pipeline.getSealedCount()));
       }
     });
   }

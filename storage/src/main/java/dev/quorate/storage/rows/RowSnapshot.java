@@ -96,6 +96,10 @@ public final class RowSnapshot extends ReferenceCounted {
         }
       }
     }
+    if (current.runs().length > 0
+        && store.maxKeyCache.isAboveMaxKeyBefore(key, current.runs()[0].firstBatchNumber)) {
+      return null;
+    }
     try (var _ = startRead()) {
       return BlockSeparators.filterValue(key, current.base().get(key, policy));
     } catch (RocksDBException e) {

@@ -38,13 +38,15 @@ final class WritePipeline implements AutoCloseable {
   private final ArrayDeque<WriteBuffer> sealed = new ArrayDeque<>();
   private long sealedBytes;
   private StoredSnapshot base;
-  private long sealedCount;
   private long drainedCount;
   private long requestedDrainCount;
   private boolean closed;
 
   /** Below this value of {@link #sealedBytes}, a full buffer is sealed although others are. */
   private long queueLimitBytes;
+
+  /** Written under the lock. */
+  private volatile long sealedCount;
 
   private volatile @Nullable CompletableFuture<Void> backpressure;
 
@@ -104,6 +106,11 @@ final class WritePipeline implements AutoCloseable {
   /** Returns null, or a future for the end of a backlog that more staged writes would overfill. */
   @Nullable CompletableFuture<?> getBackpressure() {
     return backpressure;
+  }
+
+  /** Returns the number of buffers sealed so far, which identifies the active one. */
+  long getSealedCount() {
+    return sealedCount;
   }
 
   /** Returns the runs of all buffers, oldest first. */
@@ -210,6 +217,7 @@ final class WritePipeline implements AutoCloseable {
     active = new WriteBuffer();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The caller holds the lock.
   private void enqueue(WriteBuffer buffer) {
     sealed.addLast(buffer);
     sealedBytes += buffer.getSizeBytes();

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +65,62 @@ class MaxKeyCacheTest {
       evictMaxKey(store, 2);
       assertThat(store.maxKeyCache.isAboveMaxKey(encodeKey(1, 51), 2)).isTrue();
       assertThat(store.maxKeyCache.isAboveMaxKey(encodeKey(2, 51), 2)).isFalse();
+    }
+  }
+
+  @Test
+  void boundsTheKeysThatPrecedeEachOfTheLastTwoBuffers() {
+    try (RowStore store = RowStore.open(directory, 8 << 20)) {
+      for (int id = 20; id <= 60; id += 20) {
+        put(store, encodeKey(1, id - 10));
+        put(store, encodeKey(1, id));
+        store.pipeline.drain();
+      }
+      assertThat(store.maxKeyCache.isAboveMaxKeyBefore(encodeKey(1, 20), 3)).isFalse();
+      assertThat(store.maxKeyCache.isAboveMaxKeyBefore(encodeKey(1, 21), 3)).isTrue();
+      assertThat(store.maxKeyCache.isAboveMaxKeyBefore(encodeKey(1, 40), 5)).isFalse();
+      assertThat(store.maxKeyCache.isAboveMaxKeyBefore(encodeKey(1, 41), 5)).isTrue();
+      assertThat(store.maxKeyCache.isAboveMaxKeyBefore(encodeKey(1, 50), 6)).isFalse();
+    }
+  }
+
+  @Test
+  void snapshotsFindExactlyTheirKeysWhenInsertsAreNearlyAscending() {
+    record Expectation(RowSnapshot snapshot, BitSet ids) {}
+    SplittableRandom random = new SplittableRandom(1);
+    ArrayDeque<Expectation> expectations = new ArrayDeque<>();
+    BitSet ids = new BitSet();
+    try (RowStore store = RowStore.open(directory, 8 << 20)) {
+      for (int firstId = 100; firstId < 6_000; firstId += 3) {
+        RowBatch batch = new RowBatch();
+        for (int id : random.ints(random.nextInt(3), firstId, firstId + 30).toArray()) {
+          batch.put(encodeKey(1, id), VALUE);
+          ids.set(id);
+        }
+        if (random.nextInt(20) == 0 && batch.getSizeBytes() > 0) {
+          StagedWrites staged = new StagedWrites();
+          staged.add(batch);
+          batch = new RowBatch(staged, random.nextBoolean());
+        }
+        store.write(batch);
+        expectations.add(new Expectation(store.createSnapshot(), (BitSet) ids.clone()));
+        switch (random.nextInt(40)) {
+          case 0 -> evictMaxKey(store, 1);
+          // A range deletion starts a drain, and does not wait for it.
+          case 1, 2, 3, 4, 5 -> evictMaxKey(store, 2);
+          default -> {}
+        }
+        for (Expectation expected : expectations) {
+          for (int id = firstId - 60; id < firstId + 30; id++) {
+            assertThat(expected.snapshot().get(encodeKey(1, id)) != null)
+                .isEqualTo(expected.ids().get(id));
+          }
+        }
+        if (expectations.size() > 4) {
+          expectations.remove().snapshot().close();
+        }
+      }
+      expectations.forEach(expected -> expected.snapshot().close());
     }
   }
 

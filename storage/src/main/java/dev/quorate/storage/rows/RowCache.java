@@ -33,6 +33,8 @@ final class RowCache implements AutoCloseable {
   /** The bits of a hash above its tag. Tables that share a slot are invalidated together. */
   private static final int TABLE_SLOT_BITS = 12;
 
+  static final int TABLE_SLOT_COUNT = 1 << TABLE_SLOT_BITS;
+
   private static final long TABLE_SLOT_MASK = ((1L << TABLE_SLOT_BITS) - 1) << TAG_BITS;
 
   /** Set in a bucket's first word by the one thread that may change its slots. */
@@ -49,7 +51,7 @@ final class RowCache implements AutoCloseable {
   private final CacheLog entries;
 
   /** For each table slot, the last batch that wrote keys without updating their buckets. */
-  private final AtomicLongArray lastInvalidations = new AtomicLongArray(1 << TABLE_SLOT_BITS);
+  private final AtomicLongArray lastInvalidations = new AtomicLongArray(TABLE_SLOT_COUNT);
 
   // Used by the writer alone.
   private final long[] groupHashes = new long[GROUP_SIZE];

@@ -101,7 +101,7 @@ public final class RowSnapshot extends ReferenceCounted {
       return null;
     }
     try (var _ = startRead()) {
-      return BlockSeparators.filterValue(key, current.base().get(key, policy));
+      return BlockSeparators.filterValue(key, current.base().get(key, policy, store.lookupHitRates));
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }
@@ -166,6 +166,11 @@ public final class RowSnapshot extends ReferenceCounted {
       policy.requireDiskAccess();
       store.pipeline.drain();
     }
+    if (!StoredSnapshot.mayReadFiles(policy)
+        && getLayers().base().exceedsBlockCache
+        && !store.seekHitRates.shouldAttemptRead(from)) {
+      policy.requireDiskAccess();
+    }
     return new RowIterator(this, from, to, reverse, policy, fillCache);
   }
 
@@ -181,6 +186,12 @@ public final class RowSnapshot extends ReferenceCounted {
       readOptions.setFillCache(false);
     }
     return new StoredIterator(this, rocksDb, readOptions, policy, from, to, reverse);
+  }
+
+  void recordSeek(byte[] from, DiskPolicy policy, boolean isHit) {
+    if (!StoredSnapshot.mayReadFiles(policy)) {
+      store.seekHitRates.recordAttempt(from, isHit);
+    }
   }
 
   /** Returns an iterator that fails instead of stepping over a long run of tombstones. */

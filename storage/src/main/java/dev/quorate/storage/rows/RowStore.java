@@ -30,6 +30,8 @@ public final class RowStore extends ReferenceCounted {
   final MaxKeyCache maxKeyCache;
   final WideRows wideRows;
   final WritePipeline pipeline;
+  final HitRates lookupHitRates = new HitRates();
+  final HitRates seekHitRates = new HitRates();
 
   private final ReadMonitor readMonitor = new ReadMonitor();
   private final BlockSeparators separators = new BlockSeparators();

@@ -17,6 +17,7 @@ final class StoredIterator implements AutoCloseable {
   private final RowSnapshot snapshot;
   private final ReadOptions readOptions;
   private final DiskPolicy policy;
+  private final byte[] from;
   private final Slice lowerBound;
   private final Slice upperBound;
   private final RocksIterator iterator;
@@ -42,6 +43,7 @@ final class StoredIterator implements AutoCloseable {
     this.snapshot = snapshot;
     this.readOptions = readOptions;
     this.policy = policy;
+    this.from = from;
     this.reverse = reverse;
     exhausted = Arrays.compareUnsigned(from, to) >= 0;
     lowerBound = new Slice(from);
@@ -79,16 +81,24 @@ final class StoredIterator implements AutoCloseable {
         iterator.seekToFirst();
       }
     }
-    started = true;
     if (!iterator.isValid()) {
       exhausted = true;
       try {
         iterator.status();
       } catch (RocksDBException e) {
+        endStep(false);
         throw snapshot.recordReadFailure(e, policy);
       }
     }
+    endStep(true);
     return !exhausted;
+  }
+
+  private void endStep(boolean isHit) {
+    if (!started) {
+      started = true;
+      snapshot.recordSeek(from, policy, isHit);
+    }
   }
 
   byte[] getKey() {

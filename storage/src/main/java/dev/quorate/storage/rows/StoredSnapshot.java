@@ -25,10 +25,10 @@ final class StoredSnapshot extends ReferenceCounted {
   private static final int READS_PER_CACHE_FILL = 8;
 
   final ReadOptions readOptions;
+  final boolean exceedsBlockCache;
 
   private final ReadOptions cacheOnlyOptions;
   private final ReadOptions noFillOptions;
-  private final boolean exceedsBlockCache;
   private final RocksDB rocksDb;
   private final Snapshot snapshot;
 
@@ -47,6 +47,28 @@ final class StoredSnapshot extends ReferenceCounted {
           > rocksDb.getLongProperty("rocksdb.block-cache-capacity");
     } catch (RocksDBException e) {
       throw new RowStoreException(e);
+    }
+  }
+
+  /** Reads {@code key}, and uses and updates the hit rate of its table. */
+  byte @Nullable [] get(byte[] key, DiskPolicy policy, HitRates hitRates) throws RocksDBException {
+    if (!exceedsBlockCache) {
+      return get(key, policy);
+    }
+    if (mayReadFiles(policy)) {
+      // Each compaction replaces the blocks of a busy table, which should then miss only once.
+      return hitRates.isMostlyCached(key) ? rocksDb.get(readOptions, key) : get(key, policy);
+    }
+    if (!hitRates.shouldAttemptRead(key)) {
+      policy.requireDiskAccess();
+    }
+    boolean isHit = false;
+    try {
+      byte[] value = get(key, policy);
+      isHit = true;
+      return value;
+    } finally {
+      hitRates.recordAttempt(key, isHit);
     }
   }
 
@@ -78,7 +100,7 @@ final class StoredSnapshot extends ReferenceCounted {
         : readOptions;
   }
 
-  private static boolean mayReadFiles(DiskPolicy policy) {
+  static boolean mayReadFiles(DiskPolicy policy) {
     return INLINE_FILE_READS || policy.mayReadDisk();
   }
 

@@ -162,6 +162,7 @@ public final class LedgerStoreBenchmark {
         GROUP_SIZE * 3 / 4,
         () -> (random.nextInt(3) == 0 ? Table.ACCOUNT : Table.INVENTORY).encodeKey(drawAccountId()),
         exists);
+    measureReads("late_insert", GROUP_SIZE * 3 / 8, () -> Table.ENTRY.encodeKey(nextShipmentId - 1 - random.nextInt(100), 2), exists.negate());
     measureReads(
         "cold", GROUP_SIZE * 3 / 16, () -> Table.SHIPMENT.encodeKey(drawShipmentId()), exists);
     measureReads(

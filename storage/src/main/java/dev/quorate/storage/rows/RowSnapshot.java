@@ -101,7 +101,8 @@ public final class RowSnapshot extends ReferenceCounted {
       return null;
     }
     try (var _ = startRead()) {
-      return BlockSeparators.filterValue(key, current.base().get(key, policy, store.lookupHitRates));
+      return BlockSeparators.filterValue(
+          key, current.base().get(key, policy, store.lookupHitRates));
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }

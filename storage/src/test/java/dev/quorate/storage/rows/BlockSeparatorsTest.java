@@ -105,14 +105,18 @@ class BlockSeparatorsTest {
     assertThat(countStoredSeparatorRows()).isEqualTo(2);
   }
 
-  @Test
-  void droppedTableKeepsNoSeparatorRow() {
-    writeBatch(createWideBatch(1), false);
+  /** A row of zeros is wide, but small in its file. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void droppedTableKeepsASeparatorRowOnlyIfItWasLarge(boolean isLarge, int expectedCount) {
+    RowBatch compressible = new RowBatch();
+    compressible.put(encodeKey(WIDE_TABLE_ID, 1), new byte[ROW_BYTES]);
+    writeBatch(isLarge ? createWideBatch(1) : compressible, false);
     RowBatch drop = new RowBatch();
     drop.deleteRange(encodePrefix(WIDE_TABLE_ID), encodePrefix(WIDE_TABLE_ID + 1));
     writeBatch(drop, false);
 
-    assertThat(countStoredSeparatorRows()).isZero();
+    assertThat(countStoredSeparatorRows()).isEqualTo(expectedCount);
   }
 
   @ParameterizedTest

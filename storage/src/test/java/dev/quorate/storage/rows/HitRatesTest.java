@@ -24,14 +24,20 @@ class HitRatesTest {
     writeRows(directory);
     try (RowStore store = RowStore.open(directory, 0);
         RowSnapshot snapshot = store.createSnapshot()) {
-      assertThat(countMisses(snapshot, scans, COLD_TABLE_ID, IntStream.range(0, 400).map(id -> 5 * id)))
+      assertThat(
+              countMisses(
+                  snapshot, scans, COLD_TABLE_ID, IntStream.range(0, 400).map(id -> 5 * id)))
           .isEqualTo(400);
       HitRates hitRates = scans ? store.seekHitRates : store.lookupHitRates;
-      assertThat(IntStream.range(0, 1_000).filter(_ -> hitRates.shouldAttemptRead(encodeKey(COLD_TABLE_ID, 0))).count())
+      assertThat(
+              IntStream.range(0, 1_000)
+                  .filter(_ -> hitRates.shouldAttemptRead(encodeKey(COLD_TABLE_ID, 0)))
+                  .count())
           .isBetween(1L, 300L);
 
       for (int tableId : new int[] {HOT_TABLE_ID, COLD_TABLE_ID}) {
-        assertThat(countMisses(snapshot, scans, tableId, IntStream.of(new int[1_000]))).isLessThan(500);
+        assertThat(countMisses(snapshot, scans, tableId, IntStream.of(new int[1_000])))
+            .isLessThan(500);
         assertThat(countMisses(snapshot, scans, tableId, IntStream.of(new int[100]))).isZero();
       }
     }
@@ -50,7 +56,8 @@ class HitRatesTest {
     return missCount;
   }
 
-  private static void assertRowExists(RowSnapshot snapshot, boolean scans, byte[] key, DiskPolicy policy) {
+  private static void assertRowExists(
+      RowSnapshot snapshot, boolean scans, byte[] key, DiskPolicy policy) {
     if (scans) {
       try (RowIterator rows = snapshot.iterate(key, Keys.getSuccessor(key), false, policy)) {
         assertThat(rows.next()).isTrue();

@@ -162,13 +162,23 @@ public final class LedgerStoreBenchmark {
         GROUP_SIZE * 3 / 4,
         () -> (random.nextInt(3) == 0 ? Table.ACCOUNT : Table.INVENTORY).encodeKey(drawAccountId()),
         exists);
-    measureReads("late_insert", GROUP_SIZE * 3 / 8, () -> Table.ENTRY.encodeKey(nextShipmentId - 1 - random.nextInt(100), 2), exists.negate());
+    measureReads(
+        "late_insert",
+        GROUP_SIZE * 3 / 8,
+        () -> Table.ENTRY.encodeKey(nextShipmentId - 1 - random.nextInt(100), 2),
+        exists.negate());
     measureReads(
         "cold", GROUP_SIZE * 3 / 16, () -> Table.SHIPMENT.encodeKey(drawShipmentId()), exists);
     measureReads(
-        "absent", GROUP_SIZE / 8, () -> Table.EVENT.encodeKey(drawShipmentId(), 2), exists.negate());
+        "absent",
+        GROUP_SIZE / 8,
+        () -> Table.EVENT.encodeKey(drawShipmentId(), 2),
+        exists.negate());
     measureReads(
-        "scan", GROUP_SIZE / 16, () -> Table.EVENT.encodeKey(drawShipmentId()), (from, policy) -> {
+        "scan",
+        GROUP_SIZE / 16,
+        () -> Table.EVENT.encodeKey(drawShipmentId()),
+        (from, policy) -> {
           byte[] to = Arrays.copyOf(from, from.length + 1);
           to[from.length] = -1;
           int rowCount = 0;
@@ -184,21 +194,23 @@ public final class LedgerStoreBenchmark {
   /** Each read is attempted as on an event loop, and after a miss repeated as on a worker. */
   private void measureReads(
       String name, int readCount, Supplier<byte[]> keys, BiPredicate<byte[], DiskPolicy> read) {
-    measureCpu(name, () -> {
-      for (int index = 0; index < readCount; index++) {
-        byte[] key = keys.get();
-        boolean isCorrect;
-        try {
-          isCorrect = read.test(key, CacheOnlyPolicy.INSTANCE);
-        } catch (CacheOnlyPolicy.DiskReadException _) {
-          totals.merge(name + "_misses", 1.0, Double::sum);
-          isCorrect = read.test(key, DiskPolicy.ALWAYS);
-        }
-        if (!isCorrect) {
-          throw new AssertionError("wrong result for key " + HexFormat.of().formatHex(key));
-        }
-      }
-    });
+    measureCpu(
+        name,
+        () -> {
+          for (int index = 0; index < readCount; index++) {
+            byte[] key = keys.get();
+            boolean isCorrect;
+            try {
+              isCorrect = read.test(key, CacheOnlyPolicy.INSTANCE);
+            } catch (CacheOnlyPolicy.DiskReadException _) {
+              totals.merge(name + "_misses", 1.0, Double::sum);
+              isCorrect = read.test(key, DiskPolicy.ALWAYS);
+            }
+            if (!isCorrect) {
+              throw new AssertionError("wrong result for key " + HexFormat.of().formatHex(key));
+            }
+          }
+        });
   }
 
   private void measureCpu(String name, Runnable action) {
@@ -210,7 +222,8 @@ public final class LedgerStoreBenchmark {
 
   private void addThreadMicros(int sign) throws IOException {
     Map<String, String> namesByThread =
-        Map.of("rocksdb:low", "compaction_us", "rocksdb:high", "flush_us", "row-writer", "drain_us");
+        Map.of(
+            "rocksdb:low", "compaction_us", "rocksdb:high", "flush_us", "row-writer", "drain_us");
     try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
       for (Path task : tasks.toList()) {
         String name = namesByThread.get(Files.readString(task.resolve("comm")).strip());

@@ -44,7 +44,10 @@ resignation, a coordinator that had handed over became a suspect. The late resig
 The mode first kept the other modes' window of 3 KB, which is about one round trip of its workload. It also admitted a third and
 fourth faulty node into one outage. Three successive coordinators cost 1.1 s each at 150 ms, which no choice of waits fits into 3 s.
 
+Those seeds were used for tuning. Of 3,000 fresh ones, 93000564 exceeds 3 s at commit 8e9bdbc0, which is open.
+
 ## Packet loss
 
-At 5% loss, TCP's minimum retransmission timeout of 200 ms, doubled at each further loss, held the log for over a second, and the
-coordinator resigned. Longer stall timeouts would break the three seconds, so peer sockets set `TCP_RTO_MIN_US` to 50 ms.
+At 5% loss, the log stalled for over a second, and the coordinator resigned. The presumed cause is TCP's minimum retransmission
+timeout of 200 ms, which doubles at each further loss. Longer stall timeouts would break the three seconds, so peer sockets set `TCP_RTO_MIN_US` to 50 ms.
+One run of 45 s at 400 writes a second then had no election, and a longest write of 1.1 s. It was not repeated without the option.

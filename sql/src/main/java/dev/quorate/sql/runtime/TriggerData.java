@@ -1,0 +1,26 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.type.RecordValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event that a trigger function is called for. Its statements find transition tables through
+ * their context.
+ *
+ * @param timing BEFORE, AFTER or INSTEAD OF
+ * @param operation INSERT, UPDATE, DELETE or TRUNCATE
+ * @param oldRow a row of {@link ResolvedRoutine#resultType}, which must not be modified
+ * @param newRow the same for the new version
+ */
+public record TriggerData(
+    String triggerName,
+    String timing,
+    boolean isForEachRow,
+    String operation,
+    Relation relation,
+    String schemaName,
+    List<String> arguments,
+    @Nullable RecordValue oldRow,
+    @Nullable RecordValue newRow) {}

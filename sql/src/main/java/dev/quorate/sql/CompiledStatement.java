@@ -3,10 +3,12 @@ package dev.quorate.sql;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan with what it was made for.
@@ -17,6 +19,7 @@ import java.util.Set;
  * @param hasScans whether it can read many rows, so that a custom plan may be better
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
+ * @param inlineExpression see {@link NestedStatement#findInlineExpression}
  * @param sizeBytes what planning allocated, which bounds what the plan retains
  */
 record CompiledStatement(
@@ -33,4 +36,5 @@ record CompiledStatement(
     List<TypedLiteral> sessionLiterals,
     LengthPredictor lengthPredictor,
     StatementPlan plan,
+    NestedStatement.@Nullable InlineExpression inlineExpression,
     long sizeBytes) {}

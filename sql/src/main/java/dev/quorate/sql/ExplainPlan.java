@@ -70,6 +70,7 @@ final class ExplainPlan implements StatementPlan {
     long startNanos = System.nanoTime();
     NameResolver resolver = context.createResolver();
     Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
+    binder.enableVariables();
     binder.enableExplain();
     if (context.getSession().getSettings().usesCustomPlan(true)) {
       binder.enableCustomPlans();

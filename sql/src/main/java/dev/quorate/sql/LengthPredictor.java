@@ -11,12 +11,28 @@ final class LengthPredictor {
   private static final int MIN_LONG_ATTEMPT_COUNT = 4;
   private static final int SKIPS_PER_LONG_ATTEMPT = 15;
 
+  /** Several times what planning a statement takes. */
+  private static final long MIN_LONG_NESTED_NANOS = 1_000_000;
+
+  private boolean wasNestedRunLong = true;
   private int consecutiveLongCount;
   private int remainingSkipCount;
 
   /** Returns whether the caller should skip its attempt, and counts that. */
   boolean trySkipAttempt() {
     return remainingSkipCount > 0 && remainingSkipCount-- > 0;
+  }
+
+  /** Returns true also before the first run within another statement. */
+  boolean wasNestedRunLong() {
+    return wasNestedRunLong;
+  }
+
+  void recordNestedRun(long durationNanos) {
+    boolean isLong = durationNanos >= MIN_LONG_NESTED_NANOS;
+    if (isLong != wasNestedRunLong) {
+      wasNestedRunLong = isLong;
+    }
   }
 
   void recordLongAttempt() {

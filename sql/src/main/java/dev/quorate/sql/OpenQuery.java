@@ -97,6 +97,7 @@ public final class OpenQuery implements AutoCloseable {
   }
 
   private boolean sendRows(ResultSink sink, BooleanSupplier needsRow) {
+    context.setClientSink(sink);
     sink.startRows(getColumns(), context);
     plan.declareRowLocks(context);
     boolean hasRow = true;

@@ -81,6 +81,7 @@ public final class SqlEngine {
       extension.defineFunctions(functions);
       relations.addAll(extension.getRelations());
     }
+    catalogStore = new CatalogStore(relations);
     environment =
         new EngineEnvironment(
             functions.build(),
@@ -88,8 +89,8 @@ public final class SqlEngine {
             temporaryDirectory,
             transactionFactory,
             context -> readNewestCatalog(context, readerFactory),
-            new UnindexedRowScans());
-    catalogStore = new CatalogStore(relations);
+            new UnindexedRowScans(),
+            new EngineStatements(this, catalogStore));
     classifier = new StatementClassifier(environment.functions());
   }
 
@@ -290,6 +291,7 @@ public final class SqlEngine {
       Object[] parameters,
       ResultSink sink) {
     ExecutionContext context = createContext(session, transaction, parameters);
+    context.setClientSink(sink);
     try {
       return executeInContext(statement, context, sink);
     } finally {
@@ -310,7 +312,9 @@ public final class SqlEngine {
       return transaction.runNestedStatement(() -> {
         Catalog catalog =
             catalogStore.getCatalog(transaction, caller.getSession().getTemporaryObjects());
-        return executeInContext(statement, caller.createNested(catalog, parameters), sink);
+        ExecutionContext context = caller.createNested(catalog, parameters);
+        context.setVariables(statement.getVariables());
+        return executeInContext(statement, context, sink);
       });
     } finally {
       StatementMemory.forgetScannedRows(scan -> !outerScans.contains(scan));
@@ -380,7 +384,10 @@ public final class SqlEngine {
     boolean hasSucceeded = false;
     try {
       CommandResult result =
-          choosePlan(statement, compiled, context, transaction.isBlocking()).execute(context, sink);
+          context.isNested() && compiled.hasScans()
+              ? executeNestedScan(statement, compiled, context, sink)
+              : choosePlan(statement, compiled, context, transaction.isBlocking())
+                  .execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -403,6 +410,34 @@ public final class SqlEngine {
         session.setSessionSettings(settingsBefore);
       }
       context.close();
+    }
+  }
+
+  /**
+   * Blocking mode shows only that the outermost statement is long, so a nested one is planned again
+   * only if its last execution was long too. A custom plan may be parallel, and then the sink could
+   * not use the transaction.
+   */
+  private CommandResult executeNestedScan(
+      SqlStatement statement,
+      CompiledStatement compiled,
+      ExecutionContext context,
+      ResultSink sink) {
+    if (sink.runsStatements()) {
+      return compiled.plan().execute(context, sink);
+    }
+    LengthPredictor predictor = compiled.lengthPredictor();
+    StatementPlan plan =
+        choosePlan(
+            statement,
+            compiled,
+            context,
+            context.getTransaction().isBlocking() && predictor.wasNestedRunLong());
+    long startNanos = System.nanoTime();
+    try {
+      return plan.execute(context, sink);
+    } finally {
+      predictor.recordNestedRun(System.nanoTime() - startNanos);
     }
   }
 
@@ -486,7 +521,7 @@ public final class SqlEngine {
         : generic.plan();
   }
 
-  private CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
+  CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
     CompiledStatement plan = statement.findPlan(context.getCatalog(), context.getPlanEnvironment());
     if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
       plan = new StatementCompiler(this, catalogStore, context, statement).compile();
@@ -495,7 +530,7 @@ public final class SqlEngine {
     return plan;
   }
 
-  private List<SqlStatement> parseCached(String sql, int[] typeOids) {
+  List<SqlStatement> parseCached(String sql, int[] typeOids) {
     return statementCache.getStatements(
         sql,
         typeOids,

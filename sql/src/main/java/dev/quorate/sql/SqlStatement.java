@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.effect.Effect;
@@ -12,10 +13,13 @@ import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.ReplaceableLiterals;
 import dev.quorate.sql.parser.StatementNormalizer;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DataType;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,12 @@ public final class SqlStatement {
   private final StatementKind kind;
   private final int[] declaredTypeOids;
 
+  /** Only a statement of a routine's body has these; they add modifiers and fields to the OIDs. */
+  private final @Nullable List<DataType> declaredTypes;
+
+  private final @Nullable VariableResolver variables;
+  private final boolean isSingleExpression;
+
   /** Newest first, and all for one permanent catalog. A lost update costs only a replan. */
   private volatile CompiledStatement[] plans = NO_PLANS;
 
@@ -47,6 +57,31 @@ public final class SqlStatement {
   private volatile long queryId;
 
   SqlStatement(ParsedStatement parsed, PlanEffects syntacticEffects, int[] declaredTypeOids) {
+    this(parsed, syntacticEffects, declaredTypeOids, null, null);
+  }
+
+  SqlStatement(
+      ParsedStatement parsed,
+      PlanEffects syntacticEffects,
+      List<DataType> declaredTypes,
+      @Nullable VariableResolver variables) {
+    this(
+        parsed,
+        syntacticEffects,
+        declaredTypes.stream().mapToInt(DataType::getOid).toArray(),
+        declaredTypes,
+        variables);
+  }
+
+  private SqlStatement(
+      ParsedStatement parsed,
+      PlanEffects syntacticEffects,
+      int[] declaredTypeOids,
+      @Nullable List<DataType> declaredTypes,
+      @Nullable VariableResolver variables) {
+    this.declaredTypes = declaredTypes;
+    this.variables = variables;
+    isSingleExpression = declaredTypes != null && isSingleExpression(parsed.statement());
     this.parsed = parsed;
     this.syntacticEffects = syntacticEffects;
     kind = StatementClassifier.findKind(parsed.statement(), syntacticEffects);
@@ -123,6 +158,30 @@ public final class SqlStatement {
   /** Returns the types that {@link SqlEngine#prepare} was given. Do not modify the array. */
   public int[] getDeclaredTypeOids() {
     return declaredTypeOids;
+  }
+
+  @Nullable List<DataType> getDeclaredTypes() {
+    return declaredTypes;
+  }
+
+  @Nullable VariableResolver getVariables() {
+    return variables;
+  }
+
+  /** Returns whether this is a routine's SELECT of one value, with no clause and no subquery. */
+  boolean isSingleExpression() {
+    return isSingleExpression;
+  }
+
+  private static boolean isSingleExpression(Statement tree) {
+    return tree instanceof Query query
+        && query.body() instanceof Query.Select select
+        && query.equals(Query.of(select))
+        && select.equals(
+            new Query.Select(
+                false, List.of(), select.items(), List.of(), null, List.of(), null, List.of()))
+        && select.items().size() == 1
+        && Trees.findAll(select, Query.class).isEmpty();
   }
 
   /** Returns the indexes of the parameters that may stand for literals. Do not modify the set. */

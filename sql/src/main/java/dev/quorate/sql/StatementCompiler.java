@@ -21,8 +21,11 @@ import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.NestedStatement.InlineExpression;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
@@ -31,7 +34,9 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.HeapMonitor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one statement. A plan keeps no reference to the context that it was made in. */
 final class StatementCompiler {
@@ -60,8 +65,13 @@ final class StatementCompiler {
     long startBytes = HeapMonitor.getAllocatedBytes();
     NameResolver resolver = createResolver();
     List<DataType> declaredTypes =
-        Arrays.stream(statement.getDeclaredTypeOids()).mapToObj(this::resolveDeclaredType).toList();
-    Binder binder = DmlPlanner.createBinder(context, resolver, declaredTypes);
+        Objects.requireNonNullElseGet(
+            statement.getDeclaredTypes(),
+            () ->
+                Arrays.stream(statement.getDeclaredTypeOids())
+                    .mapToObj(this::resolveDeclaredType)
+                    .toList());
+    Binder binder = createBinder(resolver, declaredTypes);
     StatementPlan plan;
     try {
       plan = plan(statement.getSyntaxTree(), resolver, binder, store);
@@ -98,6 +108,7 @@ final class StatementCompiler {
             .toList(),
         new LengthPredictor(),
         plan,
+        findInlineExpression(plan, directEffects.union(indirectEffects)),
         // The plan also retains the session's temporary definitions.
         HeapMonitor.getAllocatedBytes()
             - startBytes
@@ -109,9 +120,27 @@ final class StatementCompiler {
    */
   StatementPlan compileCustom(List<DataType> parameterTypes) {
     NameResolver resolver = createResolver();
-    Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
+    Binder binder = createBinder(resolver, parameterTypes);
     binder.enableCustomPlans();
     return plan(statement.getSyntaxTree(), resolver, binder, store);
+  }
+
+  private Binder createBinder(NameResolver resolver, List<DataType> parameterTypes) {
+    context.setVariables(statement.getVariables());
+    Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
+    binder.enableVariables();
+    return binder;
+  }
+
+  /** A slot in the output is the result of an aggregate, a window or a set-returning function. */
+  private @Nullable InlineExpression findInlineExpression(StatementPlan plan, PlanEffects effects) {
+    if (!statement.isSingleExpression() || !effects.equals(PlanEffects.NONE)) {
+      return null;
+    }
+    QueryPlan query = ((DataPlan) plan).getQueryPlan();
+    return query.outputs().size() == 1 && Scalars.getSlots(query.outputs()).isEmpty()
+        ? new InlineExpression(query.outputs().getFirst(), query.frameSize())
+        : null;
   }
 
   private NameResolver createResolver() {

@@ -67,7 +67,7 @@ class ScriptTest {
       }
       return output;
     } catch (SqlException e) {
-      return List.of("ERROR " + e.getState().getCode());
+      return List.of("ERROR " + e.getCode());
     } catch (TransactionException e) {
       return List.of("ERROR " + e.getReason().getSqlState());
     }

@@ -143,7 +143,7 @@ public final class TestSession implements AutoCloseable {
       execute(script);
       return "00000";
     } catch (SqlException e) {
-      return e.getState().getCode();
+      return e.getCode();
     } catch (TransactionException e) {
       return e.getReason().getSqlState();
     }

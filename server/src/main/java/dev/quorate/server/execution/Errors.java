@@ -59,10 +59,21 @@ public final class Errors {
   }
 
   public static void writeError(ByteBuf output, String severity, SqlException error) {
-    Map<Character, String> fields = new LinkedHashMap<>();
-    error.getFields().forEach((field, value) -> fields.put(field.getCode(), value));
+    writeReport(
+        output, severity, error.getState(), String.valueOf(error.getMessage()), error.getFields());
+  }
+
+  static void writeReport(
+      ByteBuf output,
+      String severity,
+      SqlState state,
+      String message,
+      Map<SqlException.Field, String> fields) {
+    Map<Character, String> valuesByCode = new LinkedHashMap<>();
+    fields.forEach((field, value) -> valuesByCode.put(field.getCode(), value));
+    String raisedCode = valuesByCode.remove(SqlException.Field.RAISED_CODE.getCode());
     BackendEncoder.writeReport(
-        output, severity, error.getState().getCode(), String.valueOf(error.getMessage()), fields);
+        output, severity, raisedCode != null ? raisedCode : state.getCode(), message, valuesByCode);
   }
 
   /** Returns {@code error} with its position, if it has one, moved by {@code offset}. */

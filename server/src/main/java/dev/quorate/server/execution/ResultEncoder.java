@@ -21,7 +21,6 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a statement's output as the backend messages that its client receives. */
@@ -162,8 +161,8 @@ public class ResultEncoder implements ResultSink {
   @Override
   public void addNotice(Notice notice) {
     checkRowSize(ByteBufUtil.utf8Bytes(notice.message()));
-    BackendEncoder.writeReport(
-        output, notice.severity().name(), notice.state().getCode(), notice.message(), Map.of());
+    Errors.writeReport(
+        output, notice.severity().name(), notice.state(), notice.message(), notice.fields());
   }
 
   @Override

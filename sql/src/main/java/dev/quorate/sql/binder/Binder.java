@@ -116,6 +116,11 @@ public final class Binder {
     return planStatement(query);
   }
 
+  /** Lets the text of the statement, unlike views and stored expressions, name its variables. */
+  public void enableVariables() {
+    statement.variables = statement.context.getVariables();
+  }
+
   /** Returns a scope with no names. */
   public Scope createScope() {
     return Scope.createRoot(statement, statement.resolver);

@@ -91,8 +91,11 @@ final class ExpressionBinder {
     try {
       recordNames(expr, true);
       return switch (expr) {
-        case Expr.Star star -> scope.expandStar(star.qualifier());
-        case Expr.ColumnRef reference -> List.of(scope.resolveColumn(reference.names()));
+        case Expr.Star star -> {
+          Scalar row = VariableReferences.findVariable(scope, star.qualifier(), true);
+          yield row == null ? scope.expandStar(star.qualifier()) : expandFields(row);
+        }
+        case Expr.ColumnRef reference -> List.of(resolveColumn(reference));
         case Expr.FieldSelect select when select.field() == null ->
             expandFields(requireRecord(bind(select.operand()), "*"));
         default -> List.of(BoundColumn.of(ColumnNames.deriveName(expr), bind(expr)));
@@ -100,6 +103,13 @@ final class ExpressionBinder {
     } catch (SqlException e) {
       throw expr.position().attachTo(e);
     }
+  }
+
+  private BoundColumn resolveColumn(Expr.ColumnRef reference) {
+    Scalar variable = VariableReferences.findVariable(scope, reference.names(), false);
+    return variable == null
+        ? scope.resolveColumn(reference.names())
+        : BoundColumn.of(reference.getColumnName(), variable);
   }
 
   private void recordNames(Expr expr, boolean expandsStar) {
@@ -126,7 +136,7 @@ final class ExpressionBinder {
     return switch (expr) {
       case Expr.Literal literal -> bindLiteral(literal);
       case Expr.Parameter parameter -> scope.statement.bindParameter(parameter.number() - 1);
-      case Expr.ColumnRef reference -> scope.resolveColumn(reference.names()).value();
+      case Expr.ColumnRef reference -> resolveColumn(reference).value();
       case Expr.Star star -> bindWholeRow(star);
       case Expr.FieldSelect select -> bindFieldSelect(select);
       case Expr.Subscript _, Expr.Slice _ ->
@@ -223,7 +233,8 @@ final class ExpressionBinder {
     if (star.qualifier().isEmpty()) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "syntax error at or near \"*\"");
     }
-    return scope.bindWholeRow(scope.resolveSource(star.qualifier()));
+    Scalar variable = VariableReferences.findVariable(scope, star.qualifier(), true);
+    return variable != null ? variable : scope.bindWholeRow(scope.resolveSource(star.qualifier()));
   }
 
   Scalar createRow(List<Scalar> fields) {

@@ -14,6 +14,7 @@ import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ final class StatementState {
 
   /** Set while an expression is bound only to learn its implicit casts. */
   @Nullable ImplicitCasts implicitCasts;
+
+  /** Null unless the statement is part of a routine's body. */
+  @Nullable VariableResolver variables;
 
   boolean definesView;
   boolean locksRows;

@@ -88,6 +88,7 @@ final class TableCreation {
     ExecutionContext execution = context.createExecutionContext();
     NameResolver resolver = execution.createResolver();
     Binder binder = DmlPlanner.createBinder(execution, resolver, parameterTypes);
+    binder.enableVariables();
     binder.enableCustomPlans();
     DataPlan plan = new DataPlan(binder, statement.query());
     CatalogReads.record(context.transaction, resolver.getReadIds());

@@ -22,4 +22,5 @@ public record EngineEnvironment(
     Path temporaryDirectory,
     Supplier<Transaction> transactionFactory,
     Function<ExecutionContext, Catalog> newestCatalogReader,
-    UnindexedRowScans unindexedRowScans) {}
+    UnindexedRowScans unindexedRowScans,
+    NestedStatements statements) {}

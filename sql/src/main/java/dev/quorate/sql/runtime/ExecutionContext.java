@@ -56,6 +56,8 @@ public final class ExecutionContext implements QueryContext {
   private boolean repeatsParentChecks;
   private ClusterVersion bindingVersion = ClusterVersion.NEWEST;
   private @Nullable List<Notice> notices;
+  private @Nullable ResultSink clientSink;
+  private @Nullable VariableResolver variables;
 
   /** Null until a scan has retained the parameters. */
   private @Nullable List<Scalar> retainedConditions;
@@ -92,6 +94,7 @@ public final class ExecutionContext implements QueryContext {
     derived.parent = this;
     derived.caller = this;
     derived.bindingVersion = bindingVersion;
+    derived.variables = variables;
     return derived;
   }
 
@@ -104,6 +107,20 @@ public final class ExecutionContext implements QueryContext {
         new ExecutionContext(environment, nestedCatalog, session, transaction, nestedParameters);
     nested.caller = this;
     return nested;
+  }
+
+  /** Returns whether {@link #createNested} or a derivation made this context. */
+  public boolean isNested() {
+    return caller != null;
+  }
+
+  /** Returns the variables of the statement, if it is part of a routine's body. */
+  public @Nullable VariableResolver getVariables() {
+    return variables;
+  }
+
+  public void setVariables(@Nullable VariableResolver newVariables) {
+    variables = newVariables;
   }
 
   /** Returns a context whose binder lacks what the releases of {@code version} lack. */
@@ -359,6 +376,27 @@ public final class ExecutionContext implements QueryContext {
       notices = new ArrayList<>();
     }
     notices.add(notice);
+  }
+
+  /** Sets where {@link #sendNotice} sends the notices of this statement and those nested in it. */
+  public void setClientSink(ResultSink sink) {
+    clientSink = sink;
+  }
+
+  /**
+   * Passes {@code notice} to the client now, if {@code client_min_messages} admits it. Work that
+   * has no reply, such as a migration, discards it.
+   */
+  public void sendNotice(Notice notice) {
+    ExecutionContext outermost = this;
+    while (outermost.caller != null) {
+      outermost = outermost.caller;
+    }
+    if (outermost.clientSink != null
+        && (notice.severity() == Notice.Severity.INFO
+            || session.getSettings().isMessageLevelEnabled(notice.severity().name()))) {
+      outermost.clientSink.addNotice(notice);
+    }
   }
 
   /** Sends the notices so far that {@code client_min_messages} admits to {@code sink}. */

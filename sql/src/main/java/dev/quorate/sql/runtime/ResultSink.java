@@ -16,6 +16,11 @@ public interface ResultSink extends RowConsumer {
 
   void addNotice(Notice notice);
 
+  /** Returns whether {@link #addRow} runs other statements of the transaction. */
+  default boolean runsStatements() {
+    return false;
+  }
+
   /**
    * Starts COPY FROM STDIN, in blocking mode and with reruns forbidden. The stream yields the bytes
    * of the CopyData messages, ends at CopyDone, and throws an unchecked exception at CopyFail.

@@ -1,0 +1,153 @@
+package dev.quorate.sql;
+
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.parser.ParsedStatement;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.NestedSink;
+import dev.quorate.sql.runtime.NestedStatement;
+import dev.quorate.sql.runtime.NestedStatements;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.VariableResolver;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the languages of routines the statements of an engine. */
+final class EngineStatements implements NestedStatements {
+  private final SqlEngine engine;
+  private final CatalogStore catalogStore;
+
+  EngineStatements(SqlEngine engine, CatalogStore catalogStore) {
+    this.engine = engine;
+    this.catalogStore = catalogStore;
+  }
+
+  @Override
+  public NestedStatement prepare(
+      ParsedStatement parsed, List<DataType> parameterTypes, @Nullable VariableResolver variables) {
+    return new Prepared(
+        new SqlStatement(
+            parsed,
+            engine.getClassifier().findEffects(parsed.statement()),
+            parameterTypes,
+            variables));
+  }
+
+  @Override
+  public List<NestedStatement> prepareScript(String sql, List<DataType> parameterTypes) {
+    // The cache's key has only OIDs, which do not identify the fields of a record.
+    if (parameterTypes.stream()
+        .anyMatch(type -> (type.isArray() ? type.getElementType() : type).is(Types.RECORD))) {
+      return Parser.parseScript(sql).stream()
+          .map(parsed -> prepare(parsed, parameterTypes, null))
+          .toList();
+    }
+    return engine
+        .parseCached(sql, parameterTypes.stream().mapToInt(DataType::getOid).toArray())
+        .stream()
+        .<NestedStatement>map(Prepared::new)
+        .toList();
+  }
+
+  @Override
+  public Catalog readCatalog(ExecutionContext caller) {
+    Transaction transaction = caller.getTransaction();
+    // The caller's frame does not see the schema changes of the statements nested in it.
+    return transaction.getSchemaVersion() >= 0
+        ? getCatalog(caller)
+        : transaction.runNestedStatement(() -> getCatalog(caller));
+  }
+
+  private Catalog getCatalog(ExecutionContext caller) {
+    return catalogStore.getCatalog(
+        caller.getTransaction(), caller.getSession().getTemporaryObjects());
+  }
+
+  private final class Prepared implements NestedStatement {
+    private final SqlStatement statement;
+
+    Prepared(SqlStatement statement) {
+      this.statement = statement;
+    }
+
+    @Override
+    public Statement getSyntaxTree() {
+      return statement.getSyntaxTree();
+    }
+
+    @Override
+    public boolean isQueryWithoutWrites() {
+      return statement.isQueryWithoutWrites();
+    }
+
+    @Override
+    public CommandResult execute(ExecutionContext caller, Object[] parameters, NestedSink sink) {
+      SessionState session = caller.getSession();
+      boolean wasInTransactionBlock = session.isInTransactionBlock();
+      // Other statements share the transaction, so checks are deferred and SET LOCAL applies.
+      session.setInTransactionBlock(true);
+      applyLockTimeout(caller);
+      try {
+        return switch (statement.getKind()) {
+          case READ, WRITE -> engine.executeNested(statement, caller, parameters, sink);
+          case SETTING -> {
+            if (engine.findTransactionModes(statement, session) != null) {
+              throw SqlException.unsupported("a transaction mode in a routine or a DO block");
+            }
+            yield engine.executeSetting(statement, session, sink);
+          }
+          case TRANSACTION_CONTROL, SESSION_CONTROL ->
+              throw SqlException.unsupported(
+                  "a transaction, cursor or prepared statement command in a routine or a DO block");
+        };
+      } finally {
+        session.setInTransactionBlock(wasInTransactionBlock);
+        applyLockTimeout(caller);
+      }
+    }
+
+    private static void applyLockTimeout(ExecutionContext caller) {
+      caller
+          .getTransaction()
+          .setLockTimeout(caller.getSession().getSettings().getLockTimeoutMillis());
+    }
+
+    @Override
+    public @Nullable List<ResultColumn> describe(ExecutionContext caller) {
+      return switch (statement.getKind()) {
+        case READ, WRITE ->
+            engine
+                .getPlan(
+                    statement, caller.createNested(readCatalog(caller), SqlEngine.NO_PARAMETERS))
+                .description()
+                .columns();
+        case SETTING -> engine.describeSetting(statement).columns();
+        case TRANSACTION_CONTROL, SESSION_CONTROL -> null;
+      };
+    }
+
+    @Override
+    public @Nullable InlineExpression findInlineExpression(ExecutionContext context) {
+      if (!statement.isSingleExpression()) {
+        return null;
+      }
+      CompiledStatement compiled = engine.getPlan(statement, context);
+      InlineExpression expression = compiled.inlineExpression();
+      if (expression != null) {
+        for (long readId : compiled.readIds()) {
+          context.getTransaction().lockTable(readId, TableLockMode.READ);
+        }
+      }
+      return expression;
+    }
+  }
+}

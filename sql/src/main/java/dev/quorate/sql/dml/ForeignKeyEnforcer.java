@@ -132,7 +132,7 @@ final class ForeignKeyEnforcer {
   void checkUpdatedReferencingRow(
       ExecutionContext context, StoredRow before, StoredRow after, boolean isRewrite) {
     Reference reference = mapping.fromChildRow(context, after.row());
-    if (!isSameKey(mapping.fromChildRow(context, before.row()), reference)) {
+    if (!mapping.isSameReference(mapping.fromChildRow(context, before.row()), reference)) {
       checkReferencingRow(context, after);
     } else if (reference != null
         && !mapping.constraint.validated()
@@ -275,7 +275,7 @@ final class ForeignKeyEnforcer {
     context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
     StoredRow result = updater.update(context, childKey, childValue, frame);
     finders.recordWrite(mapping.child, childKey, childValue, result);
-    if (isSameKey(removal.reference(), mapping.fromChildRow(context, result.row()))) {
+    if (mapping.isSameReference(removal.reference(), mapping.fromChildRow(context, result.row()))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
       // As in PostgreSQL, the check of a default is neither queued nor deferred.
       if (action == Action.SET_DEFAULT && !lockParent(context, removal.reference())) {
@@ -373,9 +373,5 @@ final class ForeignKeyEnforcer {
                   .call(context, value);
     }
     return values;
-  }
-
-  private static boolean isSameKey(@Nullable Reference first, @Nullable Reference second) {
-    return first != null && second != null && Arrays.equals(first.key(), second.key());
   }
 }

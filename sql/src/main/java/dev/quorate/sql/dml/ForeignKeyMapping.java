@@ -161,6 +161,20 @@ public final class ForeignKeyMapping {
     return new Reference(parentCodec.encode(keyValues), values);
   }
 
+  /** Returns whether both exist and are equal. Unmatched timestamps all have the same key. */
+  boolean isSameReference(@Nullable Reference first, @Nullable Reference second) {
+    if (first == null || second == null || !Arrays.equals(first.key(), second.key())) {
+      return false;
+    }
+    for (int index = 0; index < first.values().length; index++) {
+      if (isUnmatchedTimestamp(first.values(), index)
+          && !first.values()[index].equals(second.values()[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean isUnmatchedTimestamp(Object[] values, int index) {
     return castsToParent[index] != null
         && values[index] instanceof String

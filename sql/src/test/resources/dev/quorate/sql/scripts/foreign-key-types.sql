@@ -40,3 +40,12 @@ DELETE FROM parent WHERE day = 'infinity'
 SELECT * FROM child ORDER BY day
   2026-01-02 00:00:00|0.30000001192092896|11.0.0.0/8
   infinity|NULL|NULL
+-- A NOT VALID key tolerates a timestamp that equals no date only while it is unchanged.
+CREATE TABLE visit (day timestamp)
+INSERT INTO visit VALUES ('2020-01-01 01:00')
+  INSERT 0 1
+ALTER TABLE visit ADD FOREIGN KEY (day) REFERENCES parent (day) NOT VALID
+UPDATE visit SET day = day
+  UPDATE 1
+UPDATE visit SET day = '2021-05-05 05:00'
+  ERROR 23503

@@ -78,13 +78,15 @@ public final class OpenQuery implements AutoCloseable {
   /** Discards the progress so far, so that the next row is the first. */
   public void rewind() {
     close();
+    Catalog catalog = context.getCatalog();
     context =
         new ExecutionContext(
             context.getEnvironment(),
-            context.getCatalog(),
+            context.getOpeningCatalog(),
             context.getSession(),
             context.getTransaction(),
             context.getParameters());
+    context.updateCatalog(catalog);
   }
 
   /** Passes rows to {@code sink} while {@code needsRow} holds, and returns whether none is left. */

@@ -48,6 +48,19 @@ class CursorTest extends WireSessionTest {
   }
 
   @Test
+  void systemTablesAreReadAsOfDeclare() throws IOException {
+    client.query("CREATE TABLE t_old (a int)");
+    client.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT relname, (SELECT count(*) FROM pg_attribute"
+            + " WHERE attrelid = r.oid AND attnum > 0) FROM pg_class r"
+            + " WHERE relname ~ '^t_' AND now() IS NOT NULL AND random() < 2");
+    queryInOtherSession("CREATE TABLE t_other (a int)");
+    client.query("CREATE TABLE t_own (a int); ALTER TABLE t_old ADD b int");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(t_old,1) C(FETCH 1) Z(T)");
+  }
+
+  @Test
   void refusesWhatPostgresRefuses() throws IOException {
     for (String definition :
         List.of(

@@ -146,10 +146,10 @@ final class FromBinder {
             relation.name(),
             (context, key, schemaKey, usedColumns) -> {
               context.forbidReplay();
+              ExecutionContext scanContext = ExecutionContext.from(context).forSystemTableScan();
               return key != null && rowSource instanceof VirtualTable.NamedRowSource named
-                  ? named.getRowsNamed(
-                      ExecutionContext.from(context), (String) key, (String) schemaKey, usedColumns)
-                  : rowSource.getRows(ExecutionContext.from(context));
+                  ? named.getRowsNamed(scanContext, (String) key, (String) schemaKey, usedColumns)
+                  : rowSource.getRows(scanContext);
             },
             new RowLayout(slots),
             rowSource instanceof VirtualTable.NamedRowSource named

@@ -40,6 +40,10 @@ public final class ExecutionContext implements QueryContext {
   final Settings initialSettings;
 
   private Catalog catalog;
+
+  /** The catalog at the opening of a resumed query; null until {@link #updateCatalog}. */
+  private @Nullable Catalog openingCatalog;
+
   private KeyReader reader;
   private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
@@ -213,9 +217,25 @@ public final class ExecutionContext implements QueryContext {
    * storage and a role other privileges. Its plan keeps the definitions of its tables.
    */
   public void updateCatalog(Catalog newCatalog) {
+    openingCatalog = getOpeningCatalog();
     catalog = newCatalog;
     storedContext = null;
     security = null;
+  }
+
+  public Catalog getOpeningCatalog() {
+    return openingCatalog == null ? catalog : openingCatalog;
+  }
+
+  /** Returns the context for a scan of a system table, which reads the query's snapshot. */
+  public ExecutionContext forSystemTableScan() {
+    if (openingCatalog == null) {
+      return this;
+    }
+    ExecutionContext derived = withCatalog(openingCatalog);
+    derived.reader = reader;
+    derived.security = getSecurity();
+    return derived;
   }
 
   public SessionState getSession() {
@@ -237,7 +257,7 @@ public final class ExecutionContext implements QueryContext {
     ExecutionContext fork = withCatalog(catalog);
     fork.reader = forkedReader;
     fork.leaderFrame = frame;
-
+    fork.openingCatalog = openingCatalog;
     return fork;
   }
 

@@ -361,6 +361,10 @@ final class StatementRunner {
   }
 
   SuspendedFrame suspendFrame() {
+    if (isolation == Isolation.READ_COMMITTED) {
+      // Later fetches can reveal any commit of this snapshot, so each must precede this reply.
+      getSnapshot().dependOnAll();
+    }
     return new SuspendedFrame(transaction) {
       private final int firstWriteIndex = getFrame().firstWriteIndex;
       private final int exposedCount = writes.getExposedCount();

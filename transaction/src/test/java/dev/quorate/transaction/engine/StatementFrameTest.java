@@ -48,6 +48,23 @@ class StatementFrameTest extends TransactionFixture {
   }
 
   @Test
+  void suspensionWaitsForThePendingCommitsOfItsSnapshot() {
+    database.setStalled(true);
+    Transaction pending = begin();
+    run(pending, () -> write(pending, 1, 10));
+    var pendingCommit = pending.commit();
+    Transaction reader = database.begin(Isolation.READ_COMMITTED);
+    try (var _ = reader.runStatement(reader::suspendStatement)) {
+      var barrier = reader.getReplyBarrier();
+      assertThat(barrier).isNotNull().isNotDone();
+      database.setStalled(false);
+      barrier.join();
+      pendingCommit.join();
+    }
+    reader.rollback();
+  }
+
+  @Test
   void onlyTheNestedStatementGetsANewSnapshot() {
     commitValue(1, 10);
     Transaction transaction = database.begin(Isolation.READ_COMMITTED);

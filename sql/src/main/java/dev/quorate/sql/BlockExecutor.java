@@ -80,12 +80,6 @@ final class BlockExecutor {
     } catch (SqlException e) {
       // Throws a pending interrupt, which no handler may catch, whatever its SQLSTATE.
       context.chargeWork(0);
-      if (e.getState() == SqlState.READ_ONLY_SQL_TRANSACTION
-          && transaction.isReadOnly()
-          && !session.isReadOnly()) {
-        // The client allows the write, so the session must learn that the replica refused it.
-        throw e;
-      }
       BlockStatement.Handler handler =
           findHandler(block, e.getState().getCode()).orElseThrow(() -> e);
       transaction.undoWritesSince(start);

@@ -32,8 +32,8 @@ import dev.quorate.sql.runtime.UnindexedRowScans;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
-import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
@@ -349,7 +349,6 @@ public final class SqlEngine {
   }
 
   private CompiledStatement prepareExecution(SqlStatement statement, ExecutionContext context) {
-    SessionState session = context.getSession();
     Transaction transaction = context.getTransaction();
     Object[] parameters = context.getParameters();
     CompiledStatement compiled = getPlan(statement, context);
@@ -358,14 +357,7 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
-    session.addPlanEffects(compiled.effects());
-    if (compiled.effects().needsCoordinator()
-        && statement.getKind() == StatementKind.READ
-        && !session.isReadOnly()
-        && !(transaction instanceof LocalTransaction)) {
-      // The session moves the statement to the coordinator, which it can only before any output.
-      context.requireWritable("SELECT");
-    }
+    admitEffects(compiled.effects(), context);
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
       context.requireBlocking();
     }
@@ -458,6 +450,21 @@ public final class SqlEngine {
     DeferredChecks.checkAll(context);
     if (hasCommitActions(session) && transaction.hasEffects()) {
       TemporaryDdl.runCommitActions(context, catalogStore);
+    }
+  }
+
+  /** Refuses a plan that its transaction cannot run, while no output prevents rerouting it. */
+  private static void admitEffects(PlanEffects effects, ExecutionContext context) {
+    SessionState session = context.getSession();
+    session.addPlanEffects(effects);
+    if (effects.contains(Effect.PREVENTS_REPLAY)) {
+      context.forbidReplay();
+    }
+    if (effects.needsCoordinator()
+        && context.getTransaction().isReadOnly()
+        && !session.isReadOnly()
+        && !session.canForwardCalls()) {
+      throw new NeedsCoordinatorException();
     }
   }
 

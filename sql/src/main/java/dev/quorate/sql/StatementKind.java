@@ -1,6 +1,6 @@
 package dev.quorate.sql;
 
-/** Where and how a statement must run. It follows from the text alone. */
+/** What executes a statement. It follows from the text alone. */
 public enum StatementKind {
   /** BEGIN, COMMIT, savepoints and SET TRANSACTION, which the engine's caller executes. */
   TRANSACTION_CONTROL,
@@ -8,11 +8,8 @@ public enum StatementKind {
   SESSION_CONTROL,
   /** SET, RESET and SHOW, which need no transaction; see {@link SqlEngine#executeSetting}. */
   SETTING,
-  /**
-   * Runs in any transaction. If it reads a view that locks or writes, it fails with 25006 in a
-   * read-only one.
-   */
+  /** Has no syntactic effect that needs the coordinator, although its plan may. */
   READ,
-  /** Writes or locks, so it needs a transaction on the coordinator. */
+  /** Has a syntactic effect that needs the coordinator. */
   WRITE
 }

@@ -11,6 +11,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.WouldBlockException;
@@ -146,6 +147,8 @@ public final class TestSession implements AutoCloseable {
       return e.getCode();
     } catch (TransactionException e) {
       return e.getReason().getSqlState();
+    } catch (NeedsCoordinatorException _) {
+      return SqlState.READ_ONLY_SQL_TRANSACTION.getCode();
     }
   }
 
@@ -175,11 +178,9 @@ public final class TestSession implements AutoCloseable {
             statement,
             parameters,
             copyInput);
-      } catch (SqlException e) {
+      } catch (NeedsCoordinatorException _) {
         // As in the server, a query that turns out to need the coordinator starts again there.
-        if (e.getState() != SqlState.READ_ONLY_SQL_TRANSACTION) {
-          throw e;
-        }
+
       }
     }
     return runAlone(

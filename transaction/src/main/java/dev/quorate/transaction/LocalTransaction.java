@@ -1,7 +1,6 @@
 package dev.quorate.transaction;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +8,18 @@ import org.jspecify.annotations.Nullable;
  * logs nothing: it buffers its writes, and records each statement's accesses so that a {@link
  * CoordinatedTransaction} can repeat them. Ending it only releases its snapshot.
  *
- * <p>What it cannot do fails with {@link TransactionException.Reason#NEEDS_COORDINATOR}.
+ * <p>What it cannot do fails with {@link NeedsCoordinatorException}.
  */
 public interface LocalTransaction extends Transaction {
   /**
    * A request for {@code count} consecutive draws from a sequence, or with 0 for its state, in the
    * form of {@link SequenceState#encode}.
    */
-  record SequenceDemand(long sequenceId, SequenceRange range, int count) {}
+  record SequenceDemand(long sequenceId, SequenceRange range, int count) {
+    public static SequenceDemand createForState(long sequenceId) {
+      return new SequenceDemand(sequenceId, new SequenceRange(1, 1, 1, 1, false), 0);
+    }
+  }
 
   /**
    * What one statement did.
@@ -58,12 +61,6 @@ public interface LocalTransaction extends Transaction {
 
   /** Makes this, which has no writes, a read-only transaction. It then needs no coordinator. */
   void forbidWrites();
-
-  /**
-   * After {@link #forbidWrites}, supplies the states that statements read, by sequence ID. For any
-   * other sequence, they get the snapshot's state and leave a demand.
-   */
-  void supplySequenceStates(Map<Long, long[]> encodedStates);
 
   /** Supplies the result of {@link #getRewindCount}, which came with the sequence's last values. */
   void supplyRewindCount(long sequenceId, int rewindCount);

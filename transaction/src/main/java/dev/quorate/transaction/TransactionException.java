@@ -15,9 +15,6 @@ public final class TransactionException extends RuntimeException {
     /** No quorum confirmed a read. */
     NO_QUORUM("57P03"),
     LOCK_TIMEOUT("55P03"),
-    READ_ONLY("25006"),
-    /** A {@link LocalTransaction} cannot run the statement. No client sees this. */
-    NEEDS_COORDINATOR("0A000"),
     /** The transaction's locks and writes exceed its memory limit. */
     TOO_LARGE("54000"),
     /** The locks and writes of all transactions together exceed their memory limit. */
@@ -47,11 +44,6 @@ public final class TransactionException extends RuntimeException {
   public static TransactionException createTermEnded() {
     return new TransactionException(
         Reason.TERM_ENDED, "the transaction was aborted because the coordinator changed");
-  }
-
-  public static TransactionException createNeedsCoordinator() {
-    return new TransactionException(
-        Reason.NEEDS_COORDINATOR, "the statement must run on the coordinator");
   }
 
   public Reason getReason() {

@@ -5,6 +5,7 @@ import dev.quorate.pgwire.ProtocolException;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.storage.rows.RowStoreException;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.TransactionException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ public final class Errors {
     String message = String.valueOf(cause.getMessage());
     return switch (cause) {
       case SqlException error -> error;
+      case NeedsCoordinatorException _ -> Reply.NEEDS_COORDINATOR_ERROR;
       case TransactionException error ->
           new SqlException(getState(error.getReason().getSqlState()), message);
       case ProtocolException error -> new SqlException(getState(error.getSqlState()), message);

@@ -9,16 +9,13 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementDescription;
 import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.DataStatement;
-import dev.quorate.sql.ast.SessionStatement;
-import dev.quorate.sql.ast.Statement;
-import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.StatementHost;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
@@ -40,7 +37,7 @@ import java.util.List;
  * One attempt at an {@link Execute} request. Its output is buffered, so that the attempt can be
  * discarded, until it exceeds a chunk; from then on it is streamed and the attempt is final.
  */
-final class ExecuteAttempt extends ResultEncoder {
+final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   private static final int READ_CHUNK_BYTES = 256 << 10;
 
   /**
@@ -101,23 +98,22 @@ final class ExecuteAttempt extends ResultEncoder {
     VolatileValues volatileValues = session.getVolatileValues();
     volatileValues.startAttempt(
         suppliedValues, transaction instanceof LocalTransaction && !transaction.isReadOnly());
-    session.setEffectListener(this::announceEffect);
+    session.setStatementHost(this);
     try {
       Reply reply = execute(engine, session);
       long[] recording = volatileValues.getRecording();
-      return recording == null
-              || transaction.isReadOnly()
-              || !isReplayable(statement.getSyntaxTree())
+      return recording == null || transaction.isReadOnly()
           ? reply
           : reply.withDetail(new Reply.Recording(recording, summarizeLocks(volatileValues)));
     } finally {
       volatileValues.endAttempt();
-      session.setEffectListener(null);
+      session.setStatementHost(null);
     }
   }
 
   /** The session's node finds a call in the text by itself, but none in a view or a default. */
-  private void announceEffect() {
+  @Override
+  public void announceEffect() {
     if (!isEffectAnnounced && !statement.getSyntacticEffects().contains(Effect.PREVENTS_RETRY)) {
       running.announceStart();
     }
@@ -133,17 +129,10 @@ final class ExecuteAttempt extends ResultEncoder {
         transaction.getAbsentKeyLsn());
   }
 
-  /** Returns whether a replay that gives the same reply has the effects that the client expects. */
-  private static boolean isReplayable(Statement tree) {
-    return switch (tree) {
-      case DataStatement _,
-          SessionStatement _,
-          UtilityStatement.SetConstraints _,
-          UtilityStatement.LockTables _ ->
-          true;
-      case UtilityStatement.Explain explain -> isReplayable(explain.statement());
-      default -> false;
-    };
+  @Override
+  public void yieldToSession() {
+    running.sendIntermediate(Reply.Status.PARTIAL, Reply.NO_OUTPUT);
+    running.awaitFollowUp();
   }
 
   private Reply execute(SqlEngine engine, SessionState session) {

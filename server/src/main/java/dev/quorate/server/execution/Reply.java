@@ -50,6 +50,13 @@ public record Reply(
               "the transaction lost its locks with its coordinator, and another transaction may have held them since")
           .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
 
+  /** A client sees it only if its transaction has no other route. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and is never changed.
+  static final SqlException NEEDS_COORDINATOR_ERROR =
+      new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot write, lock or take an ID in a read-only transaction");
+
   /** The tag of a statement that reached its row limit; the client gets PortalSuspended. */
   public static final String SUSPENDED_TAG = "SUSPENDED";
 
@@ -161,6 +168,11 @@ public record Reply(
   /** Returns whether the statement waits for another request before it ends. */
   public boolean isIntermediate() {
     return status == Status.PARTIAL || status == Status.AWAITING_COPY_DATA;
+  }
+
+  /** Returns whether a transaction on this node's replica has refused the statement. */
+  public boolean needsCoordinator() {
+    return NEEDS_COORDINATOR_ERROR.equals(error);
   }
 
   /** Returns the number of DataRow messages in the output. */

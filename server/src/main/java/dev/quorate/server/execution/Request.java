@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import dev.quorate.pgwire.Formats;
 import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.transaction.LocalTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,12 @@ public sealed interface Request {
   /** Returns the statement of an {@link Execute} that this node has parsed, and otherwise null. */
   default @Nullable SqlStatement findStatement() {
     return null;
+  }
+
+  /** Returns the syntactic effects of the result of {@link #findStatement}, if there is one. */
+  default PlanEffects getSyntacticEffects() {
+    SqlStatement statement = findStatement();
+    return statement == null ? PlanEffects.NONE : statement.getSyntacticEffects();
   }
 
   /** Returns whether a lost reply to this request leaves an outcome unknown. */

@@ -15,7 +15,6 @@ import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.forward.Route;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -123,6 +122,10 @@ final class CoordinatorLink {
 
   long getTransactionId() {
     return transactionId;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   boolean isUnopened() {
@@ -234,8 +237,12 @@ final class CoordinatorLink {
     }
   }
 
-  void close() {
+  /** Fails every later request. It precedes the interrupt that precedes {@link #close}. */
+  void markClosed() {
     isClosed = true;
+  }
+
+  void close() {
     record.releaseMemory();
     disconnect();
   }
@@ -292,10 +299,9 @@ final class CoordinatorLink {
       return true;
     }
     Request request = call.step.request();
-    SqlStatement statement = request.findStatement();
     return request == Step.REVEAL_ID
         || (request instanceof Request.AllocateSequenceValues draw && draw.demand().count() > 0)
-        || (statement != null && statement.getKind() == StatementKind.WRITE);
+        || request.getSyntacticEffects().needsCoordinator();
   }
 
   private CompletableFuture<Reply> attemptAfter(CompletableFuture<?> wait, Call call) {

@@ -13,7 +13,6 @@ import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
@@ -26,10 +25,7 @@ import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import dev.quorate.transaction.LocalTransaction.StatementEffects;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -119,60 +115,6 @@ final class LocalExecution {
     transaction.forbidWrites();
   }
 
-  /** Runs a request after {@link #continueReadOnly}. */
-  CompletableFuture<Reply> runReadOnly(Request request) {
-    SessionState.Checkpoint checkpoint = session.createCheckpoint();
-    if (request instanceof Request.Execute) {
-      transaction.supplySequenceStates(Map.of());
-    }
-    return backend
-        .submit(request)
-        .thenCompose(reply -> {
-          if (!(request instanceof Request.Execute)
-              || reply.status() != Reply.Status.COMPLETE
-              || session.hasIrreversibleEffect()) {
-            return completedFuture(reply);
-          }
-          List<SequenceDemand> demands = transaction.getStatementEffects().sequenceDemands();
-          if (demands.isEmpty()) {
-            return completedFuture(reply);
-          }
-          session.restore(checkpoint);
-          return fetchSequenceStates(request, demands.iterator(), new HashMap<>());
-        });
-  }
-
-  /**
-   * A replica has only the end of a sequence's block, so the position comes from the coordinator.
-   */
-  private CompletableFuture<Reply> fetchSequenceStates(
-      Request request, Iterator<SequenceDemand> demands, Map<Long, long[]> encodedStates) {
-    if (link.getInterruptReason() != null) {
-      return completedFuture(Reply.createFailure(Reply.Status.FAILED, link.getInterruptReason()));
-    }
-    if (!demands.hasNext()) {
-      transaction.supplySequenceStates(encodedStates);
-      return backend.submit(request);
-    }
-    SequenceDemand demand = demands.next();
-    return link.allocateSequenceValues(
-            new Request.AllocateSequenceValues(
-                demand, transaction.getSnapshotTerm(), transaction.getSchemaVersion()))
-        // The coordinator's own node answers at once, which would deepen the stack.
-        .thenCombine(routes.awaitDelay(0), (reply, _) -> reply)
-        .thenCompose(reply -> {
-          if (reply.detail() instanceof Reply.DrawnValues(long[] encoded) && encoded.length > 0) {
-            encodedStates.put(demand.sequenceId(), encoded);
-            return fetchSequenceStates(request, demands, encodedStates);
-          }
-          // A coordinator of an earlier release draws no values, and reports nothing.
-          return completedFuture(
-              reply.error() != null
-                  ? reply
-                  : Reply.createFailure(Reply.Status.FAILED, Reply.MISMATCH_ERROR));
-        });
-  }
-
   /** Reports the cost of the transaction, unless the coordinator has no part in it. */
   void finish() {
     if (firstStatement != null && (link.getRecord().hasWrites() || !link.isUnopened())) {
@@ -215,9 +157,8 @@ final class LocalExecution {
     if (!link.getRecord().isReplayable() || rebuildCount == MAX_REBUILD_COUNT) {
       return completedFuture(new HandedOver(step));
     }
-    SqlStatement statement = requireNonNull(request.findStatement());
-    if (statement.getKind() == StatementKind.READ
-        || !mayDeferLocks(statement.getSyntacticEffects())) {
+    PlanEffects effects = request.getSyntacticEffects();
+    if (!effects.needsCoordinator() || !mayDeferLocks(effects)) {
       return completedFuture(new Forwarded(step));
     }
     rebuildCount++;
@@ -268,11 +209,12 @@ final class LocalExecution {
     // A later write repeats all long reads, which must not count toward one statement's timeout.
     boolean mayBeLong =
         session.getSettings().getStatementTimeoutMillis() == 0
-            && requireNonNull(request.findStatement()).getKind() == StatementKind.READ
+            && !request.getSyntacticEffects().needsCoordinator()
             && !link.getRecord().hasWrites()
             && link.isUnopened();
     // A local statement cannot call currval, and this leaves exactly the values that it draws.
     session.setSequenceValues(SequenceValues.EMPTY);
+    session.clearPlanEffects();
     return link.abortIfDiskStalls(
             backend.executeLocally(transaction, request, step.volatileValues(), mayBeLong))
         .thenCompose(reply -> {
@@ -290,9 +232,7 @@ final class LocalExecution {
             // With other rows it may write and still give this reply, so it counts as a write.
             boolean writesRows =
                 effects.writesRows()
-                    || requireNonNull(request.findStatement())
-                        .getSyntacticEffects()
-                        .contains(Effect.WRITES_UNCOUNTED_ROWS);
+                    || session.getPlanEffects().contains(Effect.WRITES_UNCOUNTED_ROWS);
             ReplayStep executed =
                 addValues(step, values, locks, effects)
                     .withResult(ReplyDigest.of(reply), effects.accessLog(), writesRows);
@@ -372,10 +312,11 @@ final class LocalExecution {
     if (effects.accessLog() == null) {
       netCost += 1 + effects.workCount() / RESCAN_ROWS_PER_EXECUTION;
     }
+    PlanEffects planEffects = session.getPlanEffects();
     boolean reportsLock =
-        statement.getKind() == StatementKind.WRITE
+        planEffects.needsCoordinator()
             && effects.readsRows()
-            && !(effects.writesRows() && mayDeferLocks(statement.getSyntacticEffects()));
+            && !(effects.writesRows() && mayDeferLocks(planEffects));
     boolean followsRowLock =
         effects.locksStoredRow()
             // A rebuilt write can have an older value than the coordinator's, with the same reply.
@@ -402,8 +343,7 @@ final class LocalExecution {
     record.addUnsent(
         step,
         effects.locksStoredRow()
-            || (effects.locksKeys()
-                && statement.getSyntacticEffects().contains(Effect.LOCKS_STORED_ROWS)));
+            || (effects.locksKeys() && planEffects.contains(Effect.LOCKS_STORED_ROWS)));
     return new Answered(reply);
   }
 

@@ -4,7 +4,6 @@ import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Request;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
@@ -94,7 +93,7 @@ final class ReplayRecord {
   private static boolean isPureQuery(ReplayStep step) {
     SqlStatement statement = step.request().findStatement();
     return statement != null
-        && statement.getKind() == StatementKind.READ
+        && !statement.getSyntacticEffects().needsCoordinator()
         && statement.isQueryWithoutWrites()
         // A view can lock rows or draw from a sequence.
         && step.locks().equals(LockSummary.NONE)

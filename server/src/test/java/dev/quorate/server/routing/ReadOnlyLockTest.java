@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A READ ONLY transaction that has begun on a replica can still take an ID and advisory locks. */
 class ReadOnlyLockTest extends ScriptedClusterTest {
@@ -76,16 +75,17 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SERIALIZABLE, SELECT pg_advisory_unlock(id) FROM item, E(25006)",
-    "SERIALIZABLE, SELECT pg_advisory_unlock_all() FROM item, E(25006)",
-    "SERIALIZABLE, TABLE unlocked, E(25006)",
+    "SERIALIZABLE, SELECT pg_advisory_unlock(id) FROM item, D(t)",
+    "SERIALIZABLE, SELECT pg_advisory_unlock_all() FROM item, D()",
+    "SERIALIZABLE, TABLE unlocked, D(t)",
     "READ COMMITTED, TABLE unlocked, D(t)"
   })
-  void unlockReachesTheCoordinatorOrFails(String isolation, String sql, String expectedReply) {
+  void unlockReachesTheCoordinator(String isolation, String sql, String expectedReply) {
     session.query("CREATE VIEW unlocked AS SELECT pg_advisory_unlock(1)");
     session.query("BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item");
     session.query("SELECT pg_advisory_lock(1)");
     assertThat(session.query(sql)).startsWith(expectedReply);
+    assertThat(queryInOtherSession(LOCK)).isEqualTo(GRANTED);
   }
 
   @Test
@@ -190,16 +190,54 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
   }
 
   @Test
-  void queryWithTooManyLocksFailsAndKeepsNone() {
+  void queryCanTakeManyLocksInRandomOrder() {
     session.query(BEGIN);
+
     assertThat(
-            session.query("SELECT pg_advisory_xact_lock(n) FROM item, generate_series(1, 101) n"))
-        .isEqualTo("E(25006)");
+            session.query(
+                "SELECT count(pg_advisory_xact_lock(n)) FROM item, (SELECT generate_series(1, 300) n ORDER BY random()) keys"))
+        .startsWith("D(300)");
+    assertThat(
+            queryInOtherSession(
+                "SELECT bool_or(pg_try_advisory_xact_lock(n)) FROM generate_series(1, 300) n"))
+        .startsWith("D(f)");
+    session.query("COMMIT");
+    cluster.assertIdle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, cancel", "3, cancel", "1, close", "3, close"})
+  void queryThatWaitsForItsLockCanBeInterrupted(int nodeId, String interruption) {
+    ClientConnection holder = connect(2);
+    holder.query("BEGIN; " + LOCK);
+    session = connect(nodeId);
+    session.query(BEGIN);
+    var pending = session.sendQuery("SELECT pg_advisory_xact_lock(id) FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+
+    if (interruption.equals("cancel")) {
+      session.cancel();
+      assertThat(session.awaitLastReply(pending)).isEqualTo("E(57014)");
+    } else {
+      session.close();
+    }
+    holder.query("COMMIT");
     cluster.assertIdle();
   }
 
   @Test
-  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
+  void queryThatWaitsForItsFirstLockSurvivesAFailover() {
+    connect(1).query("BEGIN; " + LOCK);
+    session.query(BEGIN);
+    var pending = session.sendQuery("SELECT id, pg_advisory_xact_lock(id) FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+    failOver(true);
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("D(1,) C(SELECT 1)");
+    assertThat(queryInOtherSession(LOCK)).startsWith("D(f)");
+  }
+
+  @Test
   void queryOfATableCanTakeASessionLock() {
     assertThat(session.query(BEGIN + "; SELECT pg_try_advisory_lock(id) FROM item"))
         .isEqualTo(GRANTED);

@@ -151,12 +151,36 @@ class ReadingTransactionTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("The coordinator cannot read a table at the snapshot of another node")
   void queryOfATableCanDrawAfterAStaleRead() {
     session.query("BEGIN; " + SUM);
     queryInOtherSession(UPDATE);
     assertThat(session.query("SELECT nextval('account_id_seq') FROM account WHERE id = 2"))
         .startsWith("D(1001)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, FOLLOWER})
+  void streamedStaleQueryDrawsOneValueForEachRow(int nodeId) {
+    session = connect(nodeId);
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+
+    assertThat(session.query("SELECT repeat('x', 1000), nextval('account_id_seq') FROM account"))
+        .endsWith("x,2000) C(SELECT 1000)");
+    assertThat(session.query("SELECT currval('account_id_seq')")).startsWith("D(2000)");
+    assertThat(session.query(SUM)).startsWith("D(1000)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void staleQueryThatOnlyDrawsSurvivesAFailover() {
+    session.query("BEGIN; " + SUM);
+    queryInOtherSession(UPDATE);
+    session.query("SELECT nextval('account_id_seq') FROM account WHERE id = 2");
+    failOver(true);
+
+    assertThat(session.query(SUM)).startsWith("D(1000)");
   }
 
   @ParameterizedTest

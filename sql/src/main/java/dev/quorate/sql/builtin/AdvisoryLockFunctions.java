@@ -77,39 +77,25 @@ public final class AdvisoryLockFunctions implements Extension {
         .addEffects(variant.effect())
         .asUnary((context, key) ->
             run(
-                name,
                 variant,
                 ExecutionContext.from(context),
-                new AdvisoryLocks.Request(new AdvisoryLocks.Key((Long) key, 1), mode),
-                key));
+                new AdvisoryLocks.Request(new AdvisoryLocks.Key((Long) key, 1), mode)));
     builder
         .define(name + "(int4, int4) " + variant.resultType())
         .markVolatile()
         .addEffects(variant.effect())
         .asBinary((context, high, low) ->
             run(
-                name,
                 variant,
                 ExecutionContext.from(context),
                 new AdvisoryLocks.Request(
                     new AdvisoryLocks.Key((Long) high << 32 | ((Long) low & 0xffff_ffffL), 2),
-                    mode),
-                high,
-                low));
+                    mode)));
   }
 
   private static Object run(
-      String name,
-      Variant variant,
-      ExecutionContext context,
-      AdvisoryLocks.Request request,
-      Object... arguments) {
-    String result =
-        name.contains("_xact_") ? context.findForwardedCallResult(name, arguments) : null;
-    if (result == null) {
-      return variant.operation().run(getLocks(context), context, request);
-    }
-    return variant.resultType().equals("void") ? result : (Object) result.equals("t");
+      Variant variant, ExecutionContext context, AdvisoryLocks.Request request) {
+    return variant.operation().run(getLocks(context), context, request);
   }
 
   private static AdvisoryLocks getLocks(ExecutionContext context) {

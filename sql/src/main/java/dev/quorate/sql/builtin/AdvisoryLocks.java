@@ -137,7 +137,6 @@ public final class AdvisoryLocks implements SessionState.Resource {
   }
 
   boolean unlock(ExecutionContext context, Request request) {
-    refuseUnlockOnReplica(context);
     context.getTransaction().forbidRerun();
     if (!holdCounts.containsKey(request)) {
       String modeName = request.mode() == LockMode.FAIR_SHARE ? "ShareLock" : "ExclusiveLock";
@@ -157,22 +156,12 @@ public final class AdvisoryLocks implements SessionState.Resource {
   }
 
   void unlockAll(ExecutionContext context) {
-    refuseUnlockOnReplica(context);
     if (holdCounts.keySet().stream().anyMatch(this::wasHeldBeforeTransaction)) {
       context.startIrreversibleEffect();
     } else if (!holdCounts.isEmpty()) {
       context.getTransaction().forbidRerun();
     }
     close();
-  }
-
-  /** Throws 25006 on a replica if the session's locks are on another node. */
-  private void refuseUnlockOnReplica(ExecutionContext context) {
-    if (holdCounts.isEmpty()
-        && context.getTransaction().isReadOnly()
-        && context.getSession().holdsCoordinatorLocks()) {
-      context.requireWritable("an advisory unlock function");
-    }
   }
 
   /** If so, a retry of a transaction that has released it would run without it. */

@@ -24,7 +24,7 @@ public final class TransactionFunctions implements Extension {
         .define(currentName + "() " + idType)
         .markReplayableVolatile()
         .addEffects(Effect.ASSIGNS_TRANSACTION_ID)
-        .asNary((context, _) -> revealId(ExecutionContext.from(context), currentName));
+        .asNary((context, _) -> getTransaction(context).revealId());
     builder
         .define(currentName + "_if_assigned() " + idType)
         .markReplayableVolatile()
@@ -37,11 +37,6 @@ public final class TransactionFunctions implements Extension {
 
   private static Transaction getTransaction(FunctionContext context) {
     return ExecutionContext.from(context).getTransaction();
-  }
-
-  private static long revealId(ExecutionContext context, String functionName) {
-    String result = context.findForwardedCallResult(functionName);
-    return result == null ? context.getTransaction().revealId() : Long.parseLong(result);
   }
 
   private static @Nullable Long findAssignedId(ExecutionContext context) {

@@ -16,7 +16,7 @@ import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.transaction.LocalTransaction;
-import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,7 @@ public final class DataPlan implements StatementPlan {
     }
     if (locksOnlyInViews) {
       if (context.getTransaction() instanceof LocalTransaction) {
-        throw TransactionException.createNeedsCoordinator();
+        throw new NeedsCoordinatorException();
       }
       context.getSession().getVolatileValues().recordViewLock();
     }

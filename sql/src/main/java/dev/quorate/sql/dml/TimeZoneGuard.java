@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TimeZoneData;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.TransactionException;
 
 /**
@@ -22,9 +23,9 @@ public final class TimeZoneGuard {
     }
   }
 
-  static TransactionException createError(ExecutionContext context, Relation relation) {
+  static RuntimeException createError(ExecutionContext context, Relation relation) {
     return context.getTransaction() instanceof LocalTransaction
-        ? TransactionException.createNeedsCoordinator()
+        ? new NeedsCoordinatorException()
         : new TransactionException(
             TransactionException.Reason.SERIALIZATION_FAILURE,
             "relation \"%s\" was computed with other time zone data than this node's, %s"

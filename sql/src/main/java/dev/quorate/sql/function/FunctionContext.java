@@ -1,7 +1,9 @@
 package dev.quorate.sql.function;
 
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.type.TypeContext;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the running statement that built-in functions read. Functions registered by other
@@ -27,4 +29,13 @@ public interface FunctionContext extends TypeContext {
 
   /** Precedes an effect or a result that running the statement on another node would not repeat. */
   default void forbidReplay() {}
+
+  /**
+   * Returns the result of a function that needs the coordinator. A transaction that can perform the
+   * call itself gets it from {@code body}.
+   */
+  default @Nullable Object callOnCoordinator(
+      Signature signature, PlanEffects effects, Object[] arguments, Implementation.Nary body) {
+    return body.call(this, arguments);
+  }
 }

@@ -40,6 +40,10 @@ public final class FunctionDeclaration {
     @Nullable Object apply(FunctionContext context, List<DataType> types, Object[] arguments);
   }
 
+  /** A sequence read is forwarded by itself, as that of a sequence in FROM is. */
+  private static final PlanEffects FORWARDED_EFFECTS =
+      PlanEffects.COORDINATOR_CALLS.subtract(PlanEffects.of(Effect.READS_SEQUENCE));
+
   private final Signature signature;
   private final Consumer<FunctionDefinition> registry;
   private Volatility volatility = Volatility.IMMUTABLE;
@@ -151,9 +155,29 @@ public final class FunctionDeclaration {
             isStrict && kind != Kind.AGGREGATE,
             isLeakproof,
             comparison,
-            effects.contains(Effect.PREVENTS_REPLAY)
-                ? factory.andThen(FunctionDeclaration::guardAgainstReplay)
-                : factory));
+            effects.equals(PlanEffects.NONE) ? factory : factory.andThen(this::enforceEffects)));
+  }
+
+  private Implementation enforceEffects(Implementation body) {
+    Implementation routed =
+        effects.containsAny(FORWARDED_EFFECTS) && !effects.containsAny(PlanEffects.DATA_EFFECTS)
+            ? routeToCoordinator(body)
+            : body;
+    return effects.contains(Effect.PREVENTS_REPLAY) ? guardAgainstReplay(routed) : routed;
+  }
+
+  private Implementation.Nary routeToCoordinator(Implementation implementation) {
+    Implementation.Nary body =
+        switch (implementation) {
+          case Implementation.Unary unary -> (context, values) -> unary.call(context, values[0]);
+          case Implementation.Binary binary ->
+              (context, values) -> binary.call(context, values[0], values[1]);
+          case Implementation.Nary nary -> nary;
+          default ->
+              throw new IllegalArgumentException(
+                  "function " + signature.name() + " needs the coordinator, but is not scalar");
+        };
+    return (context, arguments) -> context.callOnCoordinator(signature, effects, arguments, body);
   }
 
   private static Implementation guardAgainstReplay(Implementation implementation) {

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.QueryContext;
@@ -11,6 +12,8 @@ import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.function.VolatileSource;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
@@ -19,11 +22,13 @@ import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -200,6 +205,11 @@ public final class ExecutionContext implements QueryContext {
     if (!transaction.isReadOnly()) {
       // A rerun would read the position after the values that this attempt goes on to draw.
       transaction.forbidRerun();
+    } else if (session.canForwardCalls()
+        && !session.isReadOnly()
+        && forwardCall(new ForwardedFunctionCalls.SequenceRead(storageId))
+            instanceof SequenceState state) {
+      return state;
     }
     return transaction.getSequenceState(storageId);
   }
@@ -362,25 +372,44 @@ public final class ExecutionContext implements QueryContext {
     }
   }
 
-  /** Throws 25006 if the transaction is read-only. */
+  /** Throws 25006 in a READ ONLY transaction, and reroutes a statement that is on a replica. */
   public void requireWritable(String commandName) {
-    if (session.isReadOnly() || transaction.isReadOnly()) {
+    if (session.isReadOnly()) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + commandName + " in a read-only transaction");
     }
+    if (transaction.isReadOnly()) {
+      throw new NeedsCoordinatorException();
+    }
   }
 
-  /**
-   * Returns the result of one of the {@link ForwardedFunctionCalls}, or null if the caller must run
-   * it.
-   */
-  public @Nullable String findForwardedCallResult(String functionName, Object... arguments) {
-    ForwardedFunctionCalls calls =
-        transaction.isReadOnly() ? session.getForwardedFunctionCalls() : null;
-    return calls == null
-        ? null
-        : calls.findResult(new ForwardedFunctionCalls.Call(functionName, List.of(arguments)));
+  @Override
+  public @Nullable Object callOnCoordinator(
+      Signature signature, PlanEffects effects, Object[] arguments, Implementation.Nary body) {
+    if (!transaction.isReadOnly()) {
+      return body.call(this, arguments);
+    }
+    // The coordinator would check the privileges of the session's role.
+    if (!session.canForwardCalls()
+        || getCurrentRole().oid() != getSecurity().getCallerRole().oid()) {
+      throw new NeedsCoordinatorException();
+    }
+    List<String> texts = Arrays.stream(arguments).map(Object::toString).toList();
+    return forwardCall(new ForwardedFunctionCalls.FunctionCall(signature, effects, texts))
+            instanceof String text
+        ? signature.resultType().parseText(text, this)
+        : null;
+  }
+
+  private @Nullable Object forwardCall(ForwardedFunctionCalls.Call call) {
+    transaction.forbidRerun();
+    ForwardedFunctionCalls.Result result = session.forwardCall(call);
+    if (result.error() != null) {
+      throw result.error();
+    }
+    result.notices().forEach(this::addNotice);
+    return result.value();
   }
 
   /** Throws 25001 if other statements can share the transaction. */

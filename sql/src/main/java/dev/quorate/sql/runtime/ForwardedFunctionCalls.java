@@ -1,49 +1,55 @@
 package dev.quorate.sql.runtime;
 
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.function.Signature;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The function calls that a query on a replica leaves to the session's transaction on the
- * coordinator. The query fails at a call without a result, and runs again once it has one. So only
- * calls qualify that are idempotent, and whose effects end with the transaction.
+ * Passes calls from a statement on a replica to its session, which makes them on the coordinator.
+ * The statement is suspended during each call, so it keeps its snapshot and runs only once.
  */
 public final class ForwardedFunctionCalls {
-  /** A call of a built-in function. */
-  public record Call(String functionName, List<Object> arguments) {}
+  /** An operation on state that only the coordinator has. */
+  public sealed interface Call {}
 
-  /** Each call costs one more run of the query. */
-  private static final int MAX_CALL_COUNT = 100;
+  /** Its result is the function's in text format, or null. */
+  public record FunctionCall(Signature signature, PlanEffects effects, List<String> arguments)
+      implements Call {}
 
-  private final Map<Call, String> results = new HashMap<>();
-  private final Set<Call> usedCalls = new HashSet<>();
-  private @Nullable Call missingCall;
+  /** Its result is a {@code SequenceState}, or null if the sequence has none. */
+  public record SequenceRead(long sequenceId) implements Call {}
 
-  /** Returns the text of the result of {@code call}. After null, the attempt must fail. */
-  @Nullable String findResult(Call call) {
-    String result = results.get(call);
-    if (result != null) {
-      usedCalls.add(call);
-    } else if (usedCalls.size() == results.size() && results.size() < MAX_CALL_COUNT) {
-      // A query that skips an earlier call is not deterministic, and would lock ever more keys.
-      missingCall = call;
+  /** The outcome of a call. */
+  public record Result(@Nullable Object value, List<Notice> notices, @Nullable SqlException error) {
+    public static Result createFailure(SqlException error) {
+      return new Result(null, List.of(), error);
     }
-    return result;
   }
 
-  /** Returns the call at which the last run failed, if another run could get past it. */
-  public @Nullable Call getMissingCall() {
-    return missingCall;
+  private volatile @Nullable Call pendingCall;
+  private volatile @Nullable Result result;
+
+  /** Returns the result of {@code call}, which the session sets while {@code suspension} blocks. */
+  Result awaitResult(Call call, Runnable suspension) {
+    result = null;
+    pendingCall = call;
+    try {
+      suspension.run();
+    } finally {
+      pendingCall = null;
+    }
+    return Objects.requireNonNull(result, "result");
   }
 
-  /** Prepares for the next run. */
-  public void addResult(Call call, String result) {
-    results.put(call, result);
-    usedCalls.clear();
-    missingCall = null;
+  public @Nullable Call getPendingCall() {
+    return pendingCall;
+  }
+
+  /** Precedes the request that continues the statement. */
+  public void setResult(Result newResult) {
+    result = newResult;
   }
 }

@@ -10,6 +10,7 @@ import dev.quorate.sql.type.TypeContext;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +47,9 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
   private PlanEffects planEffects = PlanEffects.NONE;
-  private @Nullable Runnable effectListener;
+  private @Nullable StatementHost statementHost;
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
   private long coordinatorTransactionId;
-  private boolean holdsCoordinatorLocks;
   private SessionSettings settings;
   private String isolationName;
   private boolean readOnly;
@@ -171,22 +171,21 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     planEffects = PlanEffects.NONE;
   }
 
-  /** Sets what {@link #announceEffect} runs, for one attempt at a statement. */
-  public void setEffectListener(@Nullable Runnable listener) {
-    effectListener = listener;
+  /** Sets the host of one attempt at a statement. */
+  public void setStatementHost(@Nullable StatementHost host) {
+    statementHost = host;
   }
 
-  /** Blocks until the session's node knows that it must not send the running statement again. */
+  /** See {@link StatementHost#announceEffect}. */
   void announceEffect() {
-    if (effectListener != null) {
-      effectListener.run();
+    if (statementHost != null) {
+      statementHost.announceEffect();
     }
   }
 
-  /** Tells the statements that run on a replica what the session has on the coordinator. */
-  public void setCoordinatorState(long transactionId, boolean holdsSessionLocks) {
+  /** Tells the statements that run on a replica the transaction's ID on the coordinator. */
+  public void setCoordinatorTransactionId(long transactionId) {
     coordinatorTransactionId = transactionId;
-    holdsCoordinatorLocks = holdsSessionLocks;
   }
 
   /** Precedes each statement of a read-only transaction on a replica. */
@@ -194,18 +193,24 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     forwardedFunctionCalls = calls;
   }
 
-  @Nullable ForwardedFunctionCalls getForwardedFunctionCalls() {
-    return forwardedFunctionCalls;
+  /** Returns whether a statement on a replica can make {@link ForwardedFunctionCalls}. */
+  public boolean canForwardCalls() {
+    return forwardedFunctionCalls != null;
+  }
+
+  ForwardedFunctionCalls.Result forwardCall(ForwardedFunctionCalls.Call call) {
+    StatementHost host = Objects.requireNonNull(statementHost, "statementHost");
+    try {
+      return Objects.requireNonNull(forwardedFunctionCalls).awaitResult(call, host::yieldToSession);
+    } finally {
+      // On the coordinator's own node, the call has run as a statement with this state.
+      statementHost = host;
+    }
   }
 
   /** On a replica, returns the ID that the coordinator has given the transaction, or 0. */
   public long getCoordinatorTransactionId() {
     return coordinatorTransactionId;
-  }
-
-  /** On a replica, returns whether the session holds a session-level advisory lock. */
-  public boolean holdsCoordinatorLocks() {
-    return holdsCoordinatorLocks;
   }
 
   /** Starts a transaction, explicit or not, in which {@code now()} is {@code timestamp}. */

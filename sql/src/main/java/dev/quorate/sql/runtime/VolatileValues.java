@@ -1,8 +1,8 @@
 package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.function.VolatileSource;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.SequenceOperations;
-import dev.quorate.transaction.TransactionException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
@@ -147,7 +147,7 @@ public final class VolatileValues {
   void forbidReplay() {
     isReplayable = false;
     if (requiresReplay) {
-      throw TransactionException.createNeedsCoordinator();
+      throw new NeedsCoordinatorException();
     }
   }
 

@@ -8,7 +8,6 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
-import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.WouldBlockException;
 import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.versions.RangeRead;
@@ -28,9 +27,6 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   private static final int MAX_LOG_BYTES = 128 << 10;
 
-  /** The range of a demand that draws nothing. */
-  private static final SequenceRange UNUSED_RANGE = new SequenceRange(1, 1, 1, 1, false);
-
   /** Stands for the work of a long statement, which is not counted. */
   private static final int LONG_WORK_COUNT = 4_000;
 
@@ -41,7 +37,6 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   private final Map<Long, Integer> rewindCounts = new HashMap<>(0);
   private long id;
   private boolean isReadOnly;
-  private Map<Long, long[]> suppliedStates = Map.of();
 
   /** The index of the first write of the running or last statement. */
   private int statementStart;
@@ -272,20 +267,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   @Override
   public @Nullable SequenceState getSequenceState(long sequenceId) {
     refuseIfRecording();
-    long[] supplied = suppliedStates.get(sequenceId);
-    if (supplied != null) {
-      return SequenceState.decode(supplied);
-    }
-    if (demands.stream().noneMatch(demand -> demand.sequenceId() == sequenceId)) {
-      demands = new ArrayList<>(demands);
-      demands.add(new SequenceDemand(sequenceId, UNUSED_RANGE, 0));
-    }
     return super.getSequenceState(sequenceId);
-  }
-
-  @Override
-  public void supplySequenceStates(Map<Long, long[]> encodedStates) {
-    suppliedStates = encodedStates;
   }
 
   @Override
@@ -344,11 +326,6 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   @Override
   public boolean isReadOnly() {
     return isReadOnly;
-  }
-
-  @Override
-  TransactionException refuseWrite() {
-    return isReadOnly ? super.refuseWrite() : TransactionException.createNeedsCoordinator();
   }
 
   /** Returns the value of the write at {@code index}, or for -1 that of the snapshot. */

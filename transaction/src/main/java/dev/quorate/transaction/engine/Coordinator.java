@@ -11,6 +11,7 @@ import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockInfo;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TermLog;
@@ -241,7 +242,7 @@ public final class Coordinator implements AutoCloseable {
   private void checkSchemaStable(long schemaVersion) {
     // In this order, because a schema change commits before it releases its table locks.
     if (rows.hasStrongTableLocker() || history.getLast().schemaVersion != schemaVersion) {
-      throw TransactionException.createNeedsCoordinator();
+      throw new NeedsCoordinatorException();
     }
   }
 

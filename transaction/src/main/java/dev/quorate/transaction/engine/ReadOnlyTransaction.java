@@ -5,6 +5,7 @@ import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.SequenceRange;
@@ -444,8 +445,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
     throw refuseWrite();
   }
 
-  TransactionException refuseWrite() {
-    return new TransactionException(
-        Reason.READ_ONLY, "cannot write, lock or take an ID in a read-only transaction");
+  static NeedsCoordinatorException refuseWrite() {
+    return new NeedsCoordinatorException();
   }
 }

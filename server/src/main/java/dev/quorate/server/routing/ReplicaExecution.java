@@ -1,0 +1,211 @@
+package dev.quorate.server.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.server.execution.Reply;
+import dev.quorate.server.execution.Reply.Status;
+import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.Request.PortalCall;
+import dev.quorate.server.execution.Request.Step;
+import dev.quorate.server.routing.RoutingPolicy.StatementRoute;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.runtime.ForwardedFunctionCalls;
+import dev.quorate.sql.runtime.ForwardedFunctionCalls.Call;
+import dev.quorate.sql.runtime.ForwardedFunctionCalls.Result;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.transaction.LocalTransaction.SequenceDemand;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one transaction that cannot write on this node's replica. The coordinator has only the
+ * transaction's ID and locks, if it asks for any.
+ */
+final class ReplicaExecution {
+  /** Why the transaction cannot write, which decides what follows a refused statement. */
+  enum Mode {
+    /** It is expected not to. Its caller starts a refused statement again, on the coordinator. */
+    TENTATIVE,
+    /** The client has declared it READ ONLY, so a refused statement gets 25006. */
+    READ_ONLY,
+    /** Its hand-over failed, as when rows that it read have changed, so one gets 40001. */
+    STALE
+  }
+
+  /** A forwarded statement with one of these may leave a lock, if only through a view. */
+  private static final PlanEffects LOCKING_EFFECTS =
+      PlanEffects.of(
+          Effect.READS_RELATIONS,
+          Effect.LOCKS_STORED_ROWS,
+          Effect.LOCKS_TABLES,
+          Effect.TAKES_TRANSACTION_LOCK);
+
+  private final Mode mode;
+  private final SessionState session;
+  private final LocalBackend backend;
+  private final CoordinatorLink link;
+  private final @Nullable ForwardedFunctionCalls calls;
+
+  /** The portals that were opened on the coordinator. */
+  private final Set<Integer> forwardedPortalIds = new HashSet<>(0);
+
+  /** The route of the last statement, which the requests that continue it follow. */
+  private StatementRoute route = StatementRoute.REPLICA;
+
+  /** Takes over the transaction of {@code backend}, which must be read-only. */
+  ReplicaExecution(Mode mode, SessionState session, LocalBackend backend, CoordinatorLink link) {
+    this.mode = mode;
+    this.session = session;
+    this.backend = backend;
+    this.link = link;
+    calls = mode == Mode.TENTATIVE ? null : new ForwardedFunctionCalls();
+    session.setForwardedFunctionCalls(calls);
+  }
+
+  CompletableFuture<Reply> submit(Request request) {
+    if (request != Step.CONTINUE && request != Step.STOP) {
+      if (link.hasLostTransaction()) {
+        return completedFuture(Reply.createLost());
+      }
+      route = chooseRoute(request);
+      session.setCoordinatorTransactionId(link.getTransactionId());
+    }
+    if (route == StatementRoute.COORDINATOR) {
+      // A savepoint of local execution precedes everything that the coordinator has run.
+      boolean isLocalSavepoint =
+          request instanceof Request.RollbackToSavepoint(int savepoint) && savepoint < 0;
+      return forward(
+          isLocalSavepoint ? new Request.RollbackToSavepoint(0) : request,
+          request.getSyntacticEffects());
+    }
+    if (mode == Mode.STALE && isSavepointRequest(request)) {
+      return completedFuture(Reply.COMPLETE);
+    }
+    if (calls == null) {
+      return backend.submit(request);
+    }
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+    serveCalls(calls, backend.submit(request), result);
+    return result;
+  }
+
+  /** Follows the transaction's last statement. */
+  void finish() {
+    session.setForwardedFunctionCalls(null);
+  }
+
+  /** A portal stays where it was opened. */
+  private StatementRoute chooseRoute(Request request) {
+    PortalCall call = request instanceof Request.Execute execute ? execute.portalCall() : null;
+    if (call != null && call.action() != PortalCall.Action.OPEN) {
+      return forwardedPortalIds.contains(call.portalId())
+          ? StatementRoute.COORDINATOR
+          : StatementRoute.REPLICA;
+    }
+    StatementRoute chosenRoute = chooseInitialRoute(request);
+    if (call != null && chosenRoute == StatementRoute.COORDINATOR) {
+      if (link.isUnopened()) {
+        forwardedPortalIds.clear();
+      }
+      forwardedPortalIds.add(call.portalId());
+    }
+    return chosenRoute;
+  }
+
+  private StatementRoute chooseInitialRoute(Request request) {
+    if (isSavepointRequest(request) && !link.isUnopened()) {
+      return StatementRoute.COORDINATOR;
+    }
+    return mode == Mode.TENTATIVE || request.findStatement() == null
+        ? StatementRoute.REPLICA
+        : RoutingPolicy.chooseRoute(
+            request.getSyntacticEffects(),
+            new RoutingPolicy.Reading(session.isSerializable(), link.holdsSessionLocks()));
+  }
+
+  private static boolean isSavepointRequest(Request request) {
+    return request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint;
+  }
+
+  private CompletableFuture<Reply> forward(Request request, PlanEffects effects) {
+    // A transaction there that holds nothing would only make this one fail in a failover.
+    boolean mayEndAtOnce =
+        link.isUnopened()
+            && !effects.containsAny(LOCKING_EFFECTS)
+            && !request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
+    return link.send(ReplayStep.of(request, session))
+        .thenCompose(reply -> {
+          link.getRecord().forbidReplay();
+          return mayEndAtOnce
+                  && reply.status() == Status.COMPLETE
+                  && !reply.tag().equals(Reply.SUSPENDED_TAG)
+                  && link.getTransactionId() == 0
+              ? link.rollback().thenApply(_ -> reply)
+              : completedFuture(reply);
+        });
+  }
+
+  /**
+   * Completes {@code result} with the first reply, from {@code pendingReply} on, that is no request
+   * for a call. Composing the futures instead would retain one for each call.
+   */
+  private void serveCalls(
+      ForwardedFunctionCalls calls,
+      CompletableFuture<Reply> pendingReply,
+      CompletableFuture<Reply> result) {
+    var _ =
+        pendingReply
+            .thenAccept(reply -> {
+              // The statement can reach its next call before the session has taken an earlier
+              // chunk.
+              Call call =
+                  reply.status() == Status.PARTIAL && reply.output().length == 0
+                      ? calls.getPendingCall()
+                      : null;
+              if (call != null) {
+                serveCalls(
+                    calls,
+                    makeCall(call).thenCompose(value -> resumeStatement(calls, value)),
+                    result);
+              } else if (mode == Mode.STALE && reply.needsCoordinator()) {
+                result.complete(Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR));
+              } else {
+                result.complete(reply);
+              }
+            })
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private CompletableFuture<Result> makeCall(Call call) {
+    return switch (call) {
+      case ForwardedFunctionCalls.FunctionCall function ->
+          forward(ForwardedFunctionRequests.createRequest(function), function.effects())
+              .thenApply(ForwardedFunctionRequests::readFunctionResult);
+      // The coordinator confirms its term for this demand, and compares no schema version.
+      case ForwardedFunctionCalls.SequenceRead(long sequenceId) ->
+          link.allocateSequenceValues(
+                  new Request.AllocateSequenceValues(
+                      SequenceDemand.createForState(sequenceId), 0, 0))
+              .thenApply(ForwardedFunctionRequests::readSequenceResult);
+    };
+  }
+
+  private CompletableFuture<Reply> resumeStatement(ForwardedFunctionCalls calls, Result result) {
+    if (link.isClosed()) {
+      // Closing the backend has stopped the statement.
+      return completedFuture(Reply.createLost());
+    }
+    session.setCoordinatorTransactionId(link.getTransactionId());
+    calls.setResult(result);
+    return backend.submit(Step.CONTINUE);
+  }
+}

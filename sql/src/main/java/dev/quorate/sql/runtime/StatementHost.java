@@ -1,0 +1,10 @@
+package dev.quorate.sql.runtime;
+
+/** Lets a running statement wait for its session. Only a statement that may block can call it. */
+public interface StatementHost {
+  /** Blocks until the session's node knows that it must not send the statement again. */
+  void announceEffect();
+
+  /** Sends the session an intermediate reply without output, and blocks until its next request. */
+  void yieldToSession();
+}

@@ -20,3 +20,8 @@ session-level lock, whose calls are counted, and which such an error would leave
 **Cost.** Such a query runs once more for each different call. None for other transactions.
 
 **Test.** `ReadOnlyLockTest`; `queryOfATableCanTakeASessionLock` is expected to fail.
+
+## Later fix
+
+A query is now [suspended during each forwarded call](../routing-by-effects.md) instead of run again. That removed the limits on
+sequence values, session-level locks, calls in views, and the number and order of locks.

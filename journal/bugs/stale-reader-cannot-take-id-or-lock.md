@@ -19,3 +19,8 @@ those calls are not idempotent, or if the hand-over follows a `txid_current()` t
 
 **Test.** `ReadingTransactionTest.statementThatWritesNoRowsKeepsAStaleSnapshot` and `queryOfATableCanLockAfterAStaleRead`.
 `queryOfATableCanDrawAfterAStaleRead` is expected to fail.
+
+## Later fix
+
+A query is now [suspended during each forwarded call](../routing-by-effects.md) instead of run again. That removed the limits on
+sequence values, session-level locks, calls in views, and the number and order of locks.

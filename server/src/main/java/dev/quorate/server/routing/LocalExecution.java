@@ -11,7 +11,6 @@ import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.StatementSource;
-import dev.quorate.server.forward.Routes;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
@@ -69,7 +68,6 @@ final class LocalExecution {
   private final SessionState session;
   private final LocalBackend backend;
   private final CoordinatorLink link;
-  private final Routes routes;
   private final LocalTransaction transaction;
 
   /** Whether the coordinator has met newer rows than the snapshot has. */
@@ -88,8 +86,7 @@ final class LocalExecution {
   /** The statements that have changed stored rows since the coordinator last confirmed one. */
   private int deferredLockCount;
 
-  LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link, Routes routes) {
-    this.routes = routes;
+  LocalExecution(SessionState session, LocalBackend backend, CoordinatorLink link) {
     this.session = session;
     this.backend = backend;
     this.link = link;

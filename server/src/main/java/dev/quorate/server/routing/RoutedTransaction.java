@@ -341,7 +341,7 @@ public final class RoutedTransaction {
         forwardsNextTransaction = false;
         state =
             route == StatementRoute.LOCAL
-                ? new Local(new LocalExecution(session, replicaBackend, link, routes))
+                ? new Local(new LocalExecution(session, replicaBackend, link))
                 : Plain.FORWARDED;
         yield dispatch(request, route == StatementRoute.LOCAL);
       }

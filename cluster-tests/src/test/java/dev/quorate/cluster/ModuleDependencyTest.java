@@ -92,6 +92,19 @@ class ModuleDependencyTest {
         .check(CLASSES);
   }
 
+  /** The server executes transaction and session commands. Other statements have effects. */
+  @Test
+  void serverInspectsNoSyntaxOfTheStatementsThatItRoutes() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.quorate.server..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "dev.quorate.sql.ast.(DataStatement|DdlStatement|UtilityStatement|FromItem|Trees)\\b.*")
+        .check(CLASSES);
+  }
+
   @Test
   void replicationHasNoInputOutputThreadOrClock() {
     noClasses()

@@ -12,6 +12,7 @@ import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
+import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
@@ -249,6 +250,13 @@ public final class SqlEngine {
   public PlanEffects findEffects(
       SqlStatement statement, SessionState session, Transaction transaction) {
     return getPlan(statement, createContext(session, transaction)).effects();
+  }
+
+  /** See {@link WriterExclusion#lockTargetTables}. */
+  public void excludeWriters(
+      SqlStatement statement, SessionState session, Transaction transaction) {
+    WriterExclusion.lockTargetTables(
+        createContext(session, transaction), statement.getSyntaxTree());
   }
 
   /** Finds the effects of the rows of {@code query}, those in its views included. */

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,13 @@ public final class SqlStatement {
 
   private static final CompiledStatement[] NO_PLANS = {};
 
+  private static final Pattern CLOCK_WORD =
+      Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
   private final ParsedStatement parsed;
   private final PlanEffects syntacticEffects;
   private final StatementKind kind;
+  private final Command command;
   private final int[] declaredTypeOids;
 
   /** Only a statement of a routine's body has these; they add modifiers and fields to the OIDs. */
@@ -85,6 +90,7 @@ public final class SqlStatement {
     this.parsed = parsed;
     this.syntacticEffects = syntacticEffects;
     kind = StatementClassifier.findKind(parsed.statement(), syntacticEffects);
+    command = Command.classify(parsed.statement());
     lockDeferral = new LockDeferral(syntacticEffects);
     this.declaredTypeOids = declaredTypeOids;
   }
@@ -100,6 +106,19 @@ public final class SqlStatement {
 
   public StatementKind getKind() {
     return kind;
+  }
+
+  public Command getCommand() {
+    return command;
+  }
+
+  /**
+   * Returns whether {@code resolvedSql}, a result of {@link SqlEngine#resolveLiterals}, has
+   * replaced a literal such as {@code 'now'}.
+   */
+  public boolean hasClockLiteral(String resolvedSql) {
+    return CLOCK_WORD.matcher(getText()).results().count()
+        != CLOCK_WORD.matcher(resolvedSql).results().count();
   }
 
   /** Returns whether the statement is SELECT, INSERT, UPDATE, DELETE or MERGE. */

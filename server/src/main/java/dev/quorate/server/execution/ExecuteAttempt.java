@@ -168,8 +168,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       writeDescription(output, columns, request.resultFormats(), request.flags());
       if (transaction.isBlocking()
           && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
-        WriterExclusion.lockTargetTables(
-            engine.createContext(session, transaction), statement.getSyntaxTree());
+        engine.excludeWriters(statement, session, transaction);
       }
       if (call != null) {
         return createFinalReply(

@@ -137,7 +137,7 @@ final class OpenPortals {
     Progress progress = Progress.OPENING;
 
     /** Whether a replay has opened it at a READ COMMITTED snapshot that is not its client's. */
-    boolean hasLostSnapshot;
+    boolean isReopened;
 
     private OpenPortal(int id) {
       this.id = id;

@@ -11,7 +11,6 @@ import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
-import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,8 +43,7 @@ final class PortalAttempt {
     OpenPortal portal = running.portals.addPortal(portalId, running);
     OpenQuery query = opener.get();
     portal.setQuery(query);
-    portal.hasLostSnapshot =
-        running.isAnswered() && !session.isSerializable() && query.readsTables();
+    portal.isReopened = running.isAnswered() && !session.isSerializable() && query.readsTables();
     if (computeRows(portal)) {
       return "SELECT " + sink.getRowCount();
     }
@@ -57,9 +55,13 @@ final class PortalAttempt {
   /** Computes further rows, and returns the reply's tag. */
   String resumePortal(SqlEngine engine) {
     OpenPortal portal = running.portals.activatePortal(portalId, running);
-    if (portal.hasLostSnapshot && !running.isAnswered()) {
+    // A bound portal that has sent no row starts as if its Bind had come after the failover.
+    boolean needsFirstSnapshot =
+        portal.progress == Progress.PARTLY_READ || request.hasFlag(Request.Execute.BOTH_FORMATS);
+    if (portal.isReopened && needsFirstSnapshot && !running.isAnswered()) {
       throw OpenPortals.createLostSnapshotError();
     }
+    portal.isReopened &= running.isAnswered();
     OpenQuery query = portal.getQuery();
     query.updateCatalog(engine.createContext(session, transaction).getCatalog());
     boolean isComplete =
@@ -73,11 +75,6 @@ final class PortalAttempt {
               }
               return computeRows(portal);
             });
-    if (transaction instanceof LocalTransaction local
-        && !local.getStatementEffects().sequenceDemands().isEmpty()) {
-      // The session would repeat the request with the sequence's position, and so skip these rows.
-      throw Reply.MISMATCH_ERROR;
-    }
     if (isComplete) {
       return "SELECT " + sink.getRowCount();
     }

@@ -3,7 +3,6 @@ package dev.quorate.server.forward;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.ast.DataStatement;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +26,10 @@ record CommitPrediction(long transactionId, String tag, byte[] output) {
     }
     SqlStatement statement = execute.source().parsed();
     String tag =
-        switch (statement == null ? null : statement.getSyntaxTree()) {
-          case DataStatement.Update update when update.returning().isEmpty() -> UPDATE_TAG;
-          case DataStatement.Insert insert when insert.returning().isEmpty() -> INSERT_TAG;
-          case DataStatement.Delete delete when delete.returning().isEmpty() -> DELETE_TAG;
+        switch (statement == null ? null : statement.getCommand()) {
+          case PLAIN_UPDATE -> UPDATE_TAG;
+          case PLAIN_INSERT -> INSERT_TAG;
+          case PLAIN_DELETE -> DELETE_TAG;
           case null, default -> null;
         };
     return tag == null ? null : new CommitPrediction(transactionId, tag, predictOutput(execute));

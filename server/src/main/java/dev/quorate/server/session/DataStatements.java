@@ -13,10 +13,9 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.session.BufferedResult.RowSink;
+import dev.quorate.sql.Command;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.Statement;
-import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -76,12 +75,11 @@ final class DataStatements {
   }
 
   private CompletableFuture<?> execute(Portal portal, ExecuteOptions options, boolean mayPrefetch) {
-    int rowLimit = portal.prepared.isCopy() ? 0 : options.rowLimit();
-    Statement tree = getStatement(portal).getSyntaxTree();
+    int rowLimit = portal.prepared.getCommand().isCopy() ? 0 : options.rowLimit();
     if (!options.isLast() && !portal.prepared.commitsAtOnce() && mayDeferChecks(portal)) {
       session.state.setInTransactionBlock(true);
     }
-    if (tree instanceof UtilityStatement.CopyFrom
+    if (portal.prepared.getCommand() == Command.COPY_FROM
         && options.isExtended()
         && session.block.isImplicit()) {
       return copyInPipeline(portal, options);
@@ -128,7 +126,7 @@ final class DataStatements {
   private static boolean mayDeferChecks(Portal portal) {
     SqlStatement statement = getStatement(portal);
     return statement.getKind() == StatementKind.WRITE
-        && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables);
+        && statement.getCommand() != Command.LOCK_TABLES;
   }
 
   /** COPY FROM ignores each Sync before CopyDone, so only the message after that can commit it. */
@@ -227,7 +225,7 @@ final class DataStatements {
       SqlStatement statement, Request.Execute request, boolean isAlone) {
     if (!session.transaction.isStarted()
         && !statement.needsSnapshot()
-        && !(statement.getSyntaxTree() instanceof UtilityStatement.LockTables)) {
+        && statement.getCommand() != Command.LOCK_TABLES) {
       // It only checks a setting against the catalog, which must fix no snapshot and no mode.
       return session.transaction.submitOutsideTransaction(request);
     }

@@ -1,7 +1,6 @@
 package dev.quorate.server.session;
 
 import dev.quorate.transaction.Transaction;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 record LiteralSource(
     String sql, long tableDigest, SchemaState verifiedState, @Nullable String timeZone) {
-  private static final Pattern CLOCK_WORD =
-      Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
-
   /** What this node knows, with no request, of whether a statement's tables may have changed. */
   record SchemaState(String searchPath, @Nullable Long appliedVersion, int ownChangeCount) {
     static SchemaState read(Session session, String searchPath, int ownChangeCount) {
@@ -26,12 +22,6 @@ record LiteralSource(
           session.services.execution().tryReadAppliedData(Transaction::getSchemaVersion),
           ownChangeCount);
     }
-  }
-
-  /** Returns whether {@code resolvedSql} has replaced a literal such as {@code 'now'}. */
-  static boolean hasClockLiteral(String sql, String resolvedSql) {
-    return CLOCK_WORD.matcher(sql).results().count()
-        != CLOCK_WORD.matcher(resolvedSql).results().count();
   }
 
   /**

@@ -343,7 +343,7 @@ final class MessageHandler {
     FrontendMessage next = input.peek();
     // Only the next message tells whether this is an autocommit statement, which is run again if it
     // is lost. No reply is due before that message, unless the statement is COPY.
-    if (next == null && !session.block.isOpen() && !portal.prepared.isCopy()) {
+    if (next == null && !session.block.isOpen() && !portal.prepared.getCommand().isCopy()) {
       return input
           .awaitArrival()
           .thenRun(session::restartStatementTimeout)

@@ -7,7 +7,6 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
-import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
@@ -76,15 +75,7 @@ final class PipelineLookahead {
 
   /** Returns whether the reply may go through a {@link RowSpool}, which can fail on this node. */
   static boolean mayBufferRows(Portal portal, int rowLimit) {
-    SqlStatement statement = portal.prepared.getStatement();
-    return rowLimit != 0
-        && switch (statement == null ? null : statement.getSyntaxTree()) {
-          case DataStatement.Insert insert -> !insert.returning().isEmpty();
-          case DataStatement.Update update -> !update.returning().isEmpty();
-          case DataStatement.Delete delete -> !delete.returning().isEmpty();
-          case DataStatement.Merge _ -> false;
-          case null, default -> true;
-        };
+    return rowLimit != 0 && !portal.prepared.getCommand().isPlainWrite();
   }
 
   private static boolean isCommit(@Nullable SqlStatement statement) {

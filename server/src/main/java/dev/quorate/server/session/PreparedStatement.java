@@ -5,10 +5,8 @@ import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.StatementSource;
+import dev.quorate.sql.Command;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.ast.DdlStatement;
-import dev.quorate.sql.ast.SessionStatement;
-import dev.quorate.sql.ast.UtilityStatement;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,36 +92,17 @@ final class PreparedStatement {
     return !bind.statementName().isEmpty();
   }
 
-  /** Returns whether the statement cannot share its transaction, so that it commits before Sync. */
-  boolean commitsAtOnce() {
-    return switch (statement == null ? null : statement.getSyntaxTree()) {
-      case DdlStatement.CreateIndex create -> create.concurrently();
-      case DdlStatement.Drop drop -> drop.concurrently();
-      case UtilityStatement.Vacuum _ -> true;
-      case null, default -> false;
-    };
+  Command getCommand() {
+    return statement == null ? Command.OTHER : statement.getCommand();
   }
 
-  /** Returns whether the statement gets 25001 in a transaction block. */
-  boolean needsOwnTransaction() {
-    return commitsAtOnce()
-        || (statement != null
-            && statement.getSyntaxTree() instanceof SessionStatement.Discard discard
-            && discard.target() == SessionStatement.DiscardTarget.ALL);
+  /** See {@link Command#SELF_COMMITTING}. */
+  boolean commitsAtOnce() {
+    return getCommand() == Command.SELF_COMMITTING;
   }
 
   boolean isLong() {
     return statement != null && statement.getText().length() > StatementSource.MAX_INLINE_LENGTH;
-  }
-
-  boolean isCopy() {
-    return switch (statement == null ? null : statement.getSyntaxTree()) {
-      case UtilityStatement.CopyFrom _,
-          UtilityStatement.CopyTableTo _,
-          UtilityStatement.CopyQueryTo _ ->
-          true;
-      case null, default -> false;
-    };
   }
 
   int getParameterCount() {

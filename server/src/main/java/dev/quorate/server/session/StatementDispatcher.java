@@ -223,7 +223,7 @@ final class StatementDispatcher {
                       padding + statement.getText(),
                       analysis.tableDigest(),
                       state,
-                      LiteralSource.hasClockLiteral(statement.getText(), sql) ? null : timeZone);
+                      statement.hasClockLiteral(sql) ? null : timeZone);
           return new PreparedStatement(
               engine.prepare(sql, description.parameterTypeOids()),
               description,
@@ -259,7 +259,7 @@ final class StatementDispatcher {
   private CompletableFuture<?> prepareAndExecute(
       Portal portal, SqlStatement statement, ExecuteOptions options) {
     CompletableFuture<?> prepared =
-        session.block.hasOnlyBoundQueries() && portal.prepared.needsOwnTransaction()
+        session.block.hasOnlyBoundQueries() && portal.prepared.getCommand().needsOwnTransaction()
             ? session.block.finishImplicit()
             : Steps.DONE;
     return Steps.runAfter(prepared, () -> execute(portal, statement, options));

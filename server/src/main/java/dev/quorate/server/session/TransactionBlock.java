@@ -4,6 +4,7 @@ import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.routing.RoutedTransaction;
+import dev.quorate.server.session.SavepointStack.Savepoint;
 import dev.quorate.sql.MetadataQueries;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
@@ -15,8 +16,6 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * state: the transaction itself starts with the first statement that needs one.
  */
 final class TransactionBlock {
-  private static final int MAX_SAVEPOINT_COUNT = 100_000;
-
   private enum State {
     NONE,
     /** Statements outside BEGIN, until Sync or the end of the simple query. */
@@ -45,29 +42,12 @@ final class TransactionBlock {
     SCHEMA
   }
 
-  /**
-   * {@code totalBytes} is the size of this savepoint and all earlier ones. One with an {@code
-   * error} may exist only in the session, and a rollback to it keeps that error.
-   */
-  private record Savepoint(
-      String name,
-      int position,
-      SessionSettings settings,
-      boolean isReadOnly,
-      long portalMark,
-      long totalBytes,
-      @Nullable SqlException error) {
-    Savepoint withError(SqlException newError) {
-      return new Savepoint(name, position, settings, isReadOnly, portalMark, totalBytes, newError);
-    }
-  }
-
   private final SessionState session;
   private final RoutedTransaction transaction;
   private final Portals portals;
   private final ClientOutput output;
   private final DeferredErrorPolicy errors;
-  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final SavepointStack savepoints = new SavepointStack();
   private final SettingsMemory memory = new SettingsMemory();
   private State state = State.NONE;
   private WriteScope writeScope = WriteScope.NONE;
@@ -122,7 +102,7 @@ final class TransactionBlock {
     if (deferredError != null) {
       // The client has ignored the error. pgjdbc answers 25P02 with a rollback to its last
       // automatic savepoint, which can precede statements that succeeded.
-      invalidateSavepoints(deferredError);
+      savepoints.invalidateAll(deferredError);
       if (writeScope != WriteScope.NONE && MetadataQueries.matches(statement)) {
         throw DeferredErrorPolicy.createFatalError(deferredError);
       }
@@ -187,7 +167,7 @@ final class TransactionBlock {
   private CompletableFuture<?> rerunWithoutWrites(
       Supplier<CompletableFuture<?>> execution, SqlException error) {
     errors.deferError(error);
-    invalidateSavepoints(error);
+    savepoints.invalidateAll(error);
     return Steps.recover(
         () -> Steps.runAfter(abortTransaction(), execution),
         _ -> {
@@ -349,25 +329,12 @@ final class TransactionBlock {
     switch (statement == null ? null : statement.getSyntaxTree()) {
       case TransactionStatement.Savepoint savepoint -> {
         errors.deferError(error);
-        invalidateSavepoint(savepoint.name(), error);
+        savepoints.invalidate(savepoint.name(), error);
       }
       case TransactionStatement.RollbackToSavepoint _ -> errors.deferError(error);
       case null, default -> {}
     }
     return error;
-  }
-
-  /**
-   * pgjdbc gives its automatic savepoints one name, and rolls back to it after any error. If
-   * SAVEPOINT itself failed, that would undo the previous statement, which had succeeded.
-   */
-  private void invalidateSavepoint(String name, SqlException error) {
-    savepoints.replaceAll(
-        savepoint -> savepoint.name().equals(name) ? savepoint.withError(error) : savepoint);
-  }
-
-  private void invalidateSavepoints(SqlException error) {
-    savepoints.replaceAll(savepoint -> savepoint.withError(error));
   }
 
   /** Executes {@code statement} and writes its command tag. */
@@ -404,9 +371,8 @@ final class TransactionBlock {
       case TransactionStatement.Savepoint savepoint -> createSavepoint(savepoint.name());
       case TransactionStatement.ReleaseSavepoint release -> {
         requireExplicit("RELEASE SAVEPOINT");
-        int index = findSavepoint(release.name());
-        session.setTransactionModes(isolationName, savepoints.get(index).isReadOnly(), true);
-        savepoints.subList(index, savepoints.size()).clear();
+        session.setTransactionModes(
+            isolationName, savepoints.release(release.name()).isReadOnly(), true);
         yield output.complete("RELEASE");
       }
       case TransactionStatement.RollbackToSavepoint rollback ->
@@ -445,29 +411,16 @@ final class TransactionBlock {
 
   /** Reserves what the last steps have left of settings and savepoints, or throws 53200. */
   void reserveMemory() {
-    memory.resize(session.getSessionSettings(), getSavepointBytes());
+    memory.resize(session.getSessionSettings(), savepoints.getSizeBytes());
   }
 
   void releaseMemory() {
     memory.close();
   }
 
-  private long getSavepointBytes() {
-    return savepoints.isEmpty() ? 0 : savepoints.getLast().totalBytes();
-  }
-
   private CompletableFuture<?> createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
-    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction cannot have more than " + MAX_SAVEPOINT_COUNT + " unreleased savepoints");
-    }
-    long totalBytes =
-        getSavepointBytes()
-            + SettingsMemory.estimateSavepointBytes(
-                session.getSessionSettings(),
-                savepoints.isEmpty() ? settingsAtStart : savepoints.getLast().settings());
+    long totalBytes = savepoints.checkAddition(session.getSessionSettings(), settingsAtStart);
     memory.resize(session.getSessionSettings(), totalBytes);
     CompletableFuture<Reply> created =
         portals
@@ -496,7 +449,7 @@ final class TransactionBlock {
 
   private CompletableFuture<?> rollbackToSavepoint(String name) {
     requireExplicit("ROLLBACK TO SAVEPOINT");
-    int index = findSavepoint(name);
+    int index = savepoints.findIndex(name);
     Savepoint savepoint = savepoints.get(index);
     return portals
         .stopRunning()
@@ -511,23 +464,13 @@ final class TransactionBlock {
           } else {
             errors.deferError(reply.error());
           }
-          savepoints.subList(index + 1, savepoints.size()).clear();
+          savepoints.truncate(index + 1);
           portals.closeSince(savepoint.portalMark());
           session.setSessionSettings(session.getSessionSettings().rollBackTo(savepoint.settings()));
           session.setTransactionModes(isolationName, savepoint.isReadOnly(), true);
           state = State.EXPLICIT;
           return output.complete("ROLLBACK");
         });
-  }
-
-  private int findSavepoint(String name) {
-    for (int index = savepoints.size() - 1; index >= 0; index--) {
-      if (savepoints.get(index).name().equals(name)) {
-        return index;
-      }
-    }
-    throw new SqlException(
-        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
   }
 
   private void requireExplicit(String command) {
@@ -586,7 +529,7 @@ final class TransactionBlock {
     hasOnlyBoundQueries = false;
     writeScope = WriteScope.NONE;
     errors.clearError();
-    savepoints.clear();
+    savepoints.truncate(0);
     portals.endTransaction(isCommitted);
   }
 }

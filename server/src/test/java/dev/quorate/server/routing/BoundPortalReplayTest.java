@@ -6,6 +6,7 @@ import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replay rebuilds a suspended query, or its next fetch gets 40001. */
@@ -30,7 +31,7 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
   }
 
   @Test
-  void readCommittedQueryReportsTheLossOfItsSnapshot() {
+  void readCommittedQuerySurvivesTheLossOfItsSnapshot() {
     ClientConnection session = connect(FOLLOWER);
     session.query("CREATE TABLE item AS SELECT 1 AS id");
     session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
@@ -39,8 +40,44 @@ class BoundPortalReplayTest extends ScriptedClusterTest {
     cluster.loop.runUntil("Bind is answered", session.sendSync()::isDone);
     electSuccessor(true);
     session.addMessage('E', "p", 0);
-    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(40001)");
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(1) C(SELECT 1)");
+    electSuccessor(true);
+
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  /** Its rows must come from one snapshot, and a replay has only a later one. */
+  @ParameterizedTest
+  @CsvSource({"false, D(2)", "true, E(40001)"})
+  void readCommittedQueryNeedsTheSnapshotOfItsFirstRow(boolean failsAgain, String expectedReply) {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT generate_series(1, 3) AS id");
+    session.query("BEGIN ISOLATION LEVEL READ COMMITTED");
+    session.addMessage('P', "", "TABLE item FOR UPDATE", (short) 0);
+    session.addMessage('B', "p", "", (short) 0, (short) 0, (short) 0);
+    cluster.loop.runUntil("Bind is answered", session.sendSync()::isDone);
+    electSuccessor(true);
+    session.addMessage('E', "p", 1);
+    assertThat(session.awaitLastReply(session.sendSync())).startsWith("D(1)");
+    if (failsAgain) {
+      electSuccessor(true);
+    }
+
+    session.addMessage('E', "p", 1);
+    assertThat(session.awaitLastReply(session.sendSync())).startsWith(expectedReply);
     session.query("ROLLBACK");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void readCommittedCursorReportsTheLossOfItsSnapshot() {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TABLE item AS SELECT 1 AS id");
+    session.query(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE item FOR UPDATE");
+    electSuccessor(true);
+    assertThat(session.query("FETCH c")).isEqualTo("E(40001)");
     cluster.assertIdle();
   }
 

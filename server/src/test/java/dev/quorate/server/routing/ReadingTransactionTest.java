@@ -69,6 +69,25 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     assertThat(replayedSteps.count()).isEqualTo(earlierCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT last_value FROM counter",
+        "SELECT last_value FROM counter, account WHERE id <= 2",
+        "SELECT pg_sequence_last_value('counter') FROM account WHERE id <= 2"
+      })
+  void cursorOfAStaleSnapshotReadsTheExactPositionOfASequence(String query) {
+    session.query("CREATE SEQUENCE counter; SELECT nextval('counter'), nextval('counter')");
+    session.query("BEGIN; SELECT balance FROM account WHERE id = 1");
+    queryInOtherSession(UPDATE);
+
+    assertThat(session.query("DECLARE c CURSOR FOR " + query)).isEqualTo("C(DECLARE CURSOR)");
+    assertThat(session.query("FETCH c")).isEqualTo("D(2) C(FETCH 1)");
+    assertThat(session.query("FETCH ALL c")).matches("(D\\(2\\) )?C\\(FETCH [01]\\)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
   @Test
   void staleSnapshotReadsTheExactPositionOfASequence() {
     String query = "SELECT last_value, is_called FROM counter";

@@ -26,7 +26,8 @@ import dev.quorate.transaction.versions.WriteSet;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on keys of a {@link ReadWriteTransaction}: snapshot reads, locks and writes. */
-abstract sealed class KeyAccessTransaction extends BaseTransaction permits ReadWriteTransaction {
+abstract sealed class KeyAccessTransaction extends BaseTransaction
+    permits SequenceAccessTransaction {
   /** A statement needs too long for more rows to keep others waiting for those that it may skip. */
   private static final int MAX_CLAIMED_KEY_COUNT = 50_000;
 

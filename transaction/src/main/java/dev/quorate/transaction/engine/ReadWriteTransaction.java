@@ -4,14 +4,10 @@ import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
-import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockContention;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.ReplyKind;
-import dev.quorate.transaction.ReservedKeys;
-import dev.quorate.transaction.SequenceRange;
-import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.SnapshotReader;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.TableLockMode;
@@ -22,15 +18,12 @@ import dev.quorate.transaction.apply.OutcomeRetention;
 import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.locks.HeldLocks;
 import dev.quorate.transaction.locks.LockGroup;
-import dev.quorate.transaction.sequences.Sequences;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.View;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,11 +32,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction on the coordinator: its statements, savepoints, and validation at commit. */
-sealed class ReadWriteTransaction extends KeyAccessTransaction implements CoordinatedTransaction
-    permits ReadCommittedTransaction {
+sealed class ReadWriteTransaction extends SequenceAccessTransaction
+    implements CoordinatedTransaction permits ReadCommittedTransaction {
   private record Savepoint(int writeCount, HeldLocks.Position lockPosition) {}
-
-  private record OriginalSequence(long id, SequenceRange range) {}
 
   /** Releasing more locks than this takes about a millisecond, too long for an event loop. */
   private static final int MAX_INLINE_RELEASE_COUNT = 8_192;
@@ -51,12 +42,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   private final SchemaAccess schema;
   final StatementRunner statements;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final List<Long> droppedSequenceIds = new ArrayList<>();
-  private final List<Long> allocatedObjectIds = new ArrayList<>();
   private @Nullable Set<Long> uncommittedObjectIds;
-
-  /** Null until {@link #linkSequenceCopy}. */
-  private @Nullable Map<Long, OriginalSequence> originalsByCopyId;
 
   /** See {@link #logRevocationAtRollback}. */
   private long revocationStartMicros;
@@ -328,83 +314,6 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
   }
 
   @Override
-  public long allocateObjectId() {
-    allocatedObjectIds.add(nextSequenceValue(Sequences.OBJECT_ID_SEQUENCE, Sequences.OBJECT_IDS));
-    return allocatedObjectIds.getLast();
-  }
-
-  @Override
-  public long nextSequenceValue(long sequenceId, SequenceRange range) {
-    return drawValue(sequenceId, () -> coordinator.sequences.draw(sequenceId, range));
-  }
-
-  @Override
-  public long nextCachedSequenceValue(
-      long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache) {
-    return drawValue(
-        sequenceId,
-        () ->
-            coordinator.sequences.drawCached(
-                sequenceId, range, cacheSize, locks.getGroup(), discardsCache));
-  }
-
-  private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
-    coordinator.sequences.cacheState(sequenceId, control);
-    Sequences.Draw draw = statements.draws.draw(coordinator.sequences, sequenceId, generator);
-    replies.dependOnReservation(draw.reservation());
-    OriginalSequence original =
-        originalsByCopyId == null ? null : originalsByCopyId.get(sequenceId);
-    if (original != null) {
-      replies.dependOnReservation(
-          coordinator.sequences.reserveValue(original.id(), original.range(), draw.value()));
-    }
-    return draw.value();
-  }
-
-  @Override
-  public int getRewindCount(long sequenceId) {
-    coordinator.sequences.cacheState(sequenceId, control);
-    return coordinator.sequences.getRewindCount(sequenceId);
-  }
-
-  @Override
-  public void setSequenceState(long sequenceId, SequenceState state, long increment) {
-    coordinator.sequences.cacheState(sequenceId, control);
-    statements.draws.clear();
-    if (originalsByCopyId != null) {
-      originalsByCopyId.remove(sequenceId);
-    }
-    replies.dependOnReservation(
-        coordinator.sequences.setState(sequenceId, state, increment, locks.getGroup()));
-  }
-
-  @Override
-  public @Nullable SequenceState getSequenceState(long sequenceId) {
-    coordinator.sequences.cacheState(sequenceId, control);
-    return coordinator.sequences.getState(sequenceId, statements.getSnapshot()::dependOn);
-  }
-
-  @Override
-  public void linkSequenceCopy(long newId, long oldId, SequenceRange oldRange) {
-    if (originalsByCopyId == null) {
-      originalsByCopyId = new HashMap<>();
-    }
-    originalsByCopyId.put(
-        newId, originalsByCopyId.getOrDefault(oldId, new OriginalSequence(oldId, oldRange)));
-  }
-
-  @Override
-  public void discardSequenceCache(long sequenceId) {
-    coordinator.sequences.discardCache(sequenceId, locks.getGroup());
-  }
-
-  @Override
-  public void dropSequence(long sequenceId) {
-    delete(ReservedKeys.forSequence(sequenceId));
-    droppedSequenceIds.add(sequenceId);
-  }
-
-  @Override
   public boolean isReadOnly() {
     return false;
   }
@@ -525,11 +434,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
     } catch (TransactionException e) {
       return rollback().thenCompose(done -> CompletableFuture.failedFuture(e));
     }
-    for (long sequenceId : droppedSequenceIds) {
-      if (writes.hasWritten(coordinator.rows.find(new Key(ReservedKeys.forSequence(sequenceId))))) {
-        coordinator.sequences.forget(sequenceId);
-      }
-    }
+    forgetDroppedSequences();
     return end(false, commit.durability)
         .exceptionally(failure -> {
           throw new TransactionException(
@@ -545,7 +450,7 @@ sealed class ReadWriteTransaction extends KeyAccessTransaction implements Coordi
       return COMPLETED;
     }
     closeCursors();
-    allocatedObjectIds.forEach(coordinator.sequences::forget);
+    forgetAllocatedObjects();
     CompletableFuture<?> logged =
         idRevealed || writes.hasLoggedEvent() ? coordinator.logAbort(id) : COMPLETED;
     CompletableFuture<?> awaited =

@@ -92,6 +92,9 @@ public interface Effects {
   /** Follows {@link #onCoordinatorReady}. The outcome of uncommitted events is now unknown. */
   void onCoordinatorEnded(long term);
 
+  /** Asks this ready coordinator to drain and call {@link Replica#startHandover}. It may fail. */
+  void requestSwitchover(int successorId, SwitchoverReason reason);
+
   /** A handover timed out, and this node remains the coordinator. */
   void onHandoverAbandoned();
 

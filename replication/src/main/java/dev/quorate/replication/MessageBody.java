@@ -7,7 +7,7 @@ public sealed interface MessageBody {
   /** Returns the cluster version from which every node can decode this type. */
   default int getMinClusterVersion() {
     return switch (this) {
-      case CommandLineReport _, Ping _, PingReply _ -> 4;
+      case CommandLineReport _, Ping _, PingReply _, HealthReport _, SwitchoverNotice _ -> 4;
       case AbortRequest _ -> 3;
       default -> 1;
     };
@@ -128,6 +128,14 @@ public sealed interface MessageBody {
 
   /** Returns the timestamp of a {@link Ping}. */
   record PingReply(long sentMillis) implements MessageBody {}
+
+  /** Goes to every member in each sample interval. Its term and crash vector are ignored. */
+  record HealthReport(NodeHealth health) implements MessageBody {}
+
+  /**
+   * Counts an automatic switchover toward the rate limit. Its term and crash vector are ignored.
+   */
+  record SwitchoverNotice(SwitchoverReason reason) implements MessageBody {}
 
   /**
    * What a node's vote is worth.

@@ -6,6 +6,7 @@ import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.AppendRejection;
 import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.MessageBody.CommitReport;
+import dev.quorate.replication.MessageBody.HealthReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.Ping;
 import dev.quorate.replication.MessageBody.PingReply;
@@ -20,6 +21,7 @@ import dev.quorate.replication.MessageBody.RecoveryRequest;
 import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.StaleNotice;
 import dev.quorate.replication.MessageBody.TermConfirmation;
+import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.MessageBody.VoteRequest;
 import java.nio.ByteBuffer;
@@ -57,7 +59,9 @@ public final class MessageCodec {
     COMMIT_REPORT,
     TERM_CONFIRMATION,
     PING,
-    PING_REPLY
+    PING_REPLY,
+    HEALTH_REPORT,
+    SWITCHOVER_NOTICE
   }
 
   private static final Type[] TYPES = Type.values();
@@ -164,6 +168,9 @@ public final class MessageCodec {
           putType(out, Type.COMMAND_LINE_REPORT).putList(body.nodeIds(), WireWriter::putInt);
       case Ping body -> putType(out, Type.PING).putLong(body.sentMillis());
       case PingReply body -> putType(out, Type.PING_REPLY).putLong(body.sentMillis());
+      case HealthReport body -> putType(out, Type.HEALTH_REPORT).putHealth(body.health());
+      case SwitchoverNotice body ->
+          putType(out, Type.SWITCHOVER_NOTICE).putByte(body.reason().ordinal());
     }
   }
 
@@ -213,6 +220,8 @@ public final class MessageCodec {
       case COMMAND_LINE_REPORT -> new CommandLineReport(in.getList(WireReader::getNodeId));
       case PING -> new Ping(in.getNonNegativeLong());
       case PING_REPLY -> new PingReply(in.getNonNegativeLong());
+      case HEALTH_REPORT -> new HealthReport(in.getHealth());
+      case SWITCHOVER_NOTICE -> new SwitchoverNotice(in.getEnum(SwitchoverReason.values()));
     };
   }
 

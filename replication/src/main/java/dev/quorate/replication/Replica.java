@@ -1,6 +1,7 @@
 package dev.quorate.replication;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of one node's protocol state machine. One thread makes all calls, in a loop: {@link
@@ -45,6 +46,9 @@ public interface Replica {
   /** Returns whether this node has no coordinator, and a peer's later configuration lacks it. */
   boolean isRemoved();
 
+  /** Returns why this node should serve no session while its peers are faster, or null. */
+  @Nullable String findSlowReason();
+
   /**
    * Returns the number of a read round that starts after this call; calls between two flushes share
    * one. It is retried through failovers until {@link Effects#onReadConfirmed} covers it.
@@ -74,6 +78,9 @@ public interface Replica {
 
   /** Reports the size of the row store and the free space of its disk, which limit the log. */
   void onDiskUsage(long rowBytes, long freeBytes);
+
+  /** Reports the share of its processors that this process uses, which tells busy from slow. */
+  void onCpuUsage(long percent);
 
   /**
    * Reports how this node's storage holds up its sessions. It applies until the next report.
@@ -110,7 +117,8 @@ public interface Replica {
 
   /**
    * Resigns in favor of a voter as soon as the whole log is committed and durable there. It ends
-   * with {@link Effects#onCoordinatorEnded} or {@link Effects#onHandoverAbandoned}.
+   * with {@link Effects#onCoordinatorEnded} or {@link Effects#onHandoverAbandoned}. A slow node
+   * resigns even if it times out.
    *
    * @param successorId the voter, or {@link Member#NO_NODE} for the most current one
    * @return the successor's node ID

@@ -113,6 +113,11 @@ final class WireReader {
     return new Configuration(getLong(), getList(WireReader::getMember));
   }
 
+  NodeHealth getHealth() {
+    return new NodeHealth(
+        getNonNegativeLong(), getNonNegativeLong(), getBoolean(), getBoolean(), getBoolean());
+  }
+
   private Member getMember() {
     int nodeId = getNodeId();
     byte[] address = new byte[getSize()];

@@ -149,6 +149,14 @@ final class WireWriter {
         .putList(configuration.members(), WireWriter::putMember);
   }
 
+  WireWriter putHealth(NodeHealth health) {
+    return putLong(health.majorityRoundTripMillis())
+        .putLong(health.stallPercent())
+        .putBoolean(health.isSlow())
+        .putBoolean(health.canTakeOver())
+        .putBoolean(health.sendsBulkData());
+  }
+
   private WireWriter putMember(Member member) {
     byte[] address = member.address().getBytes(UTF_8);
     return putInt(member.nodeId())

@@ -38,7 +38,9 @@ final class AvailabilityChecker {
           Fault.ISOLATE_FOLLOWERS,
           Fault.CUT_TWO_LINKS,
           Fault.STALL_FOLLOWER_DISKS,
-          Fault.HANG_FOLLOWER_DISKS);
+          Fault.HANG_FOLLOWER_DISKS,
+          Fault.DELAY_FOLLOWER_LINKS,
+          Fault.THROTTLE_FOLLOWER);
 
   private static final String TRANSACTION_ROLLBACK_CLASS = "40";
 

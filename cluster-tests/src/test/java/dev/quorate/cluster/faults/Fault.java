@@ -55,7 +55,15 @@ enum Fault {
   /** Gives the coordinator an empty disk, and at the same time a follower an empty or old one. */
   LOSE_TWO_DISKS(Election.EXPECTED),
   /** Stalls the disk for 1 s, which is too short to excuse an election. */
-  STALL_COORDINATOR_DISK_BRIEFLY(Election.FORBIDDEN);
+  STALL_COORDINATOR_DISK_BRIEFLY(Election.FORBIDDEN),
+  /** Delays the node's links until it has handed over and reports itself slow. */
+  DELAY_COORDINATOR_LINKS(Election.EXPECTED),
+  DELAY_FOLLOWER_LINKS(Election.FORBIDDEN),
+  /**
+   * Lets the node run for a tenth of the time, until it has handed over and reports itself slow.
+   */
+  THROTTLE_COORDINATOR(Election.EXPECTED),
+  THROTTLE_FOLLOWER(Election.FORBIDDEN);
 
   enum Election {
     EXPECTED,

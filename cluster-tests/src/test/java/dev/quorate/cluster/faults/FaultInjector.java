@@ -3,6 +3,7 @@ package dev.quorate.cluster.faults;
 import static dev.quorate.cluster.faults.Timing.sleepMillis;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cli.local.PeerNetwork;
 import dev.quorate.cluster.faults.FaultShim.DiskState;
 import dev.quorate.cluster.faults.History.BlockingStall;
 import dev.quorate.cluster.faults.History.QuorumLoss;
@@ -36,6 +37,7 @@ final class FaultInjector {
   private static final int LONG_FAULT_MILLIS = 4_000;
   private static final int HANG_MILLIS = 10_000;
   private static final int MAX_SUCCESSOR_DELAY_MILLIS = 100;
+  private static final int SLOW_ROUND_TRIP_MILLIS = 300;
   private static final int HALT_EXIT_CODE = 70;
   private static final List<Duration> CLOCK_JUMPS =
       List.of(Duration.ofSeconds(2), Duration.ofHours(1), Duration.ofDays(30));
@@ -164,6 +166,10 @@ final class FaultInjector {
       case FORM_STALE_MAJORITY -> formStaleMajority();
       case KILL_MAJORITY -> crashMajority();
       case KILL_COORDINATOR_OF_SIX -> crashCoordinatorOfSix();
+      case DELAY_COORDINATOR_LINKS -> delayLinks(coordinatorId);
+      case DELAY_FOLLOWER_LINKS -> delayLinks(followerIds.getFirst());
+      case THROTTLE_COORDINATOR -> throttleProcess(coordinatorId);
+      case THROTTLE_FOLLOWER -> throttleProcess(followerIds.getFirst());
       case SWITCH_OVER -> SqlAddresses.of(cluster).runCommand("switchover");
       case STOP_COORDINATOR -> {
         faultyNodeIds.add(coordinatorId);
@@ -172,6 +178,40 @@ final class FaultInjector {
         cluster.start(coordinatorId);
       }
     }
+  }
+
+  private void delayLinks(int nodeId) {
+    faultyNodeIds.add(nodeId);
+    network.setRoundTrips(
+        (source, target) -> source == nodeId || target == nodeId ? SLOW_ROUND_TRIP_MILLIS : 0);
+    waitUntilReportedSlow(nodeId);
+    network.setRoundTrips((_, _) -> 0);
+  }
+
+  private void throttleProcess(int nodeId) throws IOException, InterruptedException {
+    faultyNodeIds.add(nodeId);
+    String script = "while kill -STOP $0; do sleep 0.27; kill -CONT $0; sleep 0.03; done";
+    Process throttle =
+        new ProcessBuilder("sh", "-c", script, Long.toString(cluster.getProcess(nodeId).pid()))
+            .start();
+    try {
+      waitUntilReportedSlow(nodeId);
+    } finally {
+      throttle.destroyForcibly().waitFor();
+      cluster.resume(nodeId);
+    }
+  }
+
+  private void waitUntilReportedSlow(int nodeId) {
+    Timing.waitUntil(
+        "node " + nodeId + " reports itself slow",
+        () ->
+            cluster
+                .getStatus(nodeId)
+                .map(NodeStatus::waitingReason)
+                .filter(reason -> reason.contains("slower than its peers"))
+                .isPresent());
+    waitForHealthyWriters();
   }
 
   private void crashMajority() throws IOException {

@@ -1,6 +1,7 @@
 package dev.quorate.cluster.faults;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cli.local.PeerNetwork;
 import dev.quorate.cluster.faults.History.Round;
 import java.io.IOException;
 import java.nio.file.Files;

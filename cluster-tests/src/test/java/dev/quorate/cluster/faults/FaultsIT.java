@@ -56,6 +56,15 @@ class FaultsIT {
         Fault.PAUSE_COORDINATOR_AND_HANG_SUCCESSOR_DISK, Fault.SWITCH_OVER, Fault.KILL_COORDINATOR);
   }
 
+  @Test
+  void keepsPromisesThroughSlowNodes() throws Exception {
+    assertPromisesKept(
+        Fault.DELAY_FOLLOWER_LINKS,
+        Fault.DELAY_COORDINATOR_LINKS,
+        Fault.THROTTLE_FOLLOWER,
+        Fault.THROTTLE_COORDINATOR);
+  }
+
   private void assertPromisesKept(Fault... faults) throws Exception {
     WorkloadOptions options = new WorkloadOptions();
     options.coreCount = Capacity.getSharedCoreCount();

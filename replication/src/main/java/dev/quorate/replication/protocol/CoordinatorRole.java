@@ -19,6 +19,7 @@ import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.ReplicaStatus.Source;
 import dev.quorate.replication.ReplicaStatus.Takeover;
 import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.TakeoverDecision;
@@ -108,6 +109,14 @@ final class CoordinatorRole implements ReplicaRole {
     return lsn;
   }
 
+  /** Returns whether a bulk load or a catch-up is sending as fast as the links allow. */
+  boolean sendsBulkData() {
+    return applyWindow.isFull()
+        || followers.getStreams().stream()
+            .map(FollowerStream::getStatus)
+            .anyMatch(follower -> follower.responsive() && follower.source() != Source.MEMORY);
+  }
+
   Backpressure getBackpressure() {
     if (handover != null || applyLagExceeded || node.applyFeed.isBacklogFull()) {
       return Backpressure.ALL_WORK;
@@ -134,6 +143,12 @@ final class CoordinatorRole implements ReplicaRole {
       return;
     }
     if (handover != null && node.nowMillis >= handover.deadlineMillis()) {
+      if (node.health.detector.isSlow()) {
+        // Open transactions go on appending, so over a slow link the successor never has the whole
+        // log.
+        resign("it is slower than its peers, and its handover timed out", Member.NO_NODE);
+        return;
+      }
       node.effects.logNotice("the handover to node " + handover.successorId() + " timed out");
       handover = null;
       node.effects.onHandoverAbandoned();
@@ -293,7 +308,10 @@ final class CoordinatorRole implements ReplicaRole {
         followers.getVoterStreams().stream()
             .filter(stream -> requestedId == Member.NO_NODE || stream.followerId == requestedId)
             .filter(margin::isCurrent)
-            .max(Comparator.comparingLong(FollowerStream::getAppliedLsn))
+            .max(
+                Comparator.comparing(
+                        (FollowerStream stream) -> !node.health.isPeerSlow(stream.followerId))
+                    .thenComparingLong(FollowerStream::getAppliedLsn))
             .orElse(null);
     if (successor == null) {
       throw new RequestRefusedException(
@@ -301,7 +319,9 @@ final class CoordinatorRole implements ReplicaRole {
               ? "no other voter is current"
               : "node " + requestedId + " is not another voter that is current");
     }
-    long deadlineMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+    long deadlineMillis =
+        node.nowMillis
+            + node.settings.electionTimeoutMillis() / (node.health.detector.isSlow() ? 2 : 1);
     handover = new Handover(successor.followerId, deadlineMillis);
     return successor.followerId;
   }

@@ -30,6 +30,7 @@ final class ReplicaContext {
   final ApplyFeed applyFeed;
   final LogRetention retention;
   final ReadRounds readRounds;
+  final HealthMonitor health;
   final FailoverHistory failover = new FailoverHistory(this);
   final HeartbeatMonitor heartbeats = new HeartbeatMonitor(this);
   final ApplyLagMonitor applyLag = new ApplyLagMonitor();
@@ -76,6 +77,7 @@ final class ReplicaContext {
     applyFeed = new ApplyFeed(log, settings, effects);
     retention = new LogRetention(log, settings, effects);
     readRounds = new ReadRounds(random.nextLong(), settings, effects);
+    health = new HealthMonitor(this);
     diskTrusted = startup.mode() == Startup.Mode.TRUST_DISK && !hasLostData();
     // Acknowledgments do not wait for the metadata, so the log may know a later term.
     state.advanceTerm(Math.max(log.getEnd().term(), recovered.store.appliedTerm()));
@@ -179,7 +181,7 @@ final class ReplicaContext {
     if (nowMillis < readinessLimitEndMillis) {
       return readinessLimit;
     }
-    return state.isProven() && !applyFeed.isLagging(nowMillis)
+    return state.isProven() && !applyFeed.isLagging(nowMillis) && !health.detector.isSlow()
         ? Readiness.READY
         : Readiness.DEGRADED;
   }

@@ -13,6 +13,7 @@ import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Append;
+import dev.quorate.replication.MessageBody.HealthReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
 import dev.quorate.replication.MessageBody.Ping;
 import dev.quorate.replication.MessageBody.PingReply;
@@ -23,6 +24,7 @@ import dev.quorate.replication.MessageBody.RecoveryRequest;
 import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.StaleNotice;
 import dev.quorate.replication.MessageBody.TermConfirmation;
+import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.MessageBody.VoteRequest;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
@@ -81,6 +83,7 @@ public final class ReplicaStateMachine implements Replica {
     node.getRole().tick(pauseMillis);
     node.removal.tick();
     node.roundTrips.tick();
+    node.health.tick(elapsedMillis);
     node.commitLatency.update(node.log, node.nowMillis);
     if (node.recovery != null) {
       node.recovery.tick(pauseMillis);
@@ -139,14 +142,17 @@ public final class ReplicaStateMachine implements Replica {
     if (senderId == node.nodeId || senderId == Member.NO_NODE) {
       return;
     }
-    if (message.body() instanceof Ping(long sentMillis)) {
-      node.send(senderId, new PingReply(sentMillis));
-      return;
+    switch (message.body()) {
+      case Ping(long sentMillis) -> node.send(senderId, new PingReply(sentMillis));
+      case PingReply reply -> node.roundTrips.onReply(senderId, reply);
+      case HealthReport report -> node.health.onReport(senderId, report);
+      case SwitchoverNotice notice -> node.health.onSwitchoverNotice(notice);
+      default -> onFencedMessage(message);
     }
-    if (message.body() instanceof PingReply reply) {
-      node.roundTrips.onReply(senderId, reply);
-      return;
-    }
+  }
+
+  private void onFencedMessage(PeerMessage message) {
+    int senderId = message.senderId();
     if (node.recovery != null) {
       node.recovery.recordEvidence(message);
     }
@@ -276,6 +282,16 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public boolean isRemoved() {
     return node.removal.isRemoved();
+  }
+
+  @Override
+  public @Nullable String findSlowReason() {
+    return node.health.detector.findSlowReason();
+  }
+
+  @Override
+  public void onCpuUsage(long percent) {
+    node.health.setCpuPercent(percent);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the round trip to each other member, through the control connections and both protocol
@@ -15,15 +16,22 @@ import java.util.TreeMap;
 final class RoundTripMonitor {
   private static final int SAMPLE_COUNT = 7;
 
+  /** The latest round trip to a peer, and the lowest that this process has measured. */
+  record RoundTrip(long latestMillis, long minMillis) {}
+
   /** One sample for each ping interval, so that the replies that end a pause count only once. */
   private static final class Samples {
     private final long[] valuesMillis = new long[SAMPLE_COUNT];
     private long count;
     private long lastIntervalEndMillis = -1;
+    private long latestMillis;
+    private long minMillis = Long.MAX_VALUE;
 
     void add(long intervalEndMillis, long roundTripMillis) {
       count += intervalEndMillis == lastIntervalEndMillis ? 0 : 1;
       lastIntervalEndMillis = intervalEndMillis;
+      latestMillis = roundTripMillis;
+      minMillis = Math.min(minMillis, roundTripMillis);
       valuesMillis[(int) ((count - 1) % SAMPLE_COUNT)] = roundTripMillis;
     }
 
@@ -94,5 +102,11 @@ final class RoundTripMonitor {
    */
   long getElectionMillis() {
     return electionMillis;
+  }
+
+  /** Returns null if {@code peerId} has never answered. */
+  @Nullable RoundTrip findRoundTrip(int peerId) {
+    Samples samples = samplesByPeer.get(peerId);
+    return samples == null ? null : new RoundTrip(samples.latestMillis, samples.minMillis);
   }
 }

@@ -10,7 +10,9 @@ import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
+import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.Startup;
+import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.replication.protocol.ReplicaStateMachine;
 import java.util.ArrayDeque;
@@ -498,6 +500,21 @@ public final class SimulatedProcess implements Effects {
   @Override
   public void onHandoverAbandoned() {
     abandonedHandoverCount++;
+  }
+
+  @Override
+  public void requestSwitchover(int successorId, SwitchoverReason reason) {
+    cluster.count("automatic switchovers");
+    cluster.scheduler.schedule(
+        1,
+        () ->
+            submit(current -> {
+              try {
+                current.startHandover(successorId);
+              } catch (RequestRefusedException e) {
+                cluster.trace(node.getId(), "the switchover is refused: " + e.getMessage());
+              }
+            }));
   }
 
   @Override

@@ -40,7 +40,8 @@ public final class Administration implements AutoCloseable {
     backupRegistry = new BackupRegistry(replica, registry);
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     diagnostics = new DiagnosticRouter(replica, router);
-    switchover = new Switchover(nodeId, replica);
+    switchover = new Switchover(nodeId, replica, registry);
+    replica.setSwitchoverHandler(switchover::startAutomaticSwitchover);
     checksums = new RowChecksums(nodeId, directory, replica, CHECKSUM_STALL_TIMEOUT);
     verifier = new Verifier(replica, checksums, router, registry);
     backups = new BackupStreams(directory, replica);

@@ -4,11 +4,15 @@ import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.transaction.engine.Coordinator;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -33,8 +37,10 @@ final class Switchover {
 
   private final int nodeId;
   private final LocalReplica replica;
+  private final MeterRegistry registry;
 
-  Switchover(int nodeId, LocalReplica replica) {
+  Switchover(int nodeId, LocalReplica replica, MeterRegistry registry) {
+    this.registry = registry;
     this.nodeId = nodeId;
     this.replica = replica;
   }
@@ -73,6 +79,42 @@ final class Switchover {
     }
   }
 
+  /** Starts one attempt at a switchover that the policy has decided. It does not block. */
+  void startAutomaticSwitchover(SwitchoverReason reason, int successorId) {
+    Coordinator coordinator = replica.getTracker().getView().localCoordinator();
+    if (coordinator != null) {
+      Thread.ofPlatform()
+          .name("switchover")
+          .daemon()
+          .start(() -> switchOverAutomatically(coordinator, reason, successorId));
+    }
+  }
+
+  private synchronized void switchOverAutomatically(
+      Coordinator coordinator, SwitchoverReason reason, int successorId) {
+    if (replica.getTracker().getView().term() != coordinator.getTerm()) {
+      return;
+    }
+    LOGGER.info("switching over to node {}, because {}", successorId, reason.getDescription());
+    Counter.builder("quorate.automatic.switchovers")
+        .description("Switchovers that this node attempted by itself")
+        .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+        .register(registry)
+        .increment();
+    try {
+      checkSuccessor(successorId);
+      if (reason.isUrgent()) {
+        // Open transactions would take seconds, so the successor replays them as in a failover.
+        var _ = coordinator.drain();
+        handOver(coordinator, successorId);
+      } else {
+        switchOver(coordinator, successorId);
+      }
+    } catch (AdminException e) {
+      LOGGER.warn("the switchover to node {} failed: {}", successorId, e.getMessage());
+    }
+  }
+
   /** Refuses early what the handover would refuse after it has delayed the clients. */
   private void checkSuccessor(int successorId) {
     ReplicaStatus status =
@@ -92,19 +134,22 @@ final class Switchover {
 
   private static boolean drainTransactions(Coordinator coordinator) {
     for (int timeoutMillis : DRAIN_TIMEOUTS_MILLIS) {
-      boolean drained =
-          coordinator
-              .drain()
-              .handle((_, _) -> true)
-              .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
-              .join();
-      if (drained) {
+      if (awaitDrain(coordinator, timeoutMillis)) {
         return true;
       }
       coordinator.resume();
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
     return false;
+  }
+
+  /** Makes new transactions wait, and returns whether the open ones have ended in time. */
+  private static boolean awaitDrain(Coordinator coordinator, int timeoutMillis) {
+    return coordinator
+        .drain()
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private int handOver(Coordinator coordinator, int successorId) {

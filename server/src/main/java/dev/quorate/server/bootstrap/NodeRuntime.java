@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node's replica and SQL listener, from opening the storage to closing it. */
 final class NodeRuntime implements NodeContext, AutoCloseable {
@@ -132,6 +133,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public boolean isDiskStalled() {
     return replica.isDiskStalled();
+  }
+
+  @Override
+  public @Nullable String findSlowReason() {
+    return replica.findSlowReason();
   }
 
   @Override

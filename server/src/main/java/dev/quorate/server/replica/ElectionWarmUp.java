@@ -16,6 +16,7 @@ import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.replication.Startup;
+import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.replication.protocol.ReplicaStateMachine;
@@ -187,6 +188,9 @@ public final class ElectionWarmUp {
 
     @Override
     public void onHandoverAbandoned() {}
+
+    @Override
+    public void requestSwitchover(int successorId, SwitchoverReason reason) {}
 
     @Override
     public void onConfigurationChanged(Configuration configuration) {}

@@ -8,6 +8,7 @@ import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.Startup;
+import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.replication.TransactionEntry;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.replication.protocol.ReplicaStateMachine;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +125,13 @@ public final class LocalReplica {
             "read-monitor",
             StorageWaitMonitor.INTERVAL,
             _ -> storageWaits.reportWaits(),
+            protocolThread::fail));
+    CpuMonitor cpuMonitor = new CpuMonitor(protocolThread);
+    resources.add(
+        new BatchWorker<Void>(
+            "cpu-monitor",
+            CpuMonitor.INTERVAL,
+            _ -> cpuMonitor.reportUsage(),
             protocolThread::fail));
     // The state machine stops first, so that it never sees the workers stop.
     resources.addAction(this::stopProtocol);
@@ -217,6 +226,16 @@ public final class LocalReplica {
     return driver.isIsolated();
   }
 
+  /** See {@link Replica#findSlowReason}. It is null while this node coordinates. */
+  public @Nullable String findSlowReason() {
+    return driver.findSlowReason();
+  }
+
+  /** Sets what starts an automatic switchover to a node ID. It must not block. */
+  public void setSwitchoverHandler(ObjIntConsumer<SwitchoverReason> handler) {
+    driver.setSwitchoverHandler(handler);
+  }
+
   /** Stops the replica because of a failure that another component found. */
   public void reportFailure(Throwable cause) {
     protocolThread.fail(cause);
@@ -285,6 +304,10 @@ public final class LocalReplica {
     }
     if (diskMonitor.isFull()) {
       return "no disk space is left";
+    }
+    String slowReason = findSlowReason();
+    if (slowReason != null) {
+      return slowReason;
     }
     String snapshotProgress = snapshots.getReceiveProgress();
     if (snapshotProgress != null) {

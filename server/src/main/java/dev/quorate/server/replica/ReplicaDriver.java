@@ -11,6 +11,7 @@ import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.peer.PeerDirectory;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,8 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private boolean wasRecovering;
   private long recoveredLsn;
   private volatile boolean isolated;
+  private volatile @Nullable String slowReason;
+  private volatile ObjIntConsumer<SwitchoverReason> switchoverHandler = (_, _) -> {};
 
   ReplicaDriver(
       NodeConfig config,
@@ -145,6 +149,14 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return isolated;
   }
 
+  @Nullable String findSlowReason() {
+    return slowReason;
+  }
+
+  void setSwitchoverHandler(ObjIntConsumer<SwitchoverReason> handler) {
+    switchoverHandler = handler;
+  }
+
   CommitWaiters getCommitWaiters() {
     return commitWaiters;
   }
@@ -174,6 +186,9 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       wasRecovering = recovering;
       diskStallDetector.update(status.durableLsn(), status.commitLsn(), nowNanos);
       isolated = replica.isIsolated();
+      // No other node would serve a slow coordinator's sessions faster.
+      slowReason =
+          status.role() == ReplicaStatus.Role.COORDINATOR ? null : replica.findSlowReason();
       if (coordinator != null) {
         coordinator.advanceUptime(nowNanos, task -> applyThread.submitTask(task::run));
       }
@@ -383,6 +398,11 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       termLog = null;
     }
     commitWaiters.failAll();
+  }
+
+  @Override
+  public void requestSwitchover(int successorId, SwitchoverReason reason) {
+    switchoverHandler.accept(reason, successorId);
   }
 
   @Override

@@ -41,7 +41,8 @@ final class Login implements HandshakeListener {
       @Nullable ScramVerifier superuserVerifier,
       Supplier<ScramDecoys> decoys,
       ConnectionLimit connectionLimit,
-      CompletableFuture<?> versionBarrier) {}
+      CompletableFuture<?> versionBarrier,
+      Supplier<@Nullable String> slowReason) {}
 
   private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
 
@@ -74,6 +75,13 @@ final class Login implements HandshakeListener {
   /** Reads the role at a read index, so a dropped role or an old password never logs in. */
   @Override
   public CompletableFuture<Authentication> getAuthentication(String user) {
+    String slowReason = policy.slowReason().get();
+    if (slowReason != null) {
+      return CompletableFuture.failedFuture(
+          toRefusal(
+              new SqlException(
+                  SqlState.CANNOT_CONNECT_NOW, slowReason + "; connect to another node")));
+    }
     try {
       router.checkOutage(MAX_OUTAGE);
     } catch (SqlException unavailable) {

@@ -6,6 +6,7 @@ import dev.quorate.transaction.engine.Database;
 import io.netty.channel.Channel;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a node offers to its SQL sessions. Methods are thread-safe and never block. */
 public interface NodeContext extends DiagnosticContext {
@@ -13,6 +14,9 @@ public interface NodeContext extends DiagnosticContext {
 
   /** Returns what a login waits for, so that a new cluster serves only at the newest version. */
   CompletableFuture<?> getVersionBarrier();
+
+  /** Returns why this node refuses logins and sheds its sessions, or null if it does not. */
+  @Nullable String findSlowReason();
 
   /** Calls {@code listener} after each change of the view, in order. It must not block. */
   void addCoordinatorListener(Consumer<CoordinatorView> listener);

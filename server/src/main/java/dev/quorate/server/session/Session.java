@@ -178,7 +178,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     return ended;
   }
 
-  private void requestTermination(SqlException reason) {
+  void requestTermination(SqlException reason) {
     eventLoop.execute(() -> startTermination(reason));
   }
 

@@ -71,6 +71,7 @@ public final class SqlServer implements AutoCloseable {
   private final ClientCredentials credentials;
   private final Channel listener;
   private final TemporaryStorageCollector temporaryStorageCollector;
+  private final SessionShedder sessionShedder;
   private volatile boolean isClosed;
 
   private SqlServer(NodeContext node, List<Extension> extensions) throws IOException {
@@ -88,6 +89,7 @@ public final class SqlServer implements AutoCloseable {
     listener = bindListener(node);
     temporaryStorageCollector =
         new TemporaryStorageCollector(node, services, getRouter(listener), listener.eventLoop());
+    sessionShedder = new SessionShedder(node, services.registry(), listener.eventLoop());
     Gauge.builder(
             "quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
         .description("Read-write transactions that wait for admission on this node")
@@ -138,6 +140,7 @@ public final class SqlServer implements AutoCloseable {
   public void close() {
     isClosed = true;
     temporaryStorageCollector.close();
+    sessionShedder.close();
     listener.close().syncUninterruptibly();
     CompletableFuture<?>[] endings =
         services.registry().getSessions().stream()
@@ -206,7 +209,8 @@ public final class SqlServer implements AutoCloseable {
                 : ScramVerifier.parse(PasswordVerifiers.create(secrets.password())),
             credentials::getDecoys,
             new ConnectionLimit(config.maxConnections()),
-            node.getVersionBarrier());
+            node.getVersionBarrier(),
+            node::findSlowReason);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.getEventLoopGroup())

@@ -38,6 +38,8 @@ import java.util.function.IntFunction;
 
 /** The SQL side of a node, with real sockets, whose view of the coordinator a test sets. */
 public final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable {
+  volatile String slowReason;
+
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final NodeConfig config;
@@ -152,6 +154,11 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
 
   void setDiskStalled(boolean stalled) {
     diskStalled = stalled;
+  }
+
+  @Override
+  public String findSlowReason() {
+    return slowReason;
   }
 
   @Override

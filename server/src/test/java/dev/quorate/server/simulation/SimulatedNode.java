@@ -191,6 +191,11 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
   }
 
   @Override
+  public String findSlowReason() {
+    return null;
+  }
+
+  @Override
   public boolean isIsolated() {
     return false;
   }

@@ -1,0 +1,25 @@
+package dev.quorate.replication;
+
+/**
+ * What a node has measured of itself, and tells every other member.
+ *
+ * @param majorityRoundTripMillis the round trip within which a majority of the voters answers it
+ * @param stallPercent the share of the last interval in which its protocol thread missed its ticks
+ * @param isSlow whether it has found itself much slower than its peers
+ * @param canTakeOver whether it is a voter that has been fit to coordinate for a while
+ * @param sendsBulkData whether it coordinates a bulk load or a catch-up, which can fill any link
+ */
+public record NodeHealth(
+    long majorityRoundTripMillis,
+    long stallPercent,
+    boolean isSlow,
+    boolean canTakeOver,
+    boolean sendsBulkData) {
+  /** The round trip to a node, or to a majority, that is not heard. */
+  public static final long UNREACHABLE_MILLIS = Integer.MAX_VALUE;
+
+  /** Returns this health for a node that has just found itself slow. */
+  public NodeHealth markSlow() {
+    return new NodeHealth(majorityRoundTripMillis, stallPercent, true, false, sendsBulkData);
+  }
+}

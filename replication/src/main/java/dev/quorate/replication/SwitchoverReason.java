@@ -1,0 +1,23 @@
+package dev.quorate.replication;
+
+/** Why a coordinator hands over by itself. The ordinal is in the peer format. */
+public enum SwitchoverReason {
+  SLOW_COORDINATOR("this node is slower than its peers", true);
+
+  private final String description;
+  private final boolean isUrgent;
+
+  SwitchoverReason(String description, boolean isUrgent) {
+    this.description = description;
+    this.isUrgent = isUrgent;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  /** Returns whether the switchover proceeds even if transactions stay open. */
+  public boolean isUrgent() {
+    return isUrgent;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.quorate.replication.health;
+
+import dev.quorate.replication.NodeHealth;
+import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.SwitchoverReason;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides every automatic switchover. A further reason is one more {@link Rule}.
+ *
+ * <p>Every node records the attempts of every coordinator, so a rate limit outlasts the switchover.
+ * Each reason has its own, so that failed attempts for a minor one never delay an urgent one.
+ */
+public final class SwitchoverPolicy {
+  /** An attempt to make {@code successorId} the coordinator. */
+  public record Decision(SwitchoverReason reason, int successorId) {}
+
+  /** The best successor is the least. Round trips within one zone count as equal. */
+  private static final Comparator<NodeHealth> SUCCESSOR_ORDER =
+      Comparator.comparingLong(health -> health.majorityRoundTripMillis() / 10);
+
+  private static final class Rule {
+    final SwitchoverReason reason;
+
+    /** For how many consecutive samples the rule must have a successor. */
+    final int minSampleCount;
+
+    /** Whether the coordinator, the first argument, should hand over to the second. */
+    final BiPredicate<NodeHealth, NodeHealth> condition;
+
+    final Backoff backoff;
+    long sampleCount;
+
+    Rule(
+        SwitchoverReason reason,
+        int minSampleCount,
+        long minIntervalMillis,
+        BiPredicate<NodeHealth, NodeHealth> condition) {
+      this.reason = reason;
+      this.minSampleCount = minSampleCount;
+      this.condition = condition;
+      backoff = new Backoff(minIntervalMillis);
+    }
+  }
+
+  /** In order of precedence. */
+  private final List<Rule> rules;
+
+  public SwitchoverPolicy(ReplicaSettings settings) {
+    long timeoutMillis = settings.electionTimeoutMillis();
+    rules =
+        List.of(
+            new Rule(
+                SwitchoverReason.SLOW_COORDINATOR,
+                1,
+                10 * timeoutMillis,
+                (own, _) -> own.isSlow()));
+  }
+
+  /**
+   * Takes each sample, in any role. Returns the attempt to make, which it has recorded, or null.
+   */
+  public @Nullable Decision decideSwitchover(
+      HealthSample sample, boolean isCoordinator, long nowMillis) {
+    Decision decision = null;
+    for (Rule rule : rules) {
+      Integer successorId = isCoordinator ? findSuccessorId(sample, rule) : null;
+      rule.sampleCount = successorId == null ? 0 : rule.sampleCount + 1;
+      if (decision == null
+          && successorId != null
+          && rule.sampleCount >= rule.minSampleCount
+          && rule.backoff.allowsAttempt(nowMillis)) {
+        rule.backoff.recordAttempt(nowMillis);
+        decision = new Decision(rule.reason, successorId);
+      }
+    }
+    return decision;
+  }
+
+  /** Records an attempt of another node. */
+  public void recordAttempt(SwitchoverReason reason, long nowMillis) {
+    rules.stream()
+        .filter(rule -> rule.reason == reason)
+        .forEach(rule -> rule.backoff.recordAttempt(nowMillis));
+  }
+
+  private static @Nullable Integer findSuccessorId(HealthSample sample, Rule rule) {
+    return sample.healthByPeer().entrySet().stream()
+        .filter(peer -> sample.configuration().isVoter(peer.getKey()))
+        .filter(peer -> peer.getValue().canTakeOver())
+        .filter(peer -> rule.condition.test(sample.health(), peer.getValue()))
+        .min(
+            Map.Entry.<Integer, NodeHealth>comparingByValue(SUCCESSOR_ORDER)
+                .thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.quorate.server.session;
+
+import static dev.quorate.server.session.TestCluster.COORDINATOR;
+import static dev.quorate.server.session.TestCluster.FOLLOWER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SessionShedderTest {
+  @Test
+  void slowNodeReleasesItsLocksAndRefusesLoginsUntilItRecovers(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        WireClient healthy = new WireClient(cluster.getPort(COORDINATOR));
+        WireClient holder = new WireClient(cluster.getPort(FOLLOWER));
+        WireClient idle = new WireClient(cluster.getPort(FOLLOWER))) {
+      healthy.query("CREATE TABLE account (id int PRIMARY KEY, balance int)");
+      healthy.query("INSERT INTO account VALUES (1, 0)");
+      holder.query("SET quorate.local_execution = off; BEGIN; UPDATE account SET balance = 10");
+
+      cluster.getNode(FOLLOWER).slowReason = "this node is slow";
+
+      assertThat(healthy.query("UPDATE account SET balance = balance + 1 RETURNING balance"))
+          .contains("D(1)");
+      assertThat(holder.readUntil('Z')).isEqualTo("E(57P01) EOF");
+      assertThat(idle.readUntil('Z')).isEqualTo("E(57P01) EOF");
+      TestCluster.assertSqlState("57P03", () -> cluster.connect(FOLLOWER));
+
+      cluster.getNode(FOLLOWER).slowReason = null;
+
+      try (Connection connection = cluster.connect(FOLLOWER)) {
+        assertThat(TestCluster.queryValue(connection, "SELECT balance FROM account"))
+            .isEqualTo("1");
+      }
+    }
+  }
+}

@@ -1,15 +1,19 @@
 package dev.quorate.cli;
 
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cli.local.PeerNetwork;
+import dev.quorate.replication.Placement;
 import dev.quorate.server.replica.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,6 +26,8 @@ import picocli.CommandLine.Parameters;
       "Node N listens on sql-port + N - 1 for SQL, 100 above that for peers and 200 above for HTTP."
     })
 final class DevCommand implements Callable<Integer> {
+  private static final int MAX_ROUND_TRIP_MILLIS = 300;
+
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds all data and logs.")
   Path dataDirectory = Path.of("data");
 
@@ -40,19 +46,41 @@ final class DevCommand implements Callable<Integer> {
       description = "Memory of each node, such as 2g. Default: 15%% of the machine's.")
   @Nullable String memory;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "[REGION/]ZONE",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Places the nodes in these zones in turn. The first is preferred for the coordinator.")
+  List<String> zones = List.of();
+
+  @Option(
+      names = "--zone-round-trip",
+      paramLabel = "MILLIS",
+      description = "Added to each round trip between nodes of different zones.")
+  int zoneRoundTripMillis;
+
   @Parameters(paramLabel = "SERVER_OPTION", description = "After --: options for every node.")
   List<String> serverArguments = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    checkZoneOptions();
     DataDirectory.checkComplete(dataDirectory);
-    LocalCluster cluster =
+    LocalCluster.Builder builder =
         LocalCluster.builder(dataDirectory)
             .nodeCount(nodeCount)
             .sqlPort(sqlPort)
             .memory(memory)
-            .serverArguments(_ -> serverArguments)
-            .start();
+            .serverArguments(this::listServerArguments);
+    if (zoneRoundTripMillis > 0) {
+      PeerNetwork network = new PeerNetwork();
+      network.setRoundTrips(
+          (source, target) -> getZone(source).equals(getZone(target)) ? 0 : zoneRoundTripMillis);
+      builder.peerRouter(network);
+    }
+    LocalCluster cluster = builder.start();
     int coordinatorId = cluster.waitForCoordinator();
     for (int nodeId : cluster.getNodeIds()) {
       System.out.printf(
@@ -75,6 +103,48 @@ final class DevCommand implements Callable<Integer> {
                 .toArray(CompletableFuture[]::new))
         .join();
     return 1;
+  }
+
+  void checkZoneOptions() {
+    if (zoneRoundTripMillis < 0 || zoneRoundTripMillis > MAX_ROUND_TRIP_MILLIS) {
+      throw new IllegalArgumentException(
+          "--zone-round-trip "
+              + zoneRoundTripMillis
+              + " is not between 0 and "
+              + MAX_ROUND_TRIP_MILLIS);
+    }
+    if (zones.stream().map(this::parsePlacement).distinct().count() < 2
+        && zoneRoundTripMillis > 0) {
+      throw new IllegalArgumentException("--zone-round-trip needs at least two --zones");
+    }
+  }
+
+  List<String> listServerArguments(int nodeId) {
+    List<String> arguments = new ArrayList<>(serverArguments);
+    if (!zones.isEmpty()) {
+      Placement placement = parsePlacement(getZone(nodeId));
+      if (!placement.region().isEmpty()) {
+        arguments.add("--region=" + placement.region());
+      }
+      arguments.add("--zone=" + placement.zone());
+      arguments.add("--coordinator-priority=" + placement.coordinatorPriority());
+    }
+    return arguments;
+  }
+
+  private String getZone(int nodeId) {
+    return zones.get((nodeId - 1) % zones.size());
+  }
+
+  private Placement parsePlacement(String zone) {
+    int slashIndex = zone.indexOf('/');
+    if (slashIndex == zone.length() - 1) {
+      throw new IllegalArgumentException("--zones entry '" + zone + "' is not [REGION/]ZONE");
+    }
+    return new Placement(
+        zone.substring(0, Math.max(0, slashIndex)),
+        zone.substring(slashIndex + 1),
+        zone.equals(zones.getFirst()) ? 1 : 0);
   }
 
   private static CompletableFuture<Void> reportExit(LocalCluster cluster, int nodeId) {

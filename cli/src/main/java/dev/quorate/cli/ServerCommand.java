@@ -3,6 +3,7 @@ package dev.quorate.cli;
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.ObsoleteCommandLineException;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.bootstrap.Node;
@@ -96,6 +97,22 @@ final class ServerCommand implements Callable<Integer> {
       names = "--bootstrap",
       description = "Create a new cluster, once every listed node confirms that it is empty.")
   boolean bootstrap;
+
+  @Option(names = "--region", paramLabel = "NAME", description = "This node's region.")
+  String region = "";
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "This node's zone, within its region.")
+  String zone = "";
+
+  @Option(
+      names = "--coordinator-priority",
+      paramLabel = "N",
+      description =
+          "The healthy voter with the highest one coordinates. Default: ${DEFAULT-VALUE}.")
+  int coordinatorPriority;
 
   @Option(
       names = "--memory",
@@ -203,7 +220,8 @@ final class ServerCommand implements Callable<Integer> {
             .withElectionTimeout(electionTimeoutMillis)
             .withCacheLimit(memoryBytes / 100 * LOG_CACHE_PERCENT)
             .withCatchUp(createCatchUpSettings()),
-        NodeConfig.Secrets.readFrom(System.getenv()));
+        NodeConfig.Secrets.readFrom(System.getenv()),
+        new Placement(region, zone, coordinatorPriority));
   }
 
   private CatchUpSettings createCatchUpSettings() {

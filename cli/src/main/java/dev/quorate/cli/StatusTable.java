@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import dev.quorate.cli.local.StatusClient;
+import dev.quorate.replication.Placement;
 import dev.quorate.server.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +56,11 @@ final class StatusTable {
     for (int nodeId : nodeIds) {
       lines.add(formatRow(nodeId, members.get(nodeId), answers.get(nodeId)));
     }
+    if (members.values().stream()
+        .anyMatch(
+            member -> member.placement() != null && !member.placement().equals(Placement.NONE))) {
+      appendPlacements(lines, nodeIds, members);
+    }
     lines.add("");
     long voterCount = members.values().stream().filter(NodeStatus.Member::voter).count();
     lines.add(
@@ -80,6 +86,31 @@ final class StatusTable {
       }
     }
     return String.join("\n", lines);
+  }
+
+  /** Adds columns to the header and to the row of each of {@code nodeIds}. */
+  private static void appendPlacements(
+      List<String> lines, Iterable<Integer> nodeIds, Map<Integer, NodeStatus.Member> members) {
+    String format =
+        "%-" + lines.stream().mapToInt(String::length).max().orElseThrow() + "s  %-14s %-14s %8s";
+    lines.set(0, format.formatted(lines.getFirst(), "REGION", "ZONE", "PRIORITY"));
+    int lineIndex = 1;
+    for (int nodeId : nodeIds) {
+      Optional<Placement> placement =
+          Optional.ofNullable(members.get(nodeId)).map(NodeStatus.Member::placement);
+      lines.set(
+          lineIndex,
+          format.formatted(
+              lines.get(lineIndex),
+              formatCell(placement.map(Placement::region)),
+              formatCell(placement.map(Placement::zone)),
+              formatCell(placement.map(Placement::coordinatorPriority))));
+      lineIndex++;
+    }
+  }
+
+  private static String formatCell(Optional<?> value) {
+    return value.map(Object::toString).filter(text -> !text.isEmpty()).orElse("-");
   }
 
   private static String describeClusterVersion(int version, List<NodeStatus.Member> members) {

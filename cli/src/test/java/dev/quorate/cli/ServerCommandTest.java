@@ -48,6 +48,8 @@ class ServerCommandTest {
           --cluster=1=db1:7001 --snapshot-rate=0 | at least 1
           --cluster=1=db1:7001 --max-log-size=-1 | at least 0
           --cluster=1=db1:7001 --log-retention=9 --max-log-size=8 | at most the second
+          --cluster=1=db1:7001 --zone=a/b  | at most 63 letters
+          --cluster=1=db1:7001 --coordinator-priority=-1 | between 0 and 1000
           --cluster=2=db2:7001             | no entry for --node-id 1
           --cluster=1=db1:5441             | must differ
           --cluster=1=db1:7001 --memory=4  | is not a size

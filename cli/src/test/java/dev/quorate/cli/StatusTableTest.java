@@ -28,6 +28,22 @@ class StatusTableTest {
   }
 
   @Test
+  void showsPlacementsIfAnyIsDeclared() throws IOException {
+    NodeStatus coordinator =
+        parse(
+            """
+            {'node_id':1, 'role':'coordinator', 'members':[
+              {'node_id':1, 'placement':{'region':'east', 'zone':'a', 'coordinator_priority':7}},
+              {'node_id':2, 'placement':{'region':'', 'zone':'b', 'coordinator_priority':0}},
+              {'node_id':3}]}
+            """);
+
+    assertThat(StatusTable.format(List.of(coordinator)))
+        .containsPattern(
+            "VERSION +REGION +ZONE +PRIORITY\n1 .* east +a +7\n2 .* - +b +0\n3 .* -\n");
+  }
+
+  @Test
   void showsVersionsAndRemovedNodes() throws IOException {
     NodeStatus coordinator =
         parse(

@@ -10,6 +10,7 @@ package dev.quorate.replication;
  * @param sendsBulkData whether it coordinates a bulk load or a catch-up, which can fill any link
  */
 public record NodeHealth(
+    Placement placement,
     long majorityRoundTripMillis,
     long stallPercent,
     boolean isSlow,
@@ -20,6 +21,7 @@ public record NodeHealth(
 
   /** Returns this health for a node that has just found itself slow. */
   public NodeHealth markSlow() {
-    return new NodeHealth(majorityRoundTripMillis, stallPercent, true, false, sendsBulkData);
+    return new NodeHealth(
+        placement, majorityRoundTripMillis, stallPercent, true, false, sendsBulkData);
   }
 }

@@ -82,6 +82,12 @@ public interface Replica {
   /** Reports the share of its processors that this process uses, which tells busy from slow. */
   void onCpuUsage(long percent);
 
+  /** Sets what this node reports to its peers, instead of {@link Placement#NONE}. */
+  void setPlacement(Placement placement);
+
+  /** Returns what a member last reported, or null if this process has not heard it. */
+  @Nullable Placement findPlacement(int nodeId);
+
   /**
    * Reports how this node's storage holds up its sessions. It applies until the next report.
    *

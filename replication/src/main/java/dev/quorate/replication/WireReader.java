@@ -115,14 +115,22 @@ final class WireReader {
 
   NodeHealth getHealth() {
     return new NodeHealth(
-        getNonNegativeLong(), getNonNegativeLong(), getBoolean(), getBoolean(), getBoolean());
+        new Placement(getString(), getString(), source.getInt()),
+        getNonNegativeLong(),
+        getNonNegativeLong(),
+        getBoolean(),
+        getBoolean(),
+        getBoolean());
   }
 
   private Member getMember() {
-    int nodeId = getNodeId();
-    byte[] address = new byte[getSize()];
-    source.get(address);
-    return new Member(nodeId, new String(address, UTF_8), getBoolean());
+    return new Member(getNodeId(), getString(), getBoolean());
+  }
+
+  private String getString() {
+    byte[] bytes = new byte[getSize()];
+    source.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
   private int getSize() {

@@ -150,7 +150,10 @@ final class WireWriter {
   }
 
   WireWriter putHealth(NodeHealth health) {
-    return putLong(health.majorityRoundTripMillis())
+    return putString(health.placement().region())
+        .putString(health.placement().zone())
+        .putInt(health.placement().coordinatorPriority())
+        .putLong(health.majorityRoundTripMillis())
         .putLong(health.stallPercent())
         .putBoolean(health.isSlow())
         .putBoolean(health.canTakeOver())
@@ -158,10 +161,12 @@ final class WireWriter {
   }
 
   private WireWriter putMember(Member member) {
-    byte[] address = member.address().getBytes(UTF_8);
-    return putInt(member.nodeId())
-        .putInt(address.length)
-        .putBytes(address)
-        .putBoolean(member.voter());
+
+    return putInt(member.nodeId()).putString(member.address()).putBoolean(member.voter());
+  }
+
+  private WireWriter putString(String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    return putInt(bytes.length).putBytes(bytes);
   }
 }

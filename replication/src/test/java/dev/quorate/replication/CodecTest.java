@@ -51,7 +51,8 @@ class CodecTest {
           new MessageBody.RecoveryRequest(),
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
-          new MessageBody.HealthReport(new NodeHealth(30, 5, true, false, true)),
+          new MessageBody.HealthReport(
+              new NodeHealth(new Placement("east", "a", 7), 30, 5, true, false, true)),
           new MessageBody.SwitchoverNotice(SwitchoverReason.SLOW_COORDINATOR),
           new MessageBody.AbortRequest(7, true),
           new MessageBody.CommandLineReport(List.of(1, 2, 4)),

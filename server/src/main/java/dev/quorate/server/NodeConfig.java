@@ -1,6 +1,7 @@
 package dev.quorate.server;
 
 import dev.quorate.pgwire.ServerTls;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,7 +35,8 @@ public record NodeConfig(
     long offHeapBytes,
     int maxConnections,
     ReplicaSettings replicaSettings,
-    Secrets secrets) {
+    Secrets secrets,
+    Placement placement) {
 
   public static final int DEFAULT_MAX_CONNECTIONS = 40_000;
 

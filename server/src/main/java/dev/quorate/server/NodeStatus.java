@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.replication.Placement;
 import dev.quorate.sql.catalog.ClusterVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,7 @@ public record NodeStatus(
    * @param lagEvents on the coordinator, how far the member's durable log is behind the commit LSN
    * @param roundTripMillis the recent median from this node, once the member has answered a ping
    * @param supportedClusterVersion known once the member has connected to this node
+   * @param placement likewise, from cluster version 4
    */
   public record Member(
       int nodeId,
@@ -108,7 +110,8 @@ public record NodeStatus(
       boolean connected,
       @Nullable Long lagEvents,
       @Nullable Long roundTripMillis,
-      @Nullable Integer supportedClusterVersion) {
+      @Nullable Integer supportedClusterVersion,
+      @Nullable Placement placement) {
     public boolean supportsClusterVersion(int number) {
       return supportedClusterVersion != null && supportedClusterVersion >= number;
     }

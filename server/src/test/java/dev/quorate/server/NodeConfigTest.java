@@ -3,6 +3,7 @@ package dev.quorate.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig.Secrets;
 import java.io.IOException;
@@ -57,7 +58,8 @@ class NodeConfigTest {
         0,
         1,
         ReplicaSettings.DEFAULTS,
-        Secrets.readFrom(environment));
+        Secrets.readFrom(environment),
+        Placement.NONE);
   }
 
   @Test

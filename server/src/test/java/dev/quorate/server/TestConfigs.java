@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,6 +26,7 @@ public final class TestConfigs {
         0,
         maxConnections,
         ReplicaSettings.DEFAULTS,
-        secrets);
+        secrets,
+        Placement.NONE);
   }
 }

@@ -1,11 +1,14 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.cli.local.StatusClient;
+import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.PlacementRules;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +27,26 @@ public final class MemberCommand {
         paramLabel = "SECONDS",
         description = "How long to wait for the learner to catch up. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 86_400;
+
+    long computeDeadlineNanos() {
+      return System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    }
+  }
+
+  static final class ForceOption {
+    @Option(
+        names = "--force",
+        description = "Proceed even if one zone's or region's loss would then leave no majority.")
+    boolean isSet;
+
+    /** Omits a false argument, which a node of an earlier release does not accept. */
+    void callFunction(AdminConnection connection, String name, int nodeId) throws SQLException {
+      if (isSet) {
+        connection.callFunction(name, nodeId, true);
+      } else {
+        connection.callFunction(name, nodeId);
+      }
+    }
   }
 
   @Command(name = "list", description = "Lists the members.")
@@ -57,14 +80,15 @@ public final class MemberCommand {
   void promoteLearner(
       @Parameters(paramLabel = "N", description = "The learner's ID.") int nodeId,
       @Mixin CatchUpOptions catchUp,
+      @Mixin ForceOption force,
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(catchUp.timeoutSeconds).toNanos();
+    long deadlineNanos = catchUp.computeDeadlineNanos();
     ProgressPrinter progress = new ProgressPrinter();
     try (AdminConnection connection = cluster.connect(StatusClient::isCoordinator)) {
       while (!findMember(connection.fetchStatus(), nodeId).voter()) {
         try {
-          connection.callFunction("quorate_promote_learner", nodeId);
+          force.callFunction(connection, "quorate_promote_learner", nodeId);
         } catch (SQLException e) {
           if (!isTransientRefusal(e) || System.nanoTime() - deadlineNanos > 0) {
             throw e;
@@ -82,13 +106,18 @@ public final class MemberCommand {
   @Command(name = "remove", description = "Removes a member. A coordinator hands over first.")
   void removeMember(
       @Parameters(paramLabel = "N", description = "The member's ID.") int nodeId,
+      @Mixin ForceOption force,
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException {
     try (AdminConnection connection = cluster.connect(status -> status.nodeId() != nodeId)) {
-      if (Objects.equals(connection.fetchStatus().coordinatorId(), nodeId)) {
+      NodeStatus status = connection.fetchStatus();
+      if (Objects.equals(status.coordinatorId(), nodeId)) {
+        if (!force.isSet) {
+          checkPlacement(status.members(), Member.NO_NODE, nodeId);
+        }
         connection.callFunction("quorate_switchover");
       }
-      connection.callFunction("quorate_remove_member", nodeId);
+      force.callFunction(connection, "quorate_remove_member", nodeId);
       System.out.println("Node " + nodeId + " is removed; stop it and delete its data directory.");
     }
   }
@@ -100,6 +129,7 @@ public final class MemberCommand {
       @Parameters(paramLabel = "NEW", description = "The new node's ID.") int newNodeId,
       @Parameters(paramLabel = "HOST:PORT", description = "Its peer address.") String address,
       @Mixin CatchUpOptions catchUp,
+      @Mixin ForceOption force,
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException, InterruptedException {
     if (oldNodeId == newNodeId) {
@@ -125,15 +155,50 @@ public final class MemberCommand {
     if (!isAdded) {
       addLearner(newNodeId, address, cluster);
     }
-    if (voter) {
-      promoteLearner(newNodeId, catchUp, cluster);
+    if (voter && !force.isSet && PlacementRules.hasLocations(status.members())) {
+      // Only the result counts: the extra voter of the step between can unbalance the zones.
+      checkPlacement(waitForPlacement(newNodeId, catchUp, cluster), newNodeId, oldNodeId);
+      force.isSet = true;
     }
-    removeMember(oldNodeId, cluster);
+    if (voter) {
+      promoteLearner(newNodeId, catchUp, force, cluster);
+    }
+    removeMember(oldNodeId, force, cluster);
+  }
+
+  private static List<NodeStatus.Member> waitForPlacement(
+      int learnerId, CatchUpOptions catchUp, ClusterOptions cluster)
+      throws SQLException, IOException, InterruptedException {
+    long deadlineNanos = catchUp.computeDeadlineNanos();
+    ProgressPrinter progress = new ProgressPrinter();
+    try (AdminConnection connection = cluster.connect(StatusClient::isCoordinator)) {
+      while (true) {
+        List<NodeStatus.Member> members = connection.fetchStatus().members();
+        if (!PlacementRules.awaitsPlacement(members, learnerId)) {
+          return members;
+        }
+        String reason = "node " + learnerId + " has not yet reported its zone";
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(reason);
+        }
+        progress.printProgress("waiting: " + reason);
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private static void checkPlacement(List<NodeStatus.Member> members, int promotedId, int removedId)
+      throws SQLException {
+    String violation = PlacementRules.findViolation(members, promotedId, removedId);
+    if (violation != null) {
+      throw new SQLException(violation, REFUSED);
+    }
   }
 
   private static boolean isTransientRefusal(SQLException error) {
     return REFUSED.equals(error.getSQLState())
-        && !String.valueOf(error.getMessage()).contains(MembershipChange.Promote.RESTART_HINT);
+        && !String.valueOf(error.getMessage()).contains(MembershipChange.Promote.RESTART_HINT)
+        && !String.valueOf(error.getMessage()).contains(PlacementRules.FORCE_HINT);
   }
 
   private static String describeLag(NodeStatus.Member learner) {

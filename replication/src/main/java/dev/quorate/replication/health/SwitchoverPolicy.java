@@ -21,7 +21,8 @@ public final class SwitchoverPolicy {
 
   /** The best successor is the least. Round trips within one zone count as equal. */
   private static final Comparator<NodeHealth> SUCCESSOR_ORDER =
-      Comparator.comparingLong(health -> health.majorityRoundTripMillis() / 10);
+      Comparator.comparingInt((NodeHealth health) -> -health.placement().coordinatorPriority())
+          .thenComparingLong(health -> health.majorityRoundTripMillis() / 10);
 
   private static final class Rule {
     final SwitchoverReason reason;
@@ -55,10 +56,13 @@ public final class SwitchoverPolicy {
     rules =
         List.of(
             new Rule(
-                SwitchoverReason.SLOW_COORDINATOR,
-                1,
-                10 * timeoutMillis,
-                (own, _) -> own.isSlow()));
+                SwitchoverReason.SLOW_COORDINATOR, 1, 10 * timeoutMillis, (own, _) -> own.isSlow()),
+            // The delay lets an operator stop or remove the node that has just handed over.
+            new Rule(
+                SwitchoverReason.COORDINATOR_PRIORITY,
+                40,
+                60 * timeoutMillis,
+                SwitchoverPolicy::prefersPeer));
   }
 
   /**
@@ -98,5 +102,11 @@ public final class SwitchoverPolicy {
                 .thenComparing(Map.Entry::getKey))
         .map(Map.Entry::getKey)
         .orElse(null);
+  }
+
+  /** A bulk load would outlast the drain, which would then only delay other transactions. */
+  private static boolean prefersPeer(NodeHealth own, NodeHealth peer) {
+    return peer.placement().coordinatorPriority() > own.placement().coordinatorPriority()
+        && !own.sendsBulkData();
   }
 }

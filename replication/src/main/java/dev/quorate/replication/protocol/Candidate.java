@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * open beside the next pre-vote, so slow disks delay it but do not defeat it.
  */
 final class Candidate implements ReplicaRole {
-  private record Rank(Readiness readiness, LogPosition logEnd, int nodeId) {
+  private record Rank(Readiness readiness, LogPosition logEnd, int priority, int nodeId) {
     static final Comparator<Rank> ORDER =
         Comparator.comparing(Rank::readiness)
             .thenComparing(Rank::logEnd)
+            .thenComparingInt(Rank::priority)
             .thenComparing(Rank::nodeId, Comparator.reverseOrder());
   }
 
@@ -101,6 +102,10 @@ final class Candidate implements ReplicaRole {
     forgetResponse(peerId);
   }
 
+  private Rank createRank(Readiness readiness, LogPosition logEnd, int nodeId) {
+    return new Rank(readiness, logEnd, node.health.getCoordinatorPriority(nodeId), nodeId);
+  }
+
   private void forgetResponse(int peerId) {
     responses.remove(peerId);
     preVoters.remove(peerId);
@@ -116,13 +121,13 @@ final class Candidate implements ReplicaRole {
         if (!isEngaged()
             && response != null
             && response.rank().readiness() == Readiness.INELIGIBLE) {
-          Rank rank = new Rank(Readiness.READY, request.logEnd(), senderId);
+          Rank rank = createRank(Readiness.READY, request.logEnd(), senderId);
           responses.put(senderId, new Response(rank, node.nowMillis, true));
           node.send(senderId, new PreVoteRequest(node.log.getEnd()));
         }
       }
       case PreVoteReply reply when node.isAddressedToThisIncarnation(message) -> {
-        Rank rank = new Rank(reply.readiness(), reply.ballot().logEnd(), senderId);
+        Rank rank = createRank(reply.readiness(), reply.ballot().logEnd(), senderId);
         responses.put(senderId, new Response(rank, node.nowMillis, false));
         if (reply.granted()) {
           preVoters.add(message, reply.ballot());
@@ -208,7 +213,7 @@ final class Candidate implements ReplicaRole {
     if (isAwaitingReplies()) {
       return true;
     }
-    Rank ownRank = new Rank(node.getReadiness(), node.log.getEnd(), node.nodeId);
+    Rank ownRank = createRank(node.getReadiness(), node.log.getEnd(), node.nodeId);
     long betterCount =
         responses.values().stream()
             .map(Response::rank)

@@ -311,6 +311,8 @@ final class CoordinatorRole implements ReplicaRole {
             .max(
                 Comparator.comparing(
                         (FollowerStream stream) -> !node.health.isPeerSlow(stream.followerId))
+                    .thenComparingInt(
+                        stream -> node.health.getCoordinatorPriority(stream.followerId))
                     .thenComparingLong(FollowerStream::getAppliedLsn))
             .orElse(null);
     if (successor == null) {

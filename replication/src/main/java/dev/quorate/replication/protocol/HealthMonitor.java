@@ -5,12 +5,14 @@ import dev.quorate.replication.MessageBody.HealthReport;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.NodeHealth;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.health.HealthSample;
 import dev.quorate.replication.health.SlowNodeDetector;
 import dev.quorate.replication.health.SwitchoverPolicy;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures this node, exchanges {@link NodeHealth} with the other members, and carries out the
@@ -25,6 +27,9 @@ final class HealthMonitor {
   /** For how long the queues of the links may stay full after bulk traffic was last seen. */
   private static final int BULK_DRAIN_SAMPLES = 8;
 
+  /** The round trip between two regions that is normal even if it has been lower. */
+  private static final long REGION_ROUND_TRIP_MILLIS = 150;
+
   private record Report(NodeHealth health, long sampleIndex) {}
 
   final SlowNodeDetector detector;
@@ -33,6 +38,7 @@ final class HealthMonitor {
   private final SwitchoverPolicy switchoverPolicy;
   private final Map<Integer, Report> reportsByPeer = new TreeMap<>();
 
+  private Placement placement = Placement.NONE;
   private long sampleIndex;
   private long sampleStartMillis;
   private long stallMillis;
@@ -56,6 +62,22 @@ final class HealthMonitor {
 
   void setCpuPercent(long percent) {
     cpuPercent = percent;
+  }
+
+  void setPlacement(Placement placement) {
+    this.placement = placement;
+  }
+
+  @Nullable Placement findPlacement(int nodeId) {
+    if (nodeId == node.nodeId) {
+      return placement;
+    }
+    Report report = reportsByPeer.get(nodeId);
+    return report == null ? null : report.health().placement();
+  }
+
+  int getCoordinatorPriority(int nodeId) {
+    return Objects.requireNonNullElse(findPlacement(nodeId), Placement.NONE).coordinatorPriority();
   }
 
   boolean isPeerSlow(int peerId) {
@@ -124,7 +146,8 @@ final class HealthMonitor {
       RoundTripMonitor.RoundTrip roundTrip = node.roundTrips.findRoundTrip(peerId);
       if (roundTrip != null && configuration.isVoter(peerId)) {
         millisByVoter.put(peerId, roundTrip.latestMillis());
-        addedMillisByVoter.put(peerId, roundTrip.latestMillis() - roundTrip.minMillis());
+        long expectedMillis = getExpectedMillis(report.health().placement(), roundTrip);
+        addedMillisByVoter.put(peerId, Math.max(0, roundTrip.latestMillis() - expectedMillis));
       }
     });
     if (configuration.isVoter(node.nodeId)) {
@@ -138,12 +161,37 @@ final class HealthMonitor {
             .orElse(NodeHealth.UNREACHABLE_MILLIS);
     NodeHealth health =
         new NodeHealth(
+            placement,
             majorityMillis,
             stallPercent,
             detector.isSlow(),
-            readySampleCount >= MIN_READY_SAMPLES,
+            readySampleCount >= MIN_READY_SAMPLES
+                && majorityMillis <= node.settings.electionTimeoutMillis() / 2,
             sampleIndex < bulkEndSampleIndex);
     return new HealthSample(
         node.nodeId, configuration, health, addedMillisByVoter, cpuPercent, healthByPeer);
+  }
+
+  /** Returns the part of a round trip that distance explains. */
+  private long getExpectedMillis(Placement peer, RoundTripMonitor.RoundTrip roundTrip) {
+    if (placement.region().isEmpty() || peer.region().isEmpty()) {
+      return roundTrip.minMillis();
+    }
+    return placement.region().equals(peer.region())
+        ? 0
+        : Math.max(roundTrip.minMillis() - findMinMillisInRegion(), REGION_ROUND_TRIP_MILLIS);
+  }
+
+  /**
+   * Returns the delay that even the nearest link has always had, which is therefore no distance.
+   */
+  private long findMinMillisInRegion() {
+    return reportsByPeer.entrySet().stream()
+        .filter(entry -> entry.getValue().health().placement().region().equals(placement.region()))
+        .map(entry -> node.roundTrips.findRoundTrip(entry.getKey()))
+        .filter(Objects::nonNull)
+        .mapToLong(RoundTripMonitor.RoundTrip::minMillis)
+        .min()
+        .orElse(0);
   }
 }

@@ -23,10 +23,11 @@ import dev.quorate.replication.MessageBody.RecoveryReply;
 import dev.quorate.replication.MessageBody.RecoveryRequest;
 import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.StaleNotice;
-import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.SwitchoverNotice;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.VoteRequest;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.RequestRefusedException;
@@ -287,6 +288,16 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public @Nullable String findSlowReason() {
     return node.health.detector.findSlowReason();
+  }
+
+  @Override
+  public void setPlacement(Placement placement) {
+    node.health.setPlacement(placement);
+  }
+
+  @Override
+  public @Nullable Placement findPlacement(int nodeId) {
+    return node.health.findPlacement(nodeId);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.quorate.replication.simulation;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.Startup;
@@ -22,6 +23,7 @@ public final class SimulatedNode {
   int maxDiskLatencyMillis = 2;
   int minDiskLatencyMillis;
   long wallClockOffsetMillis;
+  Placement placement = Placement.NONE;
 
   /** The --cluster of later starts, or null for the current members. */
   Configuration commandLineConfiguration;
@@ -156,6 +158,11 @@ public final class SimulatedNode {
   public void setDiskLatency(int minMillis, int maxMillis) {
     minDiskLatencyMillis = minMillis;
     maxDiskLatencyMillis = maxMillis;
+  }
+
+  public void setPlacement(Placement placement) {
+    this.placement = placement;
+    submit(replica -> replica.setPlacement(placement));
   }
 
   public void setWallClockOffset(long offsetMillis) {

@@ -116,6 +116,7 @@ public final class SimulatedProcess implements Effects {
             random.nextLong());
     replica = new ReplicaStateMachine(startup, log, this);
     checker.checkPromises();
+    submit(current -> current.setPlacement(node.placement));
     tickPeriodically();
   }
 

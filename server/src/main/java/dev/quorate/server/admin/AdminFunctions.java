@@ -8,6 +8,7 @@ import dev.quorate.server.Json;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
@@ -87,6 +88,24 @@ final class AdminFunctions implements Extension {
         Effect.ADMINISTERS_CLUSTER);
     define(
         builder,
+        "quorate_promote_learner(int4, bool) bool",
+        arguments ->
+            changeMembership(
+                isForced(arguments)
+                    ? new AdminRequest.ForcePromote(getNodeId(arguments))
+                    : new AdminRequest.Promote(getNodeId(arguments))),
+        Effect.ADMINISTERS_CLUSTER);
+    define(
+        builder,
+        "quorate_remove_member(int4, bool) bool",
+        arguments ->
+            changeMembership(
+                isForced(arguments)
+                    ? new AdminRequest.ForceRemove(getNodeId(arguments))
+                    : new AdminRequest.Remove(getNodeId(arguments))),
+        Effect.ADMINISTERS_CLUSTER);
+    define(
+        builder,
         "quorate_start_verification() int8",
         _ -> router.sendToCoordinator(new AdminRequest.StartVerification(), Long.class));
     define(
@@ -132,6 +151,11 @@ final class AdminFunctions implements Extension {
 
   private static int getNodeId(Object[] arguments) {
     return Math.toIntExact((Long) arguments[0]);
+  }
+
+  /** Before cluster version 4 there is no placement, and so nothing to force. */
+  private boolean isForced(Object[] arguments) {
+    return (Boolean) arguments[1] && replica.getClusterVersion().isAtLeast(ClusterVersion.V4);
   }
 
   private long switchOver(int successorId) {

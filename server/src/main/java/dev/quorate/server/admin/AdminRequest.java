@@ -11,6 +11,8 @@ import dev.quorate.server.diagnostics.DiagnosticRequest;
   @JsonSubTypes.Type(AdminRequest.AddLearner.class),
   @JsonSubTypes.Type(AdminRequest.Promote.class),
   @JsonSubTypes.Type(AdminRequest.Remove.class),
+  @JsonSubTypes.Type(AdminRequest.ForcePromote.class),
+  @JsonSubTypes.Type(AdminRequest.ForceRemove.class),
   @JsonSubTypes.Type(AdminRequest.StartVerification.class),
   @JsonSubTypes.Type(AdminRequest.GetChecksum.class),
   @JsonSubTypes.Type(AdminRequest.RebuildRows.class),
@@ -28,6 +30,12 @@ sealed interface AdminRequest {
   record Promote(int nodeId) implements AdminRequest {}
 
   record Remove(int nodeId) implements AdminRequest {}
+
+  /** Promotes without the placement rules, from cluster version 4. */
+  record ForcePromote(int nodeId) implements AdminRequest {}
+
+  /** Removes without the placement rules, from cluster version 4. */
+  record ForceRemove(int nodeId) implements AdminRequest {}
 
   record StartVerification() implements AdminRequest {}
 

@@ -2,9 +2,11 @@ package dev.quorate.server.admin;
 
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
+import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.PlacementRules;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.peer.PeerDirectory;
@@ -15,6 +17,7 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 
 /** One node's part in administration: it carries out the requests that reach it. */
 public final class Administration implements AutoCloseable {
@@ -70,8 +73,13 @@ public final class Administration implements AutoCloseable {
           switchover.switchOver(awaitLocalCoordinator(), successorId);
       case AdminRequest.AddLearner(int learnerId, String address) -> addLearner(learnerId, address);
       case AdminRequest.Promote(int learnerId) ->
+          changeIfPlacementAllows(
+              new MembershipChange.Promote(learnerId), learnerId, Member.NO_NODE);
+      case AdminRequest.ForcePromote(int learnerId) ->
           changeMembership(new MembershipChange.Promote(learnerId));
       case AdminRequest.Remove(int memberId) ->
+          changeIfPlacementAllows(new MembershipChange.Remove(memberId), Member.NO_NODE, memberId);
+      case AdminRequest.ForceRemove(int memberId) ->
           changeMembership(new MembershipChange.Remove(memberId));
       case AdminRequest.StartVerification() -> verifier.startVerification(awaitLocalCoordinator());
       case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
@@ -106,6 +114,22 @@ public final class Administration implements AutoCloseable {
       }
     }
     return changeMembership(new MembershipChange.AddLearner(learnerId, address));
+  }
+
+  /** It is synchronized, so that two changes are not checked against the same members. */
+  private synchronized boolean changeIfPlacementAllows(
+      MembershipChange change, int promotedId, int removedId) {
+    awaitLocalCoordinator();
+    List<NodeStatus.Member> members =
+        awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status").members();
+    if (PlacementRules.awaitsPlacement(members, promotedId)) {
+      throw new AdminException("node " + promotedId + " has not yet reported its zone");
+    }
+    String violation = PlacementRules.findViolation(members, promotedId, removedId);
+    if (violation != null) {
+      throw new AdminException(violation);
+    }
+    return changeMembership(change);
   }
 
   private boolean changeMembership(MembershipChange change) {

@@ -145,7 +145,9 @@ public final class LocalReplica {
     protocolThread.start(
         () -> {
           driver.getLinks().start();
-          return new ReplicaStateMachine(startup, log, driver);
+          Replica replica = new ReplicaStateMachine(startup, log, driver);
+          replica.setPlacement(config.placement());
+          return replica;
         },
         driver::finishCycle);
     snapshots.startAccepting();
@@ -263,10 +265,11 @@ public final class LocalReplica {
   }
 
   public CompletableFuture<NodeStatus> requestNodeStatus() {
-    return protocolThread.submitCall(replica -> describeNode(replica.getStatus()));
+    return protocolThread.submitCall(this::describeNode);
   }
 
-  private NodeStatus describeNode(ReplicaStatus status) {
+  private NodeStatus describeNode(Replica replica) {
+    ReplicaStatus status = replica.getStatus();
     String waitingReason = findWaitingReason(status);
     boolean coordinating = status.role() == ReplicaStatus.Role.COORDINATOR;
     ReplicaStatus.Takeover takeover = status.lastTakeover();
@@ -290,7 +293,7 @@ public final class LocalReplica {
         coordinating ? status.currentReplicaCount() : null,
         status.activeTransactionCount(),
         status.configuration().members().stream()
-            .map(member -> describeMember(member, status))
+            .map(member -> describeMember(member, status, replica))
             .toList(),
         takeover == null ? null : takeover.describe(),
         BuildVersion.CURRENT,
@@ -360,7 +363,7 @@ public final class LocalReplica {
         .collect(Collectors.joining());
   }
 
-  private NodeStatus.Member describeMember(Member member, ReplicaStatus status) {
+  private NodeStatus.Member describeMember(Member member, ReplicaStatus status, Replica replica) {
     int memberId = member.nodeId();
     boolean self = memberId == config.nodeId();
     boolean connected = self || driver.getLinks().isConnected(memberId);
@@ -389,6 +392,7 @@ public final class LocalReplica {
         status.roundTripMillisByPeer().get(memberId),
         self
             ? Integer.valueOf(ClusterVersion.NEWEST.getNumber())
-            : endpoint.getVersions().findSupportedVersion(memberId));
+            : endpoint.getVersions().findSupportedVersion(memberId),
+        getClusterVersion().isAtLeast(ClusterVersion.V4) ? replica.findPlacement(memberId) : null);
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.NodeConfig;
@@ -77,7 +78,8 @@ public final class InProcessCluster implements AutoCloseable {
             32 << 20,
             1,
             ReplicaSettings.DEFAULTS.withCatchUp(catchUp),
-            NodeConfig.Secrets.NONE);
+            NodeConfig.Secrets.NONE,
+            Placement.NONE);
     CloseStack resources = new CloseStack();
     DataDirectory dataDirectory = resources.add(DataDirectory.open(config.dataDirectory()));
     dataDirectory.clearTemporaryDirectory();

@@ -3,6 +3,7 @@ package dev.quorate.server.bootstrap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeStatus;
@@ -201,6 +202,7 @@ class NodeTest {
         32 << 20,
         10,
         ReplicaSettings.DEFAULTS,
-        secrets);
+        secrets,
+        Placement.NONE);
   }
 }

@@ -4,6 +4,7 @@ import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.TestPorts;
@@ -34,7 +35,8 @@ class LogLimitAbortTest {
             32 << 20,
             10,
             ReplicaSettings.DEFAULTS.withCatchUp(CatchUpSettings.ofFixedRetention(0, 32 << 20)),
-            NodeConfig.Secrets.NONE);
+            NodeConfig.Secrets.NONE,
+            Placement.NONE);
     try (Node node = Node.start(config)) {
       waitUntil(() -> node.getStatus().ready());
       try (WireClient holder = new WireClient(sqlPort);

@@ -1,5 +1,6 @@
 package dev.quorate.server.peer;
 
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.TestPorts;
@@ -35,7 +36,8 @@ record TestEndpoints(InetSocketAddress address) {
             0,
             1,
             ReplicaSettings.DEFAULTS,
-            secrets);
+            secrets,
+            Placement.NONE);
     return new PeerEndpoint(config, new PeerDirectory(cluster), () -> clusterId);
   }
 }

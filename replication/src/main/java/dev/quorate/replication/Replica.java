@@ -79,7 +79,9 @@ public interface Replica {
   /** Reports the size of the row store and the free space of its disk, which limit the log. */
   void onDiskUsage(long rowBytes, long freeBytes);
 
-  /** Reports the share of its processors that this process uses, which tells busy from slow. */
+  /**
+   * Reports for how much of the time this process does its own work, which tells busy from slow.
+   */
   void onCpuUsage(long percent);
 
   /** Sets what this node reports to its peers, instead of {@link Placement#NONE}. */

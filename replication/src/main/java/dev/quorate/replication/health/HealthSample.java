@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  *
  * @param addedRoundTripMillisByVoter for each other voter that is heard, by how much the latest
  *     round trip exceeds what its distance explains
- * @param cpuPercent the share of its processors that the node's process has used
+ * @param cpuPercent see {@link dev.quorate.replication.Replica#onCpuUsage}
  * @param healthByPeer the recent reports of the other members
  */
 public record HealthSample(

@@ -18,7 +18,7 @@ public final class SlowNodeDetector {
   private static final int MAX_STALL_PERCENT = 60;
   private static final int SEVERE_STALL_PERCENT = 80;
 
-  /** A process that stalls while it uses this much of its processors is busy with its own work. */
+  /** A process that stalls while its own work takes this much of the time is busy, not slow. */
   private static final int BUSY_PERCENT = 25;
 
   private static final int RECOVERY_SAMPLE_COUNT = 20;

@@ -31,7 +31,7 @@ public final class SwitchoverPolicy {
     final int minSampleCount;
 
     /** Whether the coordinator, the first argument, should hand over to the second. */
-    final BiPredicate<NodeHealth, NodeHealth> condition;
+    final BiPredicate<HealthSample, NodeHealth> condition;
 
     final Backoff backoff;
     long sampleCount;
@@ -40,7 +40,7 @@ public final class SwitchoverPolicy {
         SwitchoverReason reason,
         int minSampleCount,
         long minIntervalMillis,
-        BiPredicate<NodeHealth, NodeHealth> condition) {
+        BiPredicate<HealthSample, NodeHealth> condition) {
       this.reason = reason;
       this.minSampleCount = minSampleCount;
       this.condition = condition;
@@ -56,7 +56,10 @@ public final class SwitchoverPolicy {
     rules =
         List.of(
             new Rule(
-                SwitchoverReason.SLOW_COORDINATOR, 1, 10 * timeoutMillis, (own, _) -> own.isSlow()),
+                SwitchoverReason.SLOW_COORDINATOR,
+                1,
+                10 * timeoutMillis,
+                (own, _) -> own.health().isSlow()),
             // The delay lets an operator stop or remove the node that has just handed over.
             new Rule(
                 SwitchoverReason.COORDINATOR_PRIORITY,
@@ -96,7 +99,7 @@ public final class SwitchoverPolicy {
     return sample.healthByPeer().entrySet().stream()
         .filter(peer -> sample.configuration().isVoter(peer.getKey()))
         .filter(peer -> peer.getValue().canTakeOver())
-        .filter(peer -> rule.condition.test(sample.health(), peer.getValue()))
+        .filter(peer -> rule.condition.test(sample, peer.getValue()))
         .min(
             Map.Entry.<Integer, NodeHealth>comparingByValue(SUCCESSOR_ORDER)
                 .thenComparing(Map.Entry::getKey))
@@ -105,7 +108,8 @@ public final class SwitchoverPolicy {
   }
 
   /** A bulk load would outlast the drain, which would then only delay other transactions. */
-  private static boolean prefersPeer(NodeHealth own, NodeHealth peer) {
+  private static boolean prefersPeer(HealthSample sample, NodeHealth peer) {
+    NodeHealth own = sample.health();
     return peer.placement().coordinatorPriority() > own.placement().coordinatorPriority()
         && !own.sendsBulkData();
   }

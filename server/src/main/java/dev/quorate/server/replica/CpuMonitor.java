@@ -1,30 +1,62 @@
 package dev.quorate.server.replica;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
-/** Tells the state machine how much of its processors this process uses. */
+/**
+ * Tells the state machine how busy this process is with its own work. On a machine of many cores, a
+ * saturated protocol thread or a collection pause uses a small share of them, so each counts too.
+ */
 final class CpuMonitor {
   static final Duration INTERVAL = Duration.ofMillis(500);
 
-  private final OperatingSystemMXBean system =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-  private final int processorCount = Runtime.getRuntime().availableProcessors();
-  private final ProtocolThread protocolThread;
-  private long lastSampleNanos = System.nanoTime();
-  private long lastCpuNanos = system.getProcessCpuTime();
+  private final List<LongSupplier> busyNanosCounters;
+  private final long[] lastBusyNanos;
+  private final LongSupplier nanoClock;
+  private long lastSampleNanos;
 
-  CpuMonitor(ProtocolThread protocolThread) {
-    this.protocolThread = protocolThread;
+  CpuMonitor(List<LongSupplier> busyNanosCounters, LongSupplier nanoClock) {
+    this.busyNanosCounters = busyNanosCounters;
+    this.nanoClock = nanoClock;
+    lastBusyNanos = busyNanosCounters.stream().mapToLong(LongSupplier::getAsLong).toArray();
+    lastSampleNanos = nanoClock.getAsLong();
   }
 
-  void reportUsage() {
-    long nowNanos = System.nanoTime();
-    long cpuNanos = system.getProcessCpuTime();
-    long percent = 100 * (cpuNanos - lastCpuNanos) / (nowNanos - lastSampleNanos) / processorCount;
-    lastSampleNanos = nowNanos;
-    lastCpuNanos = cpuNanos;
-    protocolThread.submitInput(replica -> replica.onCpuUsage(percent));
+  static CpuMonitor forProcess(long protocolThreadId) {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return new CpuMonitor(
+        List.of(
+            () -> system.getProcessCpuTime() / processorCount,
+            () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(protocolThreadId),
+            CpuMonitor::sumCollectionPauseNanos),
+        System::nanoTime);
+  }
+
+  /** ZGC reports its concurrent cycles apart from its pauses. */
+  private static long sumCollectionPauseNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
+  }
+
+  /** Returns the largest share of the time since the previous call that any counter has added. */
+  long measureBusyPercent() {
+    long maxBusyNanos = 0;
+    for (int index = 0; index < lastBusyNanos.length; index++) {
+      long busyNanos = busyNanosCounters.get(index).getAsLong();
+      maxBusyNanos = Math.max(maxBusyNanos, busyNanos - lastBusyNanos[index]);
+      lastBusyNanos[index] = busyNanos;
+    }
+    long elapsedNanos = Math.max(1, nanoClock.getAsLong() - lastSampleNanos);
+    lastSampleNanos += elapsedNanos;
+    return 100 * maxBusyNanos / elapsedNanos;
   }
 }

@@ -126,12 +126,15 @@ public final class LocalReplica {
             StorageWaitMonitor.INTERVAL,
             _ -> storageWaits.reportWaits(),
             protocolThread::fail));
-    CpuMonitor cpuMonitor = new CpuMonitor(protocolThread);
+    CpuMonitor cpuMonitor = CpuMonitor.forProcess(protocolThread.getThreadId());
     resources.add(
         new BatchWorker<Void>(
             "cpu-monitor",
             CpuMonitor.INTERVAL,
-            _ -> cpuMonitor.reportUsage(),
+            _ -> {
+              long percent = cpuMonitor.measureBusyPercent();
+              protocolThread.submitInput(replica -> replica.onCpuUsage(percent));
+            },
             protocolThread::fail));
     // The state machine stops first, so that it never sees the workers stop.
     resources.addAction(this::stopProtocol);

@@ -62,6 +62,10 @@ final class ProtocolThread implements AutoCloseable {
     return eventLoop;
   }
 
+  long getThreadId() {
+    return eventLoop.submit(() -> Thread.currentThread().threadId()).syncUninterruptibly().getNow();
+  }
+
   /** Creates the state machine on this thread; {@code cycleFinisher} must flush it. */
   void start(Supplier<Replica> factory, Consumer<Replica> cycleFinisher) {
     eventLoop

@@ -23,6 +23,9 @@ A coordinator that revokes locks logs that under `ReservedKeys.forLockRevocation
 The first version logged only lost channels. A failed `COMMIT` whose reply was lost in a crash could then succeed in its replay, after another holder. So each rollback
 that a session of another node has not requested is logged too, unless it ends the transaction's first request.
 
-**Limits.** The check needs cluster version 4. If a crash loses a revocation before it is synced, the successor misses the holders since then; none of them has committed anything.
+A crash could still lose a revocation that was not yet synced, and so hide a later holder that had committed nothing. The next holder's replies now wait for that sync, as for a previous holder's commit.
+The revoked keys have their own 4,096 stamps: an ordinary stamp would make the replay see its own locks as contended, and one flag for all keys would delay every reply in a workload with many failed commits.
+
+**Limits.** The check needs cluster version 4.
 
 **Test.** `ReplayExclusionTest`, `LockHistoryTest`, and `LockFenceTest.holderDoesNotCommitAfterItsWaiterHasHadTheLockInAFailover`, which now accepts the holder's 40001.

@@ -101,6 +101,41 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     assertThat(holder.awaitLastReply(commit)).isEqualTo("E(40001)");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT FROM item FOR UPDATE, SELECT FROM item WHERE id = 1 FOR SHARE",
+    "SELECT FROM item FOR SHARE, UPDATE item SET total = 1 WHERE id = 1 RETURNING id",
+    "LOCK item IN SHARE MODE, UPDATE item SET total = 1 WHERE id = 1 RETURNING id",
+    "SELECT FROM item FOR UPDATE, LOCK item IN EXCLUSIVE MODE"
+  })
+  void laterHolderGetsNoReplyUntilTheRevocationIsDurable(String lockSql, String otherSql) {
+    ClientConnection other = connect(1);
+    other.query("SET quorate.local_execution = off");
+    holder.query("BEGIN; " + lockSql + "; INSERT INTO event VALUES (1)");
+    cluster.getTermLog().stall(10 * REQUEST_MICROS);
+    closeChannels();
+    var lock = other.sendQuery("BEGIN; " + otherSql);
+    cluster.loop.runFor(REQUEST_MICROS);
+
+    // A crash would now lose the revocation, and the holder's replay would succeed.
+    assertThat(lock).isNotDone();
+    assertThat(other.awaitLastReply(lock)).doesNotContain("E(");
+    other.query("ROLLBACK");
+    failOver(true);
+    assertThat(holder.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void unrelatedLockDoesNotWaitForARevocation() {
+    ClientConnection other = connect(1);
+    holder.query("BEGIN; SELECT FROM item WHERE id = 1 FOR UPDATE");
+    cluster.getTermLog().stall(10 * REQUEST_MICROS);
+    closeChannels();
+    var lock = other.sendQuery("BEGIN; SELECT FROM item WHERE id = 2 FOR UPDATE");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(lock).isDone();
+  }
+
   private void closeChannels() {
     List.copyOf(cluster.connections).forEach(connection -> connection.serverEnd.closeNow());
   }

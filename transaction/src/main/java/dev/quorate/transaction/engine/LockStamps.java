@@ -18,11 +18,16 @@ final class LockStamps {
   /** Several seconds of commits. The LSN of an older commit is known only by an upper bound. */
   private static final int LSN_COUNT = 1 << 16;
 
+  private static final int REVOCATION_SLOT_COUNT = 1 << 12;
+
   /** By the hash of a key, a commit's sequence number above a second hash of the key. */
   private final AtomicLongArray stamps = new AtomicLongArray(SLOT_COUNT);
 
   /** By sequence number modulo the length, the LSNs of the applied commits. */
   private final AtomicLongArray commitLsns = new AtomicLongArray(LSN_COUNT);
+
+  /** By the hash of a key, the last commit that logged a revocation of its lock. */
+  private final AtomicLongArray revocationStamps = new AtomicLongArray(REVOCATION_SLOT_COUNT);
 
   private final DeletionStamps deletions;
   private final long termStartLsn;
@@ -52,12 +57,20 @@ final class LockStamps {
         getSlot(key), (sequence << FINGERPRINT_BITS) | computeFingerprint(key), Math::max);
   }
 
+  /** Records that the commit {@code sequence} logs the revocation of the lock of {@code key}. */
+  void addRevocationStamp(Key key, long sequence) {
+    revocationStamps.accumulateAndGet(getRevocationSlot(key), sequence, Math::max);
+  }
+
   /**
-   * Returns an upper bound of the sequence numbers of the commits that have held the lock of {@code
-   * key}, or 0 if all of them are applied.
+   * Returns an upper bound of the sequence numbers of the commits that have held or revoked the
+   * lock of {@code key}, or 0 if all of them are applied.
    */
   long findPendingHolder(Key key) {
-    long sequence = stamps.get(getSlot(key)) >> FINGERPRINT_BITS;
+    long sequence =
+        Math.max(
+            stamps.get(getSlot(key)) >> FINGERPRINT_BITS,
+            revocationStamps.get(getRevocationSlot(key)));
     return sequence > appliedSequence ? sequence : 0;
   }
 
@@ -85,6 +98,10 @@ final class LockStamps {
 
   private static int getSlot(Key key) {
     return key.hashCode() & (SLOT_COUNT - 1);
+  }
+
+  private static int getRevocationSlot(Key key) {
+    return key.hashCode() & (REVOCATION_SLOT_COUNT - 1);
   }
 
   private static long computeFingerprint(Key key) {

@@ -45,7 +45,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   private @Nullable Set<Long> uncommittedObjectIds;
 
   /** See {@link #logRevocationAtRollback}. */
-  private long revocationStartMicros;
+  private volatile long revocationStartMicros;
 
   volatile boolean hasBulkLoad;
   private boolean idRevealed;
@@ -209,6 +209,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   @Override
   public void recordLockRevocation(long startMicros) {
     coordinator.lostLocks.recordRevocation(locks, startMicros);
+    revocationStartMicros = startMicros;
   }
 
   @Override
@@ -495,10 +496,20 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
     }
   }
 
+  /**
+   * Makes the next holders' replies wait until the revocation is durable. A successor that lacked it
+   * would assume that the locks had lasted to the end of the term, and let a replay succeed.
+   */
+  private void revokeLocks() {
+    coordinator.lostLocks.logRevocation(locks, revocationStartMicros);
+    long sequence = coordinator.history.getLast().sequence;
+    locks.held.forEachKey(key -> coordinator.lockStamps.addRevocationStamp(key, sequence));
+  }
+
   private void release(boolean undoesWrites) {
     if (undoesWrites) {
       if (revocationStartMicros != 0) {
-        coordinator.lostLocks.logRevocation(locks, revocationStartMicros);
+        revokeLocks();
       }
       writes.undo(0);
     } else {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>a quorum round that shows that no later term had begun when its snapshot was taken;
  *   <li>the commits whose values it reveals, which reads collect in a {@link ReplyDependency};
- *   <li>the commits of the previous holders of its transaction's locks;
+ *   <li>the commits of the previous holders of its transaction's locks, or their revocations;
  *   <li>the reservations of the sequence values that its transaction has drawn.
  * </ul>
  */

@@ -304,11 +304,11 @@ final class ColumnTypeChange {
     for (Constraint constraint : table.constraints()) {
       if (constraint.columns().contains(position)) {
         if (constraint instanceof Constraint.ForeignKey foreignKey) {
-          recheckForeignKey(context, table, foreignKey, hasNewValues);
+          recheckForeignKey(context, table, foreignKey, table.oid(), hasNewValues);
         } else if (hasNewValues
             && table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE) {
           DeferredChecks.discardChecks(
-              context.createExecutionContext().getSession(), table, constraint);
+              context.createExecutionContext().getSession(), table, constraint, table.oid());
         } else if (constraint instanceof Constraint.Check check) {
           context.createExpressions(table).compileCheck(check.expression());
           if (check.validated()
@@ -320,7 +320,7 @@ final class ColumnTypeChange {
     }
     for (Catalog.Referrer referrer : context.getCatalog().getReferrers(table.oid())) {
       if (referrer.foreignKey().referencedColumns().contains(position)) {
-        recheckForeignKey(context, referrer.table(), referrer.foreignKey(), hasNewValues);
+        recheckForeignKey(context, referrer.table(), referrer.foreignKey(), table.oid(), hasNewValues);
       }
     }
   }
@@ -336,11 +336,11 @@ final class ColumnTypeChange {
   }
 
   private static void recheckForeignKey(
-      DdlContext context, Table child, Constraint.ForeignKey foreignKey, boolean hasNewValues) {
+      DdlContext context, Table child, Constraint.ForeignKey foreignKey, int retypedOid, boolean hasNewValues) {
     ForeignKeyMapping.checkTypes(context.getCatalog(), child, foreignKey);
     if (hasNewValues) {
       DeferredChecks.discardChecks(
-          context.createExecutionContext().getSession(), child, foreignKey);
+          context.createExecutionContext().getSession(), child, foreignKey, retypedOid);
       context.lockTable(child.oid(), TableLockMode.SHARE);
       context.lockTable(foreignKey.referencedTableOid(), TableLockMode.SHARE);
       if (foreignKey.validated()) {

@@ -97,14 +97,21 @@ public final class DeferredChecks implements SessionState.Resource {
    * Removes the checks of {@code constraint}, whose values a change of type has invalidated. The
    * caller must check all rows of {@code table} instead.
    *
-   * @throws SqlException 55006 if a deferred or NOT VALID foreign key of {@code table} has checks
+   * @param retypedOid the changed table: {@code table}, or the parent of {@code constraint}
+   * @throws SqlException 55006 if writes to the changed table have left deferred foreign key
+   *     checks, or if an affected NOT VALID foreign key, which has no check of all rows, has any
    */
-  public static void discardChecks(SessionState session, Table table, Constraint constraint) {
+  public static void discardChecks(
+      SessionState session, Table table, Constraint constraint, int retypedOid) {
     Map<ConstraintId, List<PendingCheck>> pending = getInstance(session).checksByConstraint;
-    for (Constraint other : table.constraints()) {
+    boolean isRetyped = table.oid() == retypedOid;
+    for (Constraint other : isRetyped ? table.constraints() : List.of(constraint)) {
+      List<PendingCheck> checks = pending.get(new ConstraintId(table.oid(), other.oid()));
       if (other instanceof Constraint.ForeignKey key
-          && pending.containsKey(new ConstraintId(table.oid(), key.oid()))
-          && (!key.validated() || isDeferred(session, table, key))) {
+          && checks != null
+          && (!key.validated()
+              || (isDeferred(session, table, key)
+                  && (isRetyped || !checks.stream().allMatch(PendingCheck::isFromChild))))) {
         throw new SqlException(
             SqlState.OBJECT_IN_USE,
             "cannot change the type of a key because \""

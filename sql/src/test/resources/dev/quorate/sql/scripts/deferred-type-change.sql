@@ -89,3 +89,36 @@ ALTER TABLE child ALTER id TYPE smallint
 COMMIT
 SELECT id FROM child
   1
+-- A parent's key can change its type after writes to the child, whose rows are all checked at once.
+CREATE TABLE maker (id int PRIMARY KEY)
+CREATE TABLE model (maker_id int CONSTRAINT maker_key REFERENCES maker DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO maker VALUES (1), (2)
+  INSERT 0 2
+BEGIN
+INSERT INTO model VALUES (3)
+  INSERT 0 1
+SAVEPOINT s
+ALTER TABLE maker ALTER id TYPE numeric
+  ERROR 23503
+ROLLBACK TO s
+COMMIT
+  ERROR 23503
+BEGIN
+INSERT INTO model VALUES (1)
+  INSERT 0 1
+ALTER TABLE maker ALTER id TYPE numeric
+COMMIT
+BEGIN
+DELETE FROM maker WHERE id = 1
+  DELETE 1
+ALTER TABLE maker ALTER id TYPE float8
+  ERROR 55006
+ROLLBACK
+-- A NOT VALID key has no check of all rows to replace the pending ones.
+ALTER TABLE model DROP CONSTRAINT maker_key, ADD FOREIGN KEY (maker_id) REFERENCES maker INITIALLY DEFERRED NOT VALID
+BEGIN
+INSERT INTO model VALUES (3)
+  INSERT 0 1
+ALTER TABLE maker ALTER id TYPE float8
+  ERROR 55006
+ROLLBACK

@@ -77,11 +77,27 @@ final class OperatorBinder {
 
   Scalar applyOperator(String symbol, Scalar left, Scalar right) {
     ResolvedFunction operator = functions.resolveOperator(symbol, left.type(), right.type());
-    List<Scalar> operands = coercions.coerceArguments(List.of(left, right), operator);
     Comparison comparison = operator.comparison();
+    List<Scalar> operands =
+        coercions.coerceArguments(
+            comparison == null
+                ? List.of(left, right)
+                : List.of(coerceToVector(left, right.type()), coerceToVector(right, left.type())),
+            operator);
     return comparison == null
         ? Call.create(Collations.createRoutine(operator, operands), operands)
         : new Compare(comparison, operands.get(0).type(), operands.get(0), operands.get(1));
+  }
+
+  /** A vector has the operators of arrays, but an untyped operand is in the vector's format. */
+  private Scalar coerceToVector(Scalar operand, DataType otherType) {
+    return isVector(otherType) && operand.type().is(Types.UNKNOWN)
+        ? coercions.coerceArgument(operand, otherType)
+        : operand;
+  }
+
+  private static boolean isVector(DataType type) {
+    return type.isArray() && !type.isSubarray();
   }
 
   Compare resolveEquality(Scalar left, Scalar right) {
@@ -207,7 +223,10 @@ final class OperatorBinder {
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
     }
     DataType rightType = operator.parameterTypes().get(1);
-    if (rightType.isArray() || !(operator.implementation() instanceof Implementation.Binary)) {
+    if (rightType.isArray() && isVector(arrayType.isArray() ? elementType : operand.type())) {
+      rightType = arrayType.isArray() ? elementType : operand.type();
+    }
+    if (rightType.isSubarray() || !(operator.implementation() instanceof Implementation.Binary)) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "could not find array type for data type " + rightType.getDisplayName());
@@ -224,7 +243,8 @@ final class OperatorBinder {
         Collations.createRoutine(operator, List.of(operand, array)),
         operator.comparison(),
         isAll,
-        coercions.coerceArgument(operand, operator.parameterTypes().get(0)),
+        coercions.coerceArgument(
+            coerceToVector(operand, rightType), operator.parameterTypes().get(0)),
         elementType.is(rightType)
             ? array
             : coercions.coerceArgument(array, rightType.getArrayType()),

@@ -13,3 +13,8 @@ SELECT array_fill(0, ARRAY[[2, 3]])
   ERROR 2202E
 SELECT array_fill(0, ARRAY[2, 3], ARRAY[[1], [1]])
   ERROR 2202E
+-- An untyped operand that is compared with a vector has the vector's format.
+SELECT '1 2'::oidvector = '1 2', '3' < '1 2'::int2vector, '1 2'::oidvector IN ('3', '1 2'), '1 2'::int2vector NOT IN ('1', '2')
+  t|f|t|t
+SELECT '1 2'::oidvector = ANY (ARRAY['3'::oidvector, '1 2']), '1 2'::oidvector = ANY ('{"1 3",2}'), '1 2' <> ALL (ARRAY['1 2'::oidvector])
+  t|f|f

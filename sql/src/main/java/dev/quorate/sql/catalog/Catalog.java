@@ -316,7 +316,7 @@ public final class Catalog {
   public boolean isSubjectToRowSecurity(Role role, Acl acl) {
     return acl.rowSecurity().contains(Acl.RowSecurity.ENABLED)
         && !role.superuser()
-        && !role.attributes().contains(Role.Attribute.BYPASSRLS)
+        && !role.hasAttribute(Role.Attribute.BYPASSRLS)
         && (acl.rowSecurity().contains(Acl.RowSecurity.FORCED) || !isMember(role, acl.ownerOid()));
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param passwordVerifier {@code SCRAM-SHA-256$iterations:salt$StoredKey:ServerKey}, {@link
  *     #REMOVED_PASSWORD}, or null if the role has no password of its own
  * @param memberOf the OIDs of the roles granted directly to this one
+ * @param attributes those that differ from the role's initial state; see {@link #hasAttribute}
  */
 public record Role(
     int oid,
@@ -42,6 +43,11 @@ public record Role(
    */
   public static final String REMOVED_PASSWORD =
       "SCRAM-SHA-256$4096:%1$s==$%2$s=:%2$s=".formatted("A".repeat(22), "A".repeat(43));
+
+  /** The bootstrap role starts with every attribute, and other roles with none. */
+  public boolean hasAttribute(Attribute attribute) {
+    return attributes.contains(attribute) != (oid == Catalog.BOOTSTRAP_ROLE_OID);
+  }
 
   /** Returns whether the role's password is the one in each node's configuration. */
   public boolean usesConfiguredPassword() {

@@ -131,7 +131,7 @@ final class RoleDdl {
         case "valid_until" ->
             requireDefault(option.getText().equalsIgnoreCase("infinity"), "VALID UNTIL");
         case "admin" -> throw SqlException.unsupported("ADMIN OPTION");
-        case "createdb", "replication", "bypassrls" -> applyAttribute(context, option, attributes);
+        case "createdb", "replication", "bypassrls" -> applyAttribute(context, old, option, attributes);
         default -> {}
       }
     }
@@ -166,11 +166,12 @@ final class RoleDdl {
   }
 
   private static void applyAttribute(
-      DdlContext context, Option option, Set<Role.Attribute> attributes) {
+      DdlContext context, Role old, Option option, Set<Role.Attribute> attributes) {
     Role.Attribute attribute = Role.Attribute.valueOf(option.name().toUpperCase(Locale.ROOT));
-    boolean isChanged =
-        option.getBoolean() ? attributes.add(attribute) : attributes.remove(attribute);
-    if (isChanged) {
+    if (option.getBoolean() != old.hasAttribute(attribute)) {
+      if (!attributes.remove(attribute)) {
+        attributes.add(attribute);
+      }
       context.getCatalog().requireClusterVersion(ClusterVersion.V4, attribute.name());
       if (attribute != Role.Attribute.CREATEDB) {
         context.createExecutionContext().requireSuperuser("change the attribute " + attribute);

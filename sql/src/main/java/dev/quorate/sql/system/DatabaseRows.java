@@ -94,8 +94,8 @@ final class DatabaseRows {
           .set("rolcreaterole", role.canCreateRole())
           .set("rolcanlogin", role.canLogin())
           .set("rolpassword", role.findPasswordVerifier());
-      for (Role.Attribute attribute : role.attributes()) {
-        rows.set("rol" + attribute.name().toLowerCase(Locale.ROOT), true);
+      for (Role.Attribute attribute : Role.Attribute.values()) {
+        rows.set("rol" + attribute.name().toLowerCase(Locale.ROOT), role.hasAttribute(attribute));
       }
     }
   }

@@ -21,3 +21,13 @@ ALTER ROLE manager BYPASSRLS
 CREATE ROLE other REPLICATION
   ERROR 42501
 CREATE ROLE other CREATEDB NOREPLICATION NOBYPASSRLS
+-- The bootstrap role starts with all three.
+RESET ROLE
+SELECT rolcreatedb, rolreplication, rolbypassrls FROM pg_roles WHERE oid = 10
+  t|t|t
+ALTER ROLE quorate NOCREATEDB BYPASSRLS
+SELECT rolcreatedb, rolreplication, rolbypassrls FROM pg_roles WHERE oid = 10
+  f|t|t
+ALTER ROLE quorate CREATEDB
+SELECT usecreatedb FROM pg_user WHERE usesysid = 10
+  t

@@ -320,7 +320,8 @@ final class ColumnTypeChange {
     }
     for (Catalog.Referrer referrer : context.getCatalog().getReferrers(table.oid())) {
       if (referrer.foreignKey().referencedColumns().contains(position)) {
-        recheckForeignKey(context, referrer.table(), referrer.foreignKey(), table.oid(), hasNewValues);
+        recheckForeignKey(
+            context, referrer.table(), referrer.foreignKey(), table.oid(), hasNewValues);
       }
     }
   }
@@ -336,7 +337,11 @@ final class ColumnTypeChange {
   }
 
   private static void recheckForeignKey(
-      DdlContext context, Table child, Constraint.ForeignKey foreignKey, int retypedOid, boolean hasNewValues) {
+      DdlContext context,
+      Table child,
+      Constraint.ForeignKey foreignKey,
+      int retypedOid,
+      boolean hasNewValues) {
     ForeignKeyMapping.checkTypes(context.getCatalog(), child, foreignKey);
     if (hasNewValues) {
       DeferredChecks.discardChecks(

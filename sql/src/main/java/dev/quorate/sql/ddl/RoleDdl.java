@@ -131,7 +131,8 @@ final class RoleDdl {
         case "valid_until" ->
             requireDefault(option.getText().equalsIgnoreCase("infinity"), "VALID UNTIL");
         case "admin" -> throw SqlException.unsupported("ADMIN OPTION");
-        case "createdb", "replication", "bypassrls" -> applyAttribute(context, old, option, attributes);
+        case "createdb", "replication", "bypassrls" ->
+            applyAttribute(context, old, option, attributes);
         default -> {}
       }
     }

@@ -497,8 +497,8 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   /**
-   * Makes the next holders' replies wait until the revocation is durable. A successor that lacked it
-   * would assume that the locks had lasted to the end of the term, and let a replay succeed.
+   * Makes the next holders' replies wait until the revocation is durable. A successor that lacked
+   * it would assume that the locks had lasted to the end of the term, and let a replay succeed.
    */
   private void revokeLocks() {
     coordinator.lostLocks.logRevocation(locks, revocationStartMicros);

@@ -240,10 +240,24 @@ final class LocalExecution {
           }
           // An error may come from the snapshot's age, so only the coordinator reports one.
           transaction.undoStatement();
-          return needsValues && fetchCount < MAX_FETCH_COUNT && link.getInterruptReason() == null
+          return needsValues
+                  && !wouldDiscardValues(effects)
+                  && fetchCount < MAX_FETCH_COUNT
+                  && link.getInterruptReason() == null
               ? fetchValues(request, step, effects, 0, fetchCount + 1)
               : completedFuture(handOver(step));
         });
+  }
+
+  /**
+   * Returns whether the coordinator would execute a query again at once, and draw new sequence
+   * values because a deferred lock precedes them. Fetching values for it would only leave a gap.
+   */
+  private boolean wouldDiscardValues(StatementEffects effects) {
+    return !effects.needsId()
+        && effects.accessLog() == null
+        && !effects.writesRows()
+        && (effects.locksStoredRow() || link.getRecord().hasDeferredRowLocks());
   }
 
   /** Fetches the demands of {@code effects} from {@code demandIndex} on, and executes again. */

@@ -340,6 +340,26 @@ class LocalExecutionTest {
     assertThat(queryValue(other, "SELECT max(id) FROM entry")).isEqualTo("1000");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT nextval('entry_id_seq') FROM generate_series(1, 3)",
+        "SELECT nextval('entry_id_seq') FROM account WHERE id < 2",
+        "TABLE next_ids"
+      })
+  void queryBehindADeferredLockLeavesNoGapInASequence(String sql) throws SQLException {
+    execute(session, "CREATE VIEW next_ids AS SELECT nextval('entry_id_seq') FROM account");
+    session.setAutoCommit(false);
+    execute(session, "UPDATE account SET balance = 1 WHERE id = 2");
+    try (var statement = session.createStatement()) {
+      statement.setFetchSize(1);
+      try (var rows = statement.executeQuery(sql)) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getLong(1)).isEqualTo(1);
+      }
+    }
+  }
+
   @Test
   void replayUsesTheSettingsOfEachStatement() throws SQLException {
     execute(session, "BEGIN; SET LOCAL app.note = 'first'");

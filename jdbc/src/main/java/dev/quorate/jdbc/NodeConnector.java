@@ -1,5 +1,17 @@
 package dev.quorate.jdbc;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.Collection;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
+import java.util.Deque;
+
+import java.util.ArrayDeque;
+
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.PreparedStatement;
@@ -19,14 +31,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.postgresql.PGProperty;
 import org.postgresql.core.BaseConnection;
 
-/** Opens physical connections, in turn on each node that has not failed recently. */
+/**
+ * Opens physical connections, in turn on each node that has not failed recently. The coordinator
+ * comes after those, so that its failure disconnects no client.
+ */
 final class NodeConnector {
   private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int RETRY_DELAY_MILLIS = 50;
   private static final String TOO_MANY_CONNECTIONS = "53300";
+  private static final String AVOID_COORDINATOR = "quorate.avoid_coordinator";
 
   /** Shared by the JVM's connections, so that one timeout warns all of them. */
   private static final Map<String, Long> LAST_FAILURE_NANOS = new ConcurrentHashMap<>();
+
+  /** When each address last refused a login as the coordinator. It saves others the handshake. */
+  private static final Map<String, Long> COORDINATOR_REFUSAL_NANOS = new ConcurrentHashMap<>();
 
   /** Starts at random, so that many processes with one connection each spread too. */
   private static final AtomicInteger NEXT_NODE_INDEX =
@@ -45,6 +64,7 @@ final class NodeConnector {
   private final List<String> addresses = new ArrayList<>();
   private final int silenceTimeoutSeconds;
   private final long failoverTimeoutNanos;
+  private final boolean avoidsCoordinator;
 
   /** {@code parsed} is the result of {@link org.postgresql.Driver#parseURL}. */
   NodeConnector(Driver pgjdbc, Properties parsed) throws SQLException {
@@ -57,6 +77,11 @@ final class NodeConnector {
     }
     silenceTimeoutSeconds = readSeconds("socketTimeout", "1");
     failoverTimeoutNanos = TimeUnit.SECONDS.toNanos(readSeconds("failoverTimeout", "10"));
+    String avoidance = properties.getProperty("avoidCoordinator", "true");
+    if (!avoidance.matches("(?i)true|false")) {
+      throw new SQLException("avoidCoordinator=" + avoidance + " is not true or false", "22023");
+    }
+    avoidsCoordinator = Boolean.parseBoolean(avoidance) && addresses.size() > 1;
   }
 
   private int readSeconds(String name, String defaultValue) throws SQLException {
@@ -85,8 +110,15 @@ final class NodeConnector {
   }
 
   private static boolean hasFailedRecently(String address) {
-    Long failureNanos = LAST_FAILURE_NANOS.get(address);
-    return failureNanos != null && System.nanoTime() - failureNanos < AVOID_NANOS;
+    return isRecent(LAST_FAILURE_NANOS.get(address));
+  }
+
+  private boolean isAvoidedCoordinator(String address) {
+    return avoidsCoordinator && isRecent(COORDINATOR_REFUSAL_NANOS.get(address));
+  }
+
+  private static boolean isRecent(@Nullable Long nanos) {
+    return nanos != null && System.nanoTime() - nanos < AVOID_NANOS;
   }
 
   /** Connects to some node, trying them all repeatedly until the failover timeout. */
@@ -99,7 +131,12 @@ final class NodeConnector {
     while (true) {
       List<SQLException> failures = new ArrayList<>();
       boolean timedOut = false;
-      for (String address : orderAddresses()) {
+      Deque<String> remaining = new ArrayDeque<>(orderAddresses(addresses));
+      Set<String> refusingAddresses = new HashSet<>();
+      while (!remaining.isEmpty()) {
+        String address = remaining.remove();
+        boolean requestsRefusal =
+            avoidsCoordinator && !refusingAddresses.contains(address) && !isAvoidedCoordinator(address);
         long startNanos = System.nanoTime();
         if (!failures.isEmpty() && startNanos - deadlineNanos >= 0 && failoverTimeoutNanos > 0) {
           break;
@@ -109,10 +146,18 @@ final class NodeConnector {
                 silenceTimeoutSeconds, TimeUnit.NANOSECONDS.toSeconds(deadlineNanos - startNanos));
         try {
           return new NodeConnection(
-              connect(address, (int) Math.min(timeoutSeconds, remainingSeconds)),
+              connect(address, (int) Math.min(timeoutSeconds, remainingSeconds), requestsRefusal),
               address,
               startNanos);
         } catch (SQLException e) {
+          if (requestsRefusal && isCoordinatorRefusal(e)) {
+            COORDINATOR_REFUSAL_NANOS.put(address, System.nanoTime());
+            refusingAddresses.add(address);
+            remaining.add(address);
+            // A new rotation, or the next address would get twice its share.
+            remaining = new ArrayDeque<>(orderAddresses(remaining));
+            continue;
+          }
           if (!SqlErrors.isNodeFailure(e) && !TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
             throw e;
           }
@@ -129,6 +174,10 @@ final class NodeConnector {
     }
   }
 
+  private static boolean isCoordinatorRefusal(SQLException error) {
+    return "57P03".equals(error.getSQLState()) && String.valueOf(error.getMessage()).contains(AVOID_COORDINATOR);
+  }
+
   private SQLException createUnavailableError(List<SQLException> failures) {
     SQLException error =
         new SQLException(
@@ -141,21 +190,27 @@ final class NodeConnector {
     return error;
   }
 
-  private List<String> orderAddresses() {
+  private List<String> orderAddresses(Collection<String> candidates) {
     List<String> healthy = new ArrayList<>();
+    List<String> coordinators = new ArrayList<>();
     List<String> failed = new ArrayList<>();
-    addresses.forEach(address -> (hasFailedRecently(address) ? failed : healthy).add(address));
+    for (String address : addresses) {
+      if (candidates.contains(address)) {
+        (hasFailedRecently(address) ? failed : isAvoidedCoordinator(address) ? coordinators : healthy).add(address);
+      }
+    }
     int rotation = NEXT_NODE_INDEX.getAndIncrement();
     Collections.rotate(healthy, rotation);
     // After an outage of the whole cluster, the oldest failure is the likeliest to be over.
     Map<String, Long> failureNanos = new HashMap<>();
     failed.forEach(address -> failureNanos.put(address, getFailureNanos(address)));
     failed.sort(Comparator.comparing(address -> failureNanos.getOrDefault(address, 0L)));
+    healthy.addAll(coordinators);
     healthy.addAll(failed);
     return healthy;
   }
 
-  private BaseConnection connect(String address, int timeoutSeconds) throws SQLException {
+  private BaseConnection connect(String address, int timeoutSeconds, boolean requestsRefusal) throws SQLException {
     Properties attempt = new Properties();
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
     // With sslmode=prefer, pgjdbc answers a read timeout by trying the same node again without TLS.
@@ -165,6 +220,9 @@ final class NodeConnector {
       attempt.setProperty("cancelSignalTimeout", Integer.toString(silenceTimeoutSeconds));
     }
     attempt.putAll(properties);
+    if (requestsRefusal) {
+      attempt.setProperty("options", "-c " + AVOID_COORDINATOR + "=on " + properties.getProperty("options", ""));
+    }
     NodeSocketFactory.install(attempt);
     attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
     BaseConnection connection;

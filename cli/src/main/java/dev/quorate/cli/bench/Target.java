@@ -44,7 +44,10 @@ public final class Target extends ConnectionOptions {
       properties.put("preferQueryMode", "simple");
     }
     if (workload.usesReadCommitted) {
-      properties.put("options", "-c default_transaction_isolation=read\\ committed");
+      addSetting(properties, "default_transaction_isolation=read\\ committed");
+    }
+    if (workload.avoidsCoordinator && !workload.useWrapper) {
+      addSetting(properties, "quorate.avoid_coordinator=on");
     }
     if (!workload.useWrapper) {
       properties.put("connectTimeout", "2");
@@ -58,6 +61,10 @@ public final class Target extends ConnectionOptions {
         workload.useWrapper
             ? connect("quorate", String.join(",", hosts), properties)
             : connect("postgresql", host, properties));
+  }
+
+  private static void addSetting(Map<String, String> properties, String assignment) {
+    properties.merge("options", "-c " + assignment, (first, second) -> first + " " + second);
   }
 
   private synchronized LightweightDriver getLightweightDriver(Map<String, String> properties) {

@@ -84,6 +84,11 @@ final class Workload {
   boolean usesReadCommitted;
 
   @Option(
+      names = "--avoid-coordinator",
+      description = "Log in with quorate.avoid_coordinator=on, as the wrapper does by default.")
+  boolean avoidsCoordinator;
+
+  @Option(
       names = "--transaction-ids",
       description = {
         "Ask for pg_current_xact_id() at BEGIN, and resolve an uncertain commit with"

@@ -20,13 +20,13 @@ After them, five trials with each driver ran on d26067fc and five on 81ef3947, w
 With the built-in driver, no node held a request for 3 s, and a client waited longer in two of ten. With pgjdbc, a node did in four of ten, and a client in all.
 
 **Cause.** The dead node's sockets take 0.3 to 1.1 s to reset, and its clients then log in to nodes that have a backlog. The
-queues' deadline starts when a node begins a request, so it omits the time that the request is unread in a socket. A request also
+queues' deadline started when a node began a request, so it omitted the time that the request is unread in a socket. A request also
 passes several event loops, each of which can take a second for an iteration when it is far past its capacity.
 
 **Fix.** In part: [one deadline for the queues](ke6-queue-timeouts-add-up.md), [also on a starved loop](kc5-failover-in-overload.md), and
-[for row locks](failover-backlog-holds-row-waiters.md). The benchmark now reports the nodes' part as `longest_node_wait_ms`.
+[for row locks](failover-backlog-holds-row-waiters.md). The deadline now includes up to 1.5 s in the socket, and [an overload bounds the waits for rows](../overload.md), where the 34 s were spent. The benchmark now reports the nodes' part as `longest_node_wait_ms`.
 [Earlier attempts](../reconnect-storm.md) were a warm-up, pacing, faster accepts and collector options.
 
 **Cost.** None.
 
-**Test.** `FailoverLockWaitTest.deadlineCountsFromTheArrivalInTheSocket`, expected to fail, and `benchmarks/connections.sh 6800 10000 7 kill`.
+**Test.** `FailoverLockWaitTest.deadlineCountsFromTheArrivalInTheSocket`, and `benchmarks/connections.sh 6800 10000 7 kill`.

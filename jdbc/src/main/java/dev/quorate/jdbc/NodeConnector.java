@@ -1,33 +1,27 @@
 package dev.quorate.jdbc;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Collection;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
-import java.util.Deque;
-
-import java.util.ArrayDeque;
-
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 import org.postgresql.core.BaseConnection;
 
@@ -136,7 +130,9 @@ final class NodeConnector {
       while (!remaining.isEmpty()) {
         String address = remaining.remove();
         boolean requestsRefusal =
-            avoidsCoordinator && !refusingAddresses.contains(address) && !isAvoidedCoordinator(address);
+            avoidsCoordinator
+                && !refusingAddresses.contains(address)
+                && !isAvoidedCoordinator(address);
         long startNanos = System.nanoTime();
         if (!failures.isEmpty() && startNanos - deadlineNanos >= 0 && failoverTimeoutNanos > 0) {
           break;
@@ -175,7 +171,8 @@ final class NodeConnector {
   }
 
   private static boolean isCoordinatorRefusal(SQLException error) {
-    return "57P03".equals(error.getSQLState()) && String.valueOf(error.getMessage()).contains(AVOID_COORDINATOR);
+    return "57P03".equals(error.getSQLState())
+        && String.valueOf(error.getMessage()).contains(AVOID_COORDINATOR);
   }
 
   private SQLException createUnavailableError(List<SQLException> failures) {
@@ -196,7 +193,10 @@ final class NodeConnector {
     List<String> failed = new ArrayList<>();
     for (String address : addresses) {
       if (candidates.contains(address)) {
-        (hasFailedRecently(address) ? failed : isAvoidedCoordinator(address) ? coordinators : healthy).add(address);
+        (hasFailedRecently(address)
+                ? failed
+                : isAvoidedCoordinator(address) ? coordinators : healthy)
+            .add(address);
       }
     }
     int rotation = NEXT_NODE_INDEX.getAndIncrement();
@@ -210,7 +210,8 @@ final class NodeConnector {
     return healthy;
   }
 
-  private BaseConnection connect(String address, int timeoutSeconds, boolean requestsRefusal) throws SQLException {
+  private BaseConnection connect(String address, int timeoutSeconds, boolean requestsRefusal)
+      throws SQLException {
     Properties attempt = new Properties();
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
     // With sslmode=prefer, pgjdbc answers a read timeout by trying the same node again without TLS.
@@ -221,7 +222,8 @@ final class NodeConnector {
     }
     attempt.putAll(properties);
     if (requestsRefusal) {
-      attempt.setProperty("options", "-c " + AVOID_COORDINATOR + "=on " + properties.getProperty("options", ""));
+      attempt.setProperty(
+          "options", "-c " + AVOID_COORDINATOR + "=on " + properties.getProperty("options", ""));
     }
     NodeSocketFactory.install(attempt);
     attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The driver for {@code jdbc:quorate://HOST:PORT,HOST:PORT,.../DATABASE?PROPERTIES}. It takes every
- * pgjdbc property, {@code failoverTimeout}: the seconds to spend on reaching a node or on
- * resolving a commit, and {@code avoidCoordinator}: whether to prefer the other nodes.
+ * pgjdbc property, {@code failoverTimeout}: the seconds to spend on reaching a node or on resolving
+ * a commit, and {@code avoidCoordinator}: whether to prefer the other nodes.
  */
 public final class QuorateDriver implements Driver {
   private static final String URL_PREFIX = "jdbc:quorate:";

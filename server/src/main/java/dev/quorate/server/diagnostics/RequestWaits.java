@@ -51,7 +51,8 @@ public final class RequestWaits {
     maxSeconds.record(readMillisSinceArrival(channel) / 1e3);
   }
 
-  private static long readMillisSinceArrival(Channel channel) {
+  /** Returns the age of the last data that {@code channel} has received. It is a system call. */
+  public static long readMillisSinceArrival(Channel channel) {
     return channel instanceof EpollSocketChannel socket && socket.isOpen()
         ? socket.tcpInfo().lastDataRecv()
         : 0;

@@ -22,6 +22,7 @@ public record ExecutionServices(
     WorkerPool workers,
     AdmissionGate admissionGate,
     FailoverBacklog failoverBacklog,
+    OverloadDetector overloadDetector,
     PlanningMemory planningMemory,
     ReplayCounters replayCounters,
     BackendRegistry backends) {

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Detects that a new coordinator serves the backlog of a failover under many clients. The holders
- * of row locks are then slow too, so a wait for one gets the {@link QueueDeadline}. At any other
- * time it has no limit, as in PostgreSQL. It is thread-safe.
+ * of row locks are then slow too, so a wait for one gets a {@link LockWaitDeadline}. It is
+ * thread-safe.
  */
 public final class FailoverBacklog {
   /** From a term's first transaction. Measured backlogs have lasted up to 8 s. */

@@ -11,7 +11,6 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
-import dev.quorate.sql.system.LockTargets;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
@@ -24,7 +23,7 @@ import dev.quorate.transaction.locks.LockGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -39,7 +38,7 @@ public final class LocalBackend implements Backend {
 
   private final ExecutionServices services;
   private final SqlEngine engine;
-  private final Executor eventLoop;
+  private final ScheduledExecutorService eventLoop;
   private final SessionState session;
   private final @Nullable Coordinator coordinator;
   private final LockGroup lockGroup;
@@ -54,6 +53,9 @@ public final class LocalBackend implements Backend {
 
   /** When the current request arrived, less the waits that its session's node has reported. */
   private long requestStartNanos;
+
+  /** The same for the first request of the transaction on a coordinator. */
+  private long transactionStartNanos;
 
   /** An interrupt of the current request, which may come while none of its statements runs. */
   private @Nullable SqlException interruptReason;
@@ -81,7 +83,7 @@ public final class LocalBackend implements Backend {
   /** With a null {@code coordinator}, the transactions are read-only, at a read index. */
   public LocalBackend(
       ExecutionServices services,
-      Executor eventLoop,
+      ScheduledExecutorService eventLoop,
       TransactionPacer pacer,
       SessionState session,
       @Nullable Coordinator coordinator) {
@@ -265,6 +267,8 @@ public final class LocalBackend implements Backend {
                   ? replay.transactionId()
                   : takeTransactionId(coordinator);
           transaction = coordinator.begin(transactionId, isolation, lockGroup);
+          transactionStartNanos = requestStartNanos;
+          services.overloadDetector().recordStart();
           ((CoordinatedTransaction) transaction)
               .setMemoryConsumer(new OpenTransaction(transaction));
           return dispatch(request);
@@ -423,7 +427,14 @@ public final class LocalBackend implements Backend {
     idleStartNanos = 0;
     admission.renewForStatement();
     if (coordinator != null && running != null && running.hasBlocked() && !pendingReply.isDone()) {
-      setFailoverDeadline(coordinator.getTerm(), running, pendingReply);
+      new LockWaitDeadline(
+              services,
+              eventLoop,
+              lockGroup,
+              running,
+              requestStartNanos,
+              session.getSettings().getLockTimeoutMillis() > 0)
+          .start(coordinator.getTerm(), pendingReply);
     }
     return pendingReply.thenApply(reply -> {
       idleStartNanos = System.nanoTime();
@@ -446,38 +457,6 @@ public final class LocalBackend implements Backend {
           reply.detail(),
           error == null ? null : Errors.shiftPosition(error, positionOffset));
     });
-  }
-
-  /** See {@link FailoverBacklog}. */
-  private void setFailoverDeadline(
-      long term, RunningStatement statement, CompletableFuture<Reply> pendingReply) {
-    FailoverBacklog backlog = services.failoverBacklog();
-    long nowNanos = System.nanoTime();
-    if (!backlog.isRecent(term, nowNanos)) {
-      return;
-    }
-    long timeoutNanos = QueueDeadline.getRemainingNanos(nowNanos - requestStartNanos);
-    var _ =
-        pendingReply
-            .thenApply(_ -> false)
-            .completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS)
-            .thenAccept(isOverdue -> {
-              if (isOverdue && backlog.isLarge()) {
-                eventLoop.execute(() -> refuseIfWaiting(statement, pendingReply));
-              }
-            });
-  }
-
-  /** A statement that computes goes on, and so does one that waits for DDL or an advisory lock. */
-  private void refuseIfWaiting(RunningStatement statement, CompletableFuture<Reply> pendingReply) {
-    LockGroup.Wait wait = lockGroup.findWait();
-    boolean isWaiting =
-        wait == null
-            ? statement.isQueued()
-            : LockTargets.Type.of(wait.key()) == LockTargets.Type.TUPLE;
-    if (isWaiting && statement.isRefusable() && !pendingReply.isDone()) {
-      statement.interrupt(FailoverBacklog.createRefusal(System.nanoTime() - requestStartNanos));
-    }
   }
 
   private CompletableFuture<Reply> commit(Transaction open) {
@@ -506,6 +485,10 @@ public final class LocalBackend implements Backend {
     ending = end;
     transaction = null;
     admission.release();
+    if (coordinator != null) {
+      long nowNanos = System.nanoTime();
+      services.overloadDetector().recordEnd(nowNanos - transactionStartNanos, nowNanos);
+    }
     return handleOnEventLoop(
         end,
         (_, failure) ->

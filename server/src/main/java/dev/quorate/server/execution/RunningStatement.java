@@ -131,7 +131,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     return phase == Phase.QUEUED;
   }
 
-  /** Returns whether the deadline of a {@link FailoverBacklog} applies. */
+  /** Returns whether a {@link LockWaitDeadline} applies. */
   boolean isRefusable() {
     return isRefusable;
   }

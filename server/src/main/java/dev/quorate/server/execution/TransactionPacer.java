@@ -34,14 +34,11 @@ public final class TransactionPacer {
 
   static final int COST_PER_ITERATION = 16;
 
-  /** Of the 3 s that a client may wait in a failover, the transaction itself needs the rest. */
+  /**
+   * Of the 3 s that a client may wait in a failover, the transaction itself needs the rest. A
+   * shorter timeout would spend more of an overloaded node on refusals.
+   */
   static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_400);
-
-  /** A backlog that lasts this long is no failover's, and will not end by waiting. */
-  static final long OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** The timeout then. Sessions that wait cost keep-alive messages, and slow the others down. */
-  static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A transaction that has used up its timeout elsewhere, as in an election, gets up to this. */
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -116,15 +113,11 @@ public final class TransactionPacer {
     }
     long timeoutNanos =
         QueueDeadline.limitTimeout(
-            Math.max(getTimeoutNanos() - waitedNanos, MIN_TIMEOUT_NANOS), waitedNanos);
+            Math.max(TIMEOUT_NANOS - waitedNanos, MIN_TIMEOUT_NANOS), waitedNanos);
     // The increment keeps the arrivals of one iteration in order.
     Waiter waiter = new Waiter(work, ++clockNanos, clockNanos + timeoutNanos);
     waiters.add(waiter);
     return waiter;
-  }
-
-  private long getTimeoutNanos() {
-    return clockNanos < OVERLOAD_NANOS ? TIMEOUT_NANOS : OVERLOAD_TIMEOUT_NANOS;
   }
 
   private void scheduleIteration() {

@@ -21,7 +21,9 @@ import dev.quorate.sql.runtime.SessionState;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,9 @@ final class CoordinatorLink {
   /** As long as the coordinator keeps the locks of a silent node. */
   private static final long STALL_CHECK_MILLIS = 700;
 
+  /** How much of a request's time in its socket counts as waiting. A pause must refuse nothing. */
+  private static final long MAX_UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   private static final int MAX_RETRY_COUNT = 2_000;
   private static final int MAX_CONFLICT_RETRY_COUNT = 3;
 
@@ -100,6 +105,8 @@ final class CoordinatorLink {
   /** How long the transaction waited to start on this node. */
   private long queuedNanos;
 
+  private LongSupplier requestAgeNanos = () -> 0;
+
   /** Whether the transaction's first statement commits parts of its work as it runs. */
   private boolean commitsInSteps;
 
@@ -110,6 +117,10 @@ final class CoordinatorLink {
   CoordinatorLink(SessionState session, Routes routes) {
     this.session = session;
     this.routes = routes;
+  }
+
+  void setRequestAge(LongSupplier requestAgeNanos) {
+    this.requestAgeNanos = requestAgeNanos;
   }
 
   void setQueuedNanos(long queuedNanos) {
@@ -289,7 +300,10 @@ final class CoordinatorLink {
       }
     }
     state = State.OPEN;
-    getBackend().beginTransaction(queuedNanos + routes.readNanos() - call.startNanos);
+    long waitedNanos = queuedNanos + routes.readNanos() - call.startNanos;
+    getBackend()
+        .beginTransaction(
+            Math.clamp(requestAgeNanos.getAsLong(), waitedNanos, waitedNanos + MAX_UNREAD_NANOS));
     return submit(call, true);
   }
 

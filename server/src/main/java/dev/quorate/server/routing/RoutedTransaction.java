@@ -29,6 +29,7 @@ import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -192,6 +193,11 @@ public final class RoutedTransaction {
                 : completedFuture(
                     Reply.createFailure(Status.FAILED, Errors.toSqlException(failure))))
         .thenCompose(Function.identity());
+  }
+
+  /** Sets the source of the time since the client's last data arrived, which deadlines include. */
+  public void setRequestAge(LongSupplier requestAgeNanos) {
+    link.setRequestAge(requestAgeNanos);
   }
 
   /** See {@link Backend#prefetch}. */

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.server.diagnostics.RequestWaits;
 import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.forward.Router;
@@ -102,7 +103,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
     eventLoop = channel.eventLoop();
     statements = new PreparedStatements(services.memory());
-    timer = new SessionTimer(eventLoop, services.keepAlives(), this);
+    timer = new SessionTimer(eventLoop, services.keepAlives(), services.deferredLocks(), this);
     clientTimeouts =
         new ClientTimeoutPolicy(
             state, eventLoop, timer, services.diagnostics().getBlockingSessions(), this::terminate);
@@ -110,6 +111,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         new ClientInput(channel, timer, memory, error -> terminate(Errors.toSqlException(error)));
     output = new ClientOutput(channel, state, timer, memory);
     transaction = new RoutedTransaction(state, router);
+    transaction.setRequestAge(
+        () -> TimeUnit.MILLISECONDS.toNanos(RequestWaits.readMillisSinceArrival(channel)));
     portals = new Portals(services.memory(), transaction);
     block = new TransactionBlock(state, transaction, portals, output);
     meter = new StatementMeter(this);

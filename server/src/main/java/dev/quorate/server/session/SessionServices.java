@@ -16,5 +16,6 @@ record SessionServices(
     Path temporaryDirectory,
     SessionMemory memory,
     KeepAlivePacer keepAlives,
+    DeferredLockPacer deferredLocks,
     Diagnostics diagnostics,
     MeterRegistry meters) {}

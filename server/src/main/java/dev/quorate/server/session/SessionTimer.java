@@ -32,20 +32,30 @@ final class SessionTimer {
   /** A shorter time would make every transaction take its locks early under overload. */
   private static final long LOCK_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How many of those periods pass while the node's clients are overloaded. */
+  private static final int MAX_LOCK_DEFERRAL_COUNT = 10;
+
   private final EventLoop eventLoop;
   private final KeepAlivePacer keepAlives;
+  private final DeferredLockPacer deferredLocks;
   private final Listener listener;
   private long statementDeadline = NEVER;
   private long keepAliveDeadline = NEVER;
   private long pausedKeepAliveDeadline = NEVER;
   private long clientDeadline = NEVER;
   private long lockDeadline = NEVER;
+  private int lockDeferralCount;
   private boolean isWaitingForClient;
   private boolean isCountedAsWaiting;
   private long taskDeadline = NEVER;
   private @Nullable Future<?> task;
 
-  SessionTimer(EventLoop eventLoop, KeepAlivePacer keepAlives, Listener listener) {
+  SessionTimer(
+      EventLoop eventLoop,
+      KeepAlivePacer keepAlives,
+      DeferredLockPacer deferredLocks,
+      Listener listener) {
+    this.deferredLocks = deferredLocks;
     this.keepAlives = keepAlives;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -101,6 +111,7 @@ final class SessionTimer {
     }
     pausedKeepAliveDeadline = deadline;
     stopKeepAlives();
+    lockDeferralCount = 0;
     lockDeadline = listener.hasDeferredLocks() ? readClock() + LOCK_DEFERRAL_NANOS : NEVER;
     startClientWait();
   }
@@ -160,7 +171,8 @@ final class SessionTimer {
     }
     if (lockDeadline <= now) {
       lockDeadline = NEVER;
-      if (listener.hasDeferredLocks() && !listener.tryTakeDeferredLocks()) {
+      if (listener.hasDeferredLocks()
+          && (extendLockDeferral(now) || !listener.tryTakeDeferredLocks())) {
         lockDeadline = now + LOCK_DEFERRAL_NANOS;
       }
     }
@@ -169,6 +181,14 @@ final class SessionTimer {
       listener.handleClientTimeout();
     }
     scheduleTask();
+  }
+
+  /** Counts a period of idleness, and returns whether the locks are to wait for another. */
+  private boolean extendLockDeferral(long now) {
+    if (++lockDeferralCount == 1) {
+      deferredLocks.recordIdleTransaction(now);
+    }
+    return lockDeferralCount < MAX_LOCK_DEFERRAL_COUNT && deferredLocks.areClientsOverloaded(now);
   }
 
   /** The ticker starts at 0, so deadlines can be compared directly. */

@@ -7,6 +7,7 @@ import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.FailoverBacklog;
+import dev.quorate.server.execution.OverloadDetector;
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.execution.ReplayCounters;
 import dev.quorate.server.execution.WorkerPool;
@@ -175,6 +176,7 @@ public final class SqlServer implements AutoCloseable {
             workers,
             new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
             new FailoverBacklog(),
+            new OverloadDetector(),
             new PlanningMemory(MemoryBudget.PROCESS),
             ReplayCounters.register(node.getMeterRegistry()),
             diagnostics.getBackends());
@@ -185,6 +187,7 @@ public final class SqlServer implements AutoCloseable {
         temporaryDirectory,
         new SessionMemory(MemoryBudget.PROCESS),
         new KeepAlivePacer(),
+        new DeferredLockPacer(),
         diagnostics,
         node.getMeterRegistry());
   }

@@ -8,6 +8,7 @@ import dev.quorate.server.execution.AdmissionGate;
 import dev.quorate.server.execution.BackendRegistry;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.FailoverBacklog;
+import dev.quorate.server.execution.OverloadDetector;
 import dev.quorate.server.execution.PlanningMemory;
 import dev.quorate.server.execution.ReplayCounters;
 import dev.quorate.server.execution.WorkerPool;
@@ -133,6 +134,7 @@ public final class WriteWarmUp {
             new WorkerPool(),
             new AdmissionGate(SESSION_COUNT),
             new FailoverBacklog(),
+            new OverloadDetector(),
             new PlanningMemory(MemoryBudget.PROCESS),
             ReplayCounters.register(new SimpleMeterRegistry()),
             new BackendRegistry(_ -> {}));

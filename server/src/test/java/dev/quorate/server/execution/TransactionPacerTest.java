@@ -76,20 +76,6 @@ class TransactionPacerTest {
     assertThat(iterations).isEmpty();
   }
 
-  @Test
-  void lastingBacklogShortensTheTimeout() {
-    for (long elapsedNanos = 0;
-        elapsedNanos < TransactionPacer.OVERLOAD_NANOS;
-        elapsedNanos += 100_000_000) {
-      request(3 * COST_PER_ITERATION, Work.REQUEST);
-      runIterations(1, 100);
-    }
-    CompletableFuture<Long> last = request(100 * COST_PER_ITERATION, Work.REQUEST).getLast();
-    runIterations(
-        (int) Duration.ofNanos(TransactionPacer.OVERLOAD_TIMEOUT_NANOS).toMillis() / 100, 100);
-    assertThat(last).isCompletedExceptionally();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {300, 1_000, 2_000})
   void slowIterationsDoNotExtendTheTimeout(int iterationMillis) {

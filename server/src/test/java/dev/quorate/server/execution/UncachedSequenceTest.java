@@ -11,6 +11,7 @@ import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.engine.EmbeddedDatabase;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -48,10 +49,11 @@ class UncachedSequenceTest {
       Coordinator coordinator = database.getCoordinator();
       ExecutionServices services =
           new ExecutionServices(
-              null, null, workers, null, null, null, null, new BackendRegistry(_ -> {}));
+              null, null, workers, null, null, null, null, null, new BackendRegistry(_ -> {}));
       SessionState session =
           new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
-      LocalBackend backend = new LocalBackend(services, Runnable::run, null, session, coordinator);
+      LocalBackend backend =
+          new LocalBackend(services, ImmediateEventExecutor.INSTANCE, null, session, coordinator);
       Transaction reader = database.begin(Isolation.READ_COMMITTED);
       Request draw =
           new Request.AllocateSequenceValues(

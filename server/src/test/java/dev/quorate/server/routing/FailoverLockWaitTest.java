@@ -117,7 +117,6 @@ class FailoverLockWaitTest {
   }
 
   @Test
-  @ExpectedToFail("The deadline omits the time that a request is unread in its socket")
   void deadlineCountsFromTheArrivalInTheSocket() throws Exception {
     failOverUnderClients(BACKLOG_CLIENT_COUNT);
     execute(connect(COORDINATOR), "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
@@ -131,7 +130,6 @@ class FailoverLockWaitTest {
   }
 
   @Test
-  @ExpectedToFail("After a small failover, the waits for successive holders of a row add up")
   void chainOfHoldersEndsWithinThreeSeconds() throws Exception {
     failOverUnderClients(10);
     for (int count = 1; count <= 3; count++) {

@@ -13,6 +13,7 @@ import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -27,7 +28,7 @@ class RoutedTransactionTest {
       TestNode node = cluster.getNode(TestCluster.FOLLOWER);
       EventLoop eventLoop = node.getEventLoopGroup().next();
       ExecutionServices services =
-          new ExecutionServices(null, node.getDatabase(), null, null, null, null, null, null);
+          new ExecutionServices(null, node.getDatabase(), null, null, null, null, null, null, null);
       SessionState state =
           new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
       RoutedTransaction transaction =
@@ -46,9 +47,9 @@ class RoutedTransactionTest {
         new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
     AdvisoryLocks locks = state.getResource(AdvisoryLocks.class, AdvisoryLocks::new);
     ExecutionServices services =
-        new ExecutionServices(null, null, null, null, null, null, null, null);
+        new ExecutionServices(null, null, null, null, null, null, null, null, null);
 
-    new LocalBackend(services, Runnable::run, null, state, null).close();
+    new LocalBackend(services, ImmediateEventExecutor.INSTANCE, null, state, null).close();
     assertThat(state.findResource(AdvisoryLocks.class)).isSameAs(locks);
   }
 }

@@ -42,6 +42,12 @@ public final class LockGroup {
     waitListener.accept(System.nanoTime() - waitStartNanos);
   }
 
+  /** Returns the key of {@link #findWait}, without a search of the queue. It is thread-safe. */
+  public byte @Nullable [] findAwaitedKey() {
+    Lock.Request awaited = request;
+    return awaited == null || awaited.wakeUp().isDone() ? null : awaited.entry().key.bytes;
+  }
+
   /**
    * Returns the present wait, or null. It is thread-safe. The blockers are the holders of a
    * conflicting mode, and the earlier requests that the wait cannot overtake.

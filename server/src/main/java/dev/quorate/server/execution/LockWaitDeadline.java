@@ -1,0 +1,139 @@
+package dev.quorate.server.execution;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.system.LockTargets;
+import dev.quorate.transaction.locks.LockGroup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses one blocked statement of a coordinator that has waited too long for rows, after a {@link
+ * FailoverBacklog failover} or in an {@link OverloadDetector overload}. At any other time the wait
+ * has no limit, as in PostgreSQL. It is confined to the statement's event loop.
+ */
+final class LockWaitDeadline {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * A waiter keeps its other locks, so a longer wait would spread one row's queue to other rows.
+   */
+  static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+  private final ExecutionServices services;
+  private final ScheduledExecutorService eventLoop;
+  private final LockGroup lockGroup;
+  private final RunningStatement statement;
+  private final long requestStartNanos;
+  private final boolean hasLockTimeout;
+
+  /** The request's waits in queues, and then the intervals that ended in a wait for a row. */
+  private long waitedNanos;
+
+  private long lastCheckNanos = System.nanoTime();
+  private boolean followsFailover;
+  private long failoverDeadlineNanos;
+  private @Nullable List<Integer> firstBlockerIds;
+  private @Nullable Future<?> nextCheck;
+
+  /**
+   * @param hasLockTimeout whether the session has set its own limit, which an overload leaves alone
+   */
+  LockWaitDeadline(
+      ExecutionServices services,
+      ScheduledExecutorService eventLoop,
+      LockGroup lockGroup,
+      RunningStatement statement,
+      long requestStartNanos,
+      boolean hasLockTimeout) {
+    this.services = services;
+    this.eventLoop = eventLoop;
+    this.lockGroup = lockGroup;
+    this.statement = statement;
+    this.requestStartNanos = requestStartNanos;
+    this.hasLockTimeout = hasLockTimeout;
+  }
+
+  /** Checks the statement, which runs in {@code term}, until {@code pendingReply} completes. */
+  void start(long term, CompletableFuture<Reply> pendingReply) {
+    waitedNanos = lastCheckNanos - requestStartNanos;
+    followsFailover = services.failoverBacklog().isRecent(term, lastCheckNanos);
+    failoverDeadlineNanos = lastCheckNanos + QueueDeadline.getRemainingNanos(waitedNanos);
+    scheduleCheck();
+    var _ = pendingReply.whenComplete((_, _) -> cancelCheck());
+  }
+
+  private void scheduleCheck() {
+    long delayNanos =
+        followsFailover
+            ? Math.min(CHECK_INTERVAL_NANOS, failoverDeadlineNanos - lastCheckNanos)
+            : CHECK_INTERVAL_NANOS;
+    nextCheck = eventLoop.schedule(this::checkWait, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelCheck() {
+    if (nextCheck != null) {
+      nextCheck.cancel(false);
+    }
+  }
+
+  private void checkWait() {
+    long nowNanos = System.nanoTime();
+    byte[] key = lockGroup.findAwaitedKey();
+    boolean awaitsRow = key != null && LockTargets.Type.of(key) == LockTargets.Type.TUPLE;
+    waitedNanos += awaitsRow ? nowNanos - lastCheckNanos : 0;
+    lastCheckNanos = nowNanos;
+    if (!statement.isRefusable()) {
+      return;
+    }
+    // A statement that computes goes on, and so does one that waits for DDL or an advisory lock.
+    if (followsFailover && isOverdueInFailover(awaitsRow, key == null && statement.isQueued())) {
+      statement.interrupt(FailoverBacklog.createRefusal(nowNanos - requestStartNanos));
+    } else if (awaitsRow
+        && !hasLockTimeout
+        && waitedNanos >= OVERLOAD_TIMEOUT_NANOS
+        && services.overloadDetector().isOverloaded(nowNanos)) {
+      statement.interrupt(createOverloadRefusal());
+    } else {
+      scheduleCheck();
+    }
+  }
+
+  /** After a small failover, only the waits for several holders in turn have the deadline. */
+  private boolean isOverdueInFailover(boolean awaitsRow, boolean isQueued) {
+    boolean isLarge = services.failoverBacklog().isLarge();
+    if (lastCheckNanos - failoverDeadlineNanos < 0) {
+      if (awaitsRow && !isLarge && firstBlockerIds == null) {
+        firstBlockerIds = findBlockerIds();
+      }
+      return false;
+    }
+    followsFailover = false;
+    return isLarge ? awaitsRow || isQueued : awaitsRow && hasOnlyOtherBlockers();
+  }
+
+  private boolean hasOnlyOtherBlockers() {
+    List<Integer> blockerIds = findBlockerIds();
+    return firstBlockerIds != null
+        && blockerIds != null
+        && !blockerIds.contains(firstBlockerIds.getFirst());
+  }
+
+  /** Returns the holders first, or null if the wait has ended. */
+  private @Nullable List<Integer> findBlockerIds() {
+    LockGroup.Wait wait = lockGroup.findWait();
+    return wait == null || wait.blockingProcessIds().isEmpty() ? null : wait.blockingProcessIds();
+  }
+
+  private SqlException createOverloadRefusal() {
+    return new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the cluster is overloaded: the statement waited %d ms for other transactions"
+                .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos)))
+        .with(SqlException.Field.HINT, "The transaction did not commit. Retry it after a delay.");
+  }
+}

@@ -20,6 +20,7 @@ cluster_directory=${DATA_DIRECTORY:-$work_directory/data}
 # Each client process stays under a limit of 20,000 open files.
 process_count=$(((connection_count + 16999) / 17000))
 read -ra bench_options <<<"${BENCH_OPTIONS:-}"
+[[ ${CLIENT_NODES:-all} != avoid-coordinator ]] || bench_options+=(--avoid-coordinator)
 export QUORATE_PASSWORD=benchmark
 declare -a client_pids=() monitor_pids=()
 trap 'kill "${client_pids[@]}" "${monitor_pids[@]}" 2>/dev/null || true; stop_nodes; rm -rf "$work_directory"' EXIT

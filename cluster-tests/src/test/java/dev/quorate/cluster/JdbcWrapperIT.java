@@ -985,7 +985,8 @@ class JdbcWrapperIT {
   @ValueSource(booleans = {false, true})
   void poolCommitsExactlyOnceThroughAFailover(boolean pause) throws Exception {
     HikariConfig config = new HikariConfig();
-    config.setJdbcUrl(getUrl(String.join(",", cluster.getSqlAddresses())));
+    config.setJdbcUrl(
+        getUrl(String.join(",", cluster.getSqlAddresses())) + "&avoidCoordinator=false");
     config.setMaximumPoolSize(10);
     AtomicBoolean running = new AtomicBoolean(true);
     AtomicLong commitCount = new AtomicLong();

@@ -199,7 +199,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     }
     state = State.LOOKING_UP_USER;
     listener
-        .getAuthentication(user)
+        .getAuthentication(user, parameters)
         .whenCompleteAsync(
             (authentication, error) -> {
               if (context.isRemoved() || state != State.LOOKING_UP_USER) {

@@ -14,8 +14,12 @@ public interface HandshakeListener {
    */
   record Authentication(@Nullable ScramVerifier verifier) {}
 
-  /** Fails with a {@link ProtocolException} to refuse the connection. */
-  CompletableFuture<Authentication> getAuthentication(String user);
+  /**
+   * Fails with a {@link ProtocolException} to refuse the connection.
+   *
+   * @param parameters those of the startup message
+   */
+  CompletableFuture<Authentication> getAuthentication(String user, Map<String, String> parameters);
 
   /**
    * Returns the handler that replaces the handshake after AuthenticationOk. It sends the

@@ -115,7 +115,8 @@ class HandshakeHandlerTest {
     }
 
     @Override
-    public CompletableFuture<Authentication> getAuthentication(String user) {
+    public CompletableFuture<Authentication> getAuthentication(
+        String user, Map<String, String> parameters) {
       return CompletableFuture.completedFuture(
           new Authentication(
               isPasswordRequired ? new ScramDecoys(null).createVerifier(user) : null));

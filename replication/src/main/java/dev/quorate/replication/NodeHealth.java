@@ -5,6 +5,7 @@ package dev.quorate.replication;
  *
  * @param majorityRoundTripMillis the round trip within which a majority of the voters answers it
  * @param stallPercent the share of the last interval in which its protocol thread missed its ticks
+ * @param avoidingSessionCount see {@link Replica#onAvoidingSessionCount}
  * @param isSlow whether it has found itself much slower than its peers
  * @param canTakeOver whether it is a voter that has been fit to coordinate for a while
  * @param sendsBulkData whether it coordinates a bulk load or a catch-up, which can fill any link
@@ -13,6 +14,7 @@ public record NodeHealth(
     Placement placement,
     long majorityRoundTripMillis,
     long stallPercent,
+    long avoidingSessionCount,
     boolean isSlow,
     boolean canTakeOver,
     boolean sendsBulkData) {
@@ -22,6 +24,12 @@ public record NodeHealth(
   /** Returns this health for a node that has just found itself slow. */
   public NodeHealth markSlow() {
     return new NodeHealth(
-        placement, majorityRoundTripMillis, stallPercent, true, false, sendsBulkData);
+        placement,
+        majorityRoundTripMillis,
+        stallPercent,
+        avoidingSessionCount,
+        true,
+        false,
+        sendsBulkData);
   }
 }

@@ -84,6 +84,9 @@ public interface Replica {
    */
   void onCpuUsage(long percent);
 
+  /** Reports how many sessions of this node have asked for a node that does not coordinate. */
+  void onAvoidingSessionCount(long sessionCount);
+
   /** Sets what this node reports to its peers, instead of {@link Placement#NONE}. */
   void setPlacement(Placement placement);
 

@@ -3,7 +3,8 @@ package dev.quorate.replication;
 /** Why a coordinator hands over by itself. The ordinal is in the peer format. */
 public enum SwitchoverReason {
   SLOW_COORDINATOR("this node is slower than its peers", true),
-  COORDINATOR_PRIORITY("that node has a higher coordinator priority", false);
+  COORDINATOR_PRIORITY("that node has a higher coordinator priority", false),
+  AVOIDING_SESSIONS("that node has far fewer sessions that avoid the coordinator", false);
 
   private final String description;
   private final boolean isUrgent;

@@ -118,6 +118,7 @@ final class WireReader {
         new Placement(getString(), getString(), source.getInt()),
         getNonNegativeLong(),
         getNonNegativeLong(),
+        getNonNegativeLong(),
         getBoolean(),
         getBoolean(),
         getBoolean());

@@ -155,6 +155,7 @@ final class WireWriter {
         .putInt(health.placement().coordinatorPriority())
         .putLong(health.majorityRoundTripMillis())
         .putLong(health.stallPercent())
+        .putLong(health.avoidingSessionCount())
         .putBoolean(health.isSlow())
         .putBoolean(health.canTakeOver())
         .putBoolean(health.sendsBulkData());

@@ -52,7 +52,7 @@ class CodecTest {
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
           new MessageBody.HealthReport(
-              new NodeHealth(new Placement("east", "a", 7), 30, 5, true, false, true)),
+              new NodeHealth(new Placement("east", "a", 7), 30, 5, 8_500, true, false, true)),
           new MessageBody.SwitchoverNotice(SwitchoverReason.SLOW_COORDINATOR),
           new MessageBody.AbortRequest(7, true),
           new MessageBody.CommandLineReport(List.of(1, 2, 4)),

@@ -208,7 +208,9 @@ final class LedgerClient implements AutoCloseable {
   }
 
   private static boolean isRollback(SQLException failure) {
-    return getState(failure).equals(SERIALIZATION_FAILURE) || getState(failure).equals("40P01") || getState(failure).equals("53000");
+    return getState(failure).equals(SERIALIZATION_FAILURE)
+        || getState(failure).equals("40P01")
+        || getState(failure).equals("53000");
   }
 
   private static boolean isConnectionFailure(SQLException failure) {

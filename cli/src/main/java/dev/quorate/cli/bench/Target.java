@@ -46,7 +46,9 @@ public final class Target extends ConnectionOptions {
     if (workload.usesReadCommitted) {
       addSetting(properties, "default_transaction_isolation=read\\ committed");
     }
-    if (workload.avoidsCoordinator && !workload.useWrapper) {
+    if (workload.useWrapper) {
+      properties.put("avoidCoordinator", String.valueOf(workload.avoidsCoordinator));
+    } else if (workload.avoidsCoordinator) {
       addSetting(properties, "quorate.avoid_coordinator=on");
     }
     if (!workload.useWrapper) {

@@ -85,7 +85,7 @@ final class Workload {
 
   @Option(
       names = "--avoid-coordinator",
-      description = "Log in with quorate.avoid_coordinator=on, as the wrapper does by default.")
+      description = "Keep off the coordinator, by quorate.avoid_coordinator or the wrapper.")
   boolean avoidsCoordinator;
 
   @Option(

@@ -36,7 +36,8 @@ record SqlAddresses(List<String> addresses, String properties) {
    */
   String getUrl(int nodeId) {
     return nodeId == Attempt.WRAPPER
-        ? "jdbc:quorate://%s/quorate?%s".formatted(joinAddresses(), properties)
+        ? // Some must be on the coordinator, which most faults hit.
+        "jdbc:quorate://%s/quorate?%s&avoidCoordinator=false".formatted(joinAddresses(), properties)
         : "jdbc:postgresql://%s/quorate?%s&socketTimeout=30&tcpKeepAlive=true"
             .formatted(addresses.get(nodeId - 1), properties);
   }

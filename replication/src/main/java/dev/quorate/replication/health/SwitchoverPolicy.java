@@ -19,10 +19,18 @@ public final class SwitchoverPolicy {
   /** An attempt to make {@code successorId} the coordinator. */
   public record Decision(SwitchoverReason reason, int successorId) {}
 
+  private static final int ZONE_ROUND_TRIP_MILLIS = 10;
+
   /** The best successor is the least. Round trips within one zone count as equal. */
   private static final Comparator<NodeHealth> SUCCESSOR_ORDER =
       Comparator.comparingInt((NodeHealth health) -> -health.placement().coordinatorPriority())
-          .thenComparingLong(health -> health.majorityRoundTripMillis() / 10);
+          .thenComparingLong(health -> health.majorityRoundTripMillis() / ZONE_ROUND_TRIP_MILLIS)
+          .thenComparingLong(NodeHealth::avoidingSessionCount);
+
+  /** Fewer sessions log in again too fast for a switchover to be worth its delay. */
+  private static final int MIN_AVOIDING_SESSION_COUNT = 100;
+
+  private static final int AVOIDING_SESSION_FACTOR = 4;
 
   private static final class Rule {
     final SwitchoverReason reason;
@@ -65,7 +73,12 @@ public final class SwitchoverPolicy {
                 SwitchoverReason.COORDINATOR_PRIORITY,
                 40,
                 60 * timeoutMillis,
-                SwitchoverPolicy::prefersPeer));
+                SwitchoverPolicy::prefersPeer),
+            new Rule(
+                SwitchoverReason.AVOIDING_SESSIONS,
+                40,
+                60 * timeoutMillis,
+                SwitchoverPolicy::hasFarFewerSessions));
   }
 
   /**
@@ -111,6 +124,16 @@ public final class SwitchoverPolicy {
   private static boolean prefersPeer(HealthSample sample, NodeHealth peer) {
     NodeHealth own = sample.health();
     return peer.placement().coordinatorPriority() > own.placement().coordinatorPriority()
+        && !own.sendsBulkData();
+  }
+
+  /** The peer must be as good a coordinator in every other respect. */
+  private static boolean hasFarFewerSessions(HealthSample sample, NodeHealth peer) {
+    NodeHealth own = sample.health();
+    return own.avoidingSessionCount() >= MIN_AVOIDING_SESSION_COUNT
+        && peer.avoidingSessionCount() <= own.avoidingSessionCount() / AVOIDING_SESSION_FACTOR
+        && peer.placement().coordinatorPriority() >= own.placement().coordinatorPriority()
+        && peer.majorityRoundTripMillis() < own.majorityRoundTripMillis() + ZONE_ROUND_TRIP_MILLIS
         && !own.sendsBulkData();
   }
 }

@@ -43,6 +43,7 @@ final class HealthMonitor {
   private long sampleStartMillis;
   private long stallMillis;
   private long cpuPercent;
+  private long avoidingSessionCount;
   private long readySampleCount;
   private long bulkEndSampleIndex;
 
@@ -58,6 +59,10 @@ final class HealthMonitor {
 
   void onSwitchoverNotice(SwitchoverNotice notice) {
     switchoverPolicy.recordAttempt(notice.reason(), node.nowMillis);
+  }
+
+  void setAvoidingSessionCount(long sessionCount) {
+    avoidingSessionCount = sessionCount;
   }
 
   void setCpuPercent(long percent) {
@@ -164,6 +169,7 @@ final class HealthMonitor {
             placement,
             majorityMillis,
             stallPercent,
+            avoidingSessionCount,
             detector.isSlow(),
             readySampleCount >= MIN_READY_SAMPLES
                 && majorityMillis <= node.settings.electionTimeoutMillis() / 2,

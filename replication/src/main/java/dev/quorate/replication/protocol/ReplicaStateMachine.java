@@ -301,6 +301,11 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public void onAvoidingSessionCount(long sessionCount) {
+    node.health.setAvoidingSessionCount(sessionCount);
+  }
+
+  @Override
   public void onCpuUsage(long percent) {
     node.health.setCpuPercent(percent);
   }

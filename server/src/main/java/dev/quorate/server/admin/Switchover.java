@@ -32,6 +32,10 @@ final class Switchover {
   private static final List<Integer> DRAIN_TIMEOUTS_MILLIS =
       List.of(40, 40, 40, 40, 100, 100, 250, 500, 1_000, 2_000);
 
+  /** For a switchover that no operator has asked for, by command or by a priority. */
+  private static final List<Integer> SHORT_DRAIN_TIMEOUTS_MILLIS =
+      List.of(40, 40, 40, 40, 100, 100);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -46,12 +50,17 @@ final class Switchover {
   }
 
   /** Returns the new coordinator. It changes nothing if a transaction stays open. */
-  synchronized int switchOver(Coordinator coordinator, int successorId) {
+  int switchOver(Coordinator coordinator, int successorId) {
+    return switchOver(coordinator, successorId, DRAIN_TIMEOUTS_MILLIS);
+  }
+
+  private synchronized int switchOver(
+      Coordinator coordinator, int successorId, List<Integer> drainTimeoutsMillis) {
     if (successorId == nodeId) {
       return nodeId;
     }
     checkSuccessor(successorId);
-    if (!drainTransactions(coordinator)) {
+    if (!drainTransactions(coordinator, drainTimeoutsMillis)) {
       throw new AdminException(
           coordinator.getOpenTransactionCount()
               + " transactions or session-level advisory locks stay open, and a switchover would"
@@ -70,7 +79,7 @@ final class Switchover {
     }
     try {
       checkSuccessor(Member.NO_NODE);
-      if (!drainTransactions(coordinator)) {
+      if (!drainTransactions(coordinator, DRAIN_TIMEOUTS_MILLIS)) {
         LOGGER.warn("{} open transactions will fail", coordinator.getOpenTransactionCount());
       }
       handOver(coordinator, Member.NO_NODE);
@@ -108,7 +117,12 @@ final class Switchover {
         var _ = coordinator.drain();
         handOver(coordinator, successorId);
       } else {
-        switchOver(coordinator, successorId);
+        switchOver(
+            coordinator,
+            successorId,
+            reason == SwitchoverReason.AVOIDING_SESSIONS
+                ? SHORT_DRAIN_TIMEOUTS_MILLIS
+                : DRAIN_TIMEOUTS_MILLIS);
       }
     } catch (AdminException e) {
       LOGGER.warn("the switchover to node {} failed: {}", successorId, e.getMessage());
@@ -132,8 +146,8 @@ final class Switchover {
     }
   }
 
-  private static boolean drainTransactions(Coordinator coordinator) {
-    for (int timeoutMillis : DRAIN_TIMEOUTS_MILLIS) {
+  private static boolean drainTransactions(Coordinator coordinator, List<Integer> timeoutsMillis) {
+    for (int timeoutMillis : timeoutsMillis) {
       if (awaitDrain(coordinator, timeoutMillis)) {
         return true;
       }

@@ -82,6 +82,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
           () -> registry.getPrometheusRegistry().unregister(server.getDiagnostics()));
       ClusterUpgrader upgrader = resources.add(new ClusterUpgrader(replica, server.getEngine()));
       DataMigrator migrator = resources.add(new DataMigrator(replica, server.getEngine()));
+      replica.setAvoidingSessionCounter(server::getAvoidingSessionCount);
       replica.start();
       upgrader.start();
       migrator.start();
@@ -138,6 +139,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public @Nullable String findSlowReason() {
     return replica.findSlowReason();
+  }
+
+  @Override
+  public boolean coordinatesReadyNodes() {
+    return replica.coordinatesReadyNodes();
   }
 
   @Override

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class LocalReplica {
   private final DiskMonitor diskMonitor;
   private final StorageWaitMonitor storageWaits;
   private final ReplicaDriver driver;
+  private volatile IntSupplier avoidingSessionCounter = () -> 0;
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
   private volatile List<String> upgradeNotices = List.of();
 
@@ -133,7 +135,11 @@ public final class LocalReplica {
             CpuMonitor.INTERVAL,
             _ -> {
               long percent = cpuMonitor.measureBusyPercent();
-              protocolThread.submitInput(replica -> replica.onCpuUsage(percent));
+              int sessionCount = avoidingSessionCounter.getAsInt();
+              protocolThread.submitInput(replica -> {
+                replica.onCpuUsage(percent);
+                replica.onAvoidingSessionCount(sessionCount);
+              });
             },
             protocolThread::fail));
     // The state machine stops first, so that it never sees the workers stop.
@@ -234,6 +240,16 @@ public final class LocalReplica {
   /** See {@link Replica#findSlowReason}. It is null while this node coordinates. */
   public @Nullable String findSlowReason() {
     return driver.findSlowReason();
+  }
+
+  /** Returns whether this node coordinates, and another voter holds the recent commits. */
+  public boolean coordinatesReadyNodes() {
+    return driver.coordinatesReadyNodes();
+  }
+
+  /** Sets the source of {@link Replica#onAvoidingSessionCount}. It must not block. */
+  public void setAvoidingSessionCounter(IntSupplier counter) {
+    avoidingSessionCounter = counter;
   }
 
   /** Sets what starts an automatic switchover to a node ID. It must not block. */

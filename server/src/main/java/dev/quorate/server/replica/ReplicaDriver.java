@@ -79,6 +79,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private boolean wasRecovering;
   private long recoveredLsn;
   private volatile boolean isolated;
+  private volatile boolean coordinatesReadyNodes;
   private volatile @Nullable String slowReason;
   private volatile ObjIntConsumer<SwitchoverReason> switchoverHandler = (_, _) -> {};
 
@@ -149,6 +150,10 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return isolated;
   }
 
+  boolean coordinatesReadyNodes() {
+    return coordinatesReadyNodes;
+  }
+
   @Nullable String findSlowReason() {
     return slowReason;
   }
@@ -186,6 +191,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       wasRecovering = recovering;
       diskStallDetector.update(status.durableLsn(), status.commitLsn(), nowNanos);
       isolated = replica.isIsolated();
+      coordinatesReadyNodes = status.currentReplicaCount() > 1;
       // No other node would serve a slow coordinator's sessions faster.
       slowReason =
           status.role() == ReplicaStatus.Role.COORDINATOR ? null : replica.findSlowReason();

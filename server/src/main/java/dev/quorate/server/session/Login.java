@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,8 @@ final class Login implements HandshakeListener {
       Supplier<ScramDecoys> decoys,
       ConnectionLimit connectionLimit,
       CompletableFuture<?> versionBarrier,
-      Supplier<@Nullable String> slowReason) {}
+      Supplier<@Nullable String> slowReason,
+      BooleanSupplier coordinatesReadyNodes) {}
 
   private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
 
@@ -65,6 +67,8 @@ final class Login implements HandshakeListener {
   /** The catalog that the password is checked against, which also decides the roles' identities. */
   private @Nullable Catalog catalog;
 
+  private Map<String, String> startupValues = Map.of();
+
   Login(Policy policy, SessionServices services, Router router, Channel channel) {
     this.policy = policy;
     this.services = services;
@@ -74,7 +78,8 @@ final class Login implements HandshakeListener {
 
   /** Reads the role at a read index, so a dropped role or an old password never logs in. */
   @Override
-  public CompletableFuture<Authentication> getAuthentication(String user) {
+  public CompletableFuture<Authentication> getAuthentication(
+      String user, Map<String, String> parameters) {
     String slowReason = policy.slowReason().get();
     if (slowReason != null) {
       return CompletableFuture.failedFuture(
@@ -84,8 +89,10 @@ final class Login implements HandshakeListener {
     }
     try {
       router.checkOutage(MAX_OUTAGE);
-    } catch (SqlException unavailable) {
-      return CompletableFuture.failedFuture(toRefusal(unavailable));
+      startupValues = StartupParameters.getSettings(parameters);
+      checkCoordinatorAvoidance();
+    } catch (SqlException refusal) {
+      return CompletableFuture.failedFuture(toRefusal(refusal));
     }
     long startNanos = System.nanoTime();
     ExecutionServices execution = services.execution();
@@ -118,6 +125,18 @@ final class Login implements HandshakeListener {
       boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
       return new Authentication(needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
     });
+  }
+
+  /**
+   * It precedes SCRAM, which is much of a login's cost. The wrapper looks for the setting's name.
+   */
+  private void checkCoordinatorAvoidance() {
+    if (LoginSettings.avoidsCoordinator(startupValues)
+        && policy.coordinatesReadyNodes().getAsBoolean()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "this node is the coordinator, and quorate.avoid_coordinator is on; connect to another node");
+    }
   }
 
   private void refuseIfInFailover(CompletableFuture<?> wait) {
@@ -175,10 +194,13 @@ final class Login implements HandshakeListener {
             role,
             Map.of(
                 "max_connections", Integer.toString(policy.connectionLimit().getMaxSessionCount())),
-            StartupParameters.getSettings(parameters),
+            startupValues,
             this::sendWarning);
     SessionState state =
         new SessionState(DATABASE_NAME, services.registry().allocateProcessId(), settings);
+    if (LoginSettings.avoidsCoordinator(startupValues)) {
+      services.registry().countAvoidingSession(channel);
+    }
     return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser());
   }
 

@@ -18,6 +18,9 @@ public interface NodeContext extends DiagnosticContext {
   /** Returns why this node refuses logins and sheds its sessions, or null if it does not. */
   @Nullable String findSlowReason();
 
+  /** Returns whether this node coordinates, and another voter is current enough for sessions. */
+  boolean coordinatesReadyNodes();
+
   /** Calls {@code listener} after each change of the view, in order. It must not block. */
   void addCoordinatorListener(Consumer<CoordinatorView> listener);
 

@@ -5,6 +5,7 @@ import dev.quorate.server.diagnostics.SessionDirectory;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.transaction.Transaction;
+import io.netty.channel.Channel;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class SessionRegistry implements SessionDirectory {
 
   private final int firstProcessId;
   private final AtomicInteger counter = new AtomicInteger();
+  private final AtomicInteger avoidingSessionCount = new AtomicInteger();
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
 
   /** The process IDs that had temporary storage before the first login, or null until then. */
@@ -79,6 +81,16 @@ final class SessionRegistry implements SessionDirectory {
     if (!session.state.getSessionSettings().temporaryObjects().equals(TemporaryObjects.NONE)) {
       orphanListener.run();
     }
+  }
+
+  /** Counts a session with {@code quorate.avoid_coordinator} until {@code channel} closes. */
+  void countAvoidingSession(Channel channel) {
+    avoidingSessionCount.incrementAndGet();
+    var _ = channel.closeFuture().addListener(_ -> avoidingSessionCount.decrementAndGet());
+  }
+
+  int getAvoidingSessionCount() {
+    return avoidingSessionCount.get();
   }
 
   /** Sets what follows the end of a session that has temporary objects. It must not block. */

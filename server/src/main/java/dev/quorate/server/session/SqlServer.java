@@ -132,6 +132,11 @@ public final class SqlServer implements AutoCloseable {
     return services.diagnostics();
   }
 
+  /** Returns the number of sessions that logged in with {@code quorate.avoid_coordinator}. */
+  public int getAvoidingSessionCount() {
+    return services.registry().getAvoidingSessionCount();
+  }
+
   public SqlEngine getEngine() {
     return services.execution().engine();
   }
@@ -213,7 +218,8 @@ public final class SqlServer implements AutoCloseable {
             credentials::getDecoys,
             new ConnectionLimit(config.maxConnections()),
             node.getVersionBarrier(),
-            node::findSlowReason);
+            node::findSlowReason,
+            node::coordinatesReadyNodes);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.getEventLoopGroup())

@@ -157,6 +157,11 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
   }
 
   @Override
+  public boolean coordinatesReadyNodes() {
+    return getCoordinatorView().localCoordinator() != null;
+  }
+
+  @Override
   public String findSlowReason() {
     return slowReason;
   }

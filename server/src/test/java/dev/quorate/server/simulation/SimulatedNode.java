@@ -191,6 +191,11 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
   }
 
   @Override
+  public boolean coordinatesReadyNodes() {
+    return false;
+  }
+
+  @Override
   public String findSlowReason() {
     return null;
   }

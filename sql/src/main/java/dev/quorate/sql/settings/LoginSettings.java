@@ -10,7 +10,19 @@ import java.util.function.Consumer;
 
 /** Combines the stored defaults of a role with the values of a startup message. */
 public final class LoginSettings {
+  /** It has an effect only in a startup message. */
+  static final String AVOID_COORDINATOR = "quorate.avoid_coordinator";
+
   private LoginSettings() {}
+
+  /** Returns whether {@code startupValues} ask for a node other than the coordinator. */
+  public static boolean avoidsCoordinator(Map<String, String> startupValues) {
+    return startupValues.entrySet().stream()
+        .anyMatch(entry ->
+            entry.getKey().equalsIgnoreCase(AVOID_COORDINATOR)
+                && SettingValues.normalizeBoolean(AVOID_COORDINATOR, entry.getValue())
+                    .equals("on"));
+  }
 
   /**
    * Returns the settings of a new session of {@code user}. As in PostgreSQL, a stored default that

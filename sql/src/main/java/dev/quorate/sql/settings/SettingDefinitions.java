@@ -134,6 +134,7 @@ public final class SettingDefinitions {
         "enum",
         (name, value) ->
             SettingValues.normalizeChoice(name, value, List.of("auto", "always", "off")));
+    defineBoolean(LoginSettings.AVOID_COORDINATOR, "off");
     defineQuantity(
         "statement_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
     defineQuantity("lock_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);

@@ -86,7 +86,7 @@ class AvoidCoordinatorIT {
 
   private static int getNodeId(Connection connection) throws SQLException {
     try (ResultSet rows =
-        connection.createStatement().executeQuery("SELECT node_id FROM quorate_status()")) {
+        connection.createStatement().executeQuery("SELECT quorate_status()::json ->> 'node_id'")) {
       rows.next();
       return rows.getInt(1);
     }

@@ -1,6 +1,9 @@
 package dev.quorate.cluster;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -8,6 +11,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.quorate.sql.ast.DdlStatement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,9 +103,10 @@ class ModuleDependencyTest {
         .that()
         .resideInAPackage("dev.quorate.server..")
         .should()
-        .dependOnClassesThat()
-        .haveNameMatching(
-            "dev.quorate.sql.ast.(DataStatement|DdlStatement|UtilityStatement|FromItem|Trees)\\b.*")
+        .dependOnClassesThat(
+            nameMatching(".*\\.ast\\.((Data|Ddl|Utility)Statement|FromItem|Trees)\\b.*")
+                // The definition of a temporary table has one.
+                .and(not(name(DdlStatement.OnCommit.class.getName()))))
         .check(CLASSES);
   }
 

@@ -10,11 +10,11 @@ After a silent failure all logs are equal, so the lowest node ID won. With nodes
 
 ## Options
 
-Only the chosen ones were built.
+Unless the table says so, only the chosen ones were built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Where placement lives | On the command line, sent in each health report | In the logged configuration. It would outlast a node that is down, but changes the formats of the log and the snapshots, and is wrong once a disk moves to another zone |
+| Where placement lives | On the command line, sent in each health report, and copied into the logged configuration by the coordinator | Only in the configuration, which is wrong once a disk moves to another zone. Only in the reports, which was built first: after a restart of the coordinator, a dead voter had no zone, so every [replacement](spares.md) within a single zone looked like a larger share and was refused |
 | How priority acts | As a tie-break after the log, and then by a switchover | Before the log. A preferred node with a shorter log cannot win, so waiting for it only lengthens the outage |
 | Which change is refused | One after which a zone has half of the voters, and a larger share than the largest had | Every one after which a zone has half. That also forbids growth from one voter, and each step toward a better layout |
 

@@ -22,7 +22,7 @@ Only the last option was built. The others were rejected on paper.
 | The elections' median of seven round trips | It adds a second before the first evidence |
 | Each node's latest round trips and missed ticks, against the reports of a majority | Neither depends on the role. A score over samples ignores one pause of any length |
 
-Load can cause both symptoms, and shedding would only move it. So stalls are excused while the process uses a quarter of its processors, and round trips
+Load can cause both symptoms, and shedding would only move it. So stalls are excused while the process uses a quarter of its processors, or spends a quarter of the time in its protocol thread or in collection pauses, and round trips
 during bulk traffic. The lowest round trip that a process has seen is subtracted, or an upgrade would make every remote learner unready for good.
 If slowness still follows the role, the switchovers back off: at most six in the simulator's five minutes.
 
@@ -43,6 +43,8 @@ One run each, with five nodes and the clients on four cores.
 | Coordinator at 400 ms | From 15 s on, median 7 ms at both isolation levels, after one election |
 | Coordinator runs 30 ms in 400 | The same |
 | Follower at 300 ms, with clients on hot rows | From 10 s on, p99 136 ms, against 62 ms before the fault |
+
+On four cores, a load of 500,000 shipments and then 1,000 unthrottled clients, on all nodes, on the coordinator alone and on one follower alone, marked no node as slow.
 
 ## Not covered
 

@@ -135,6 +135,13 @@ final class ServerCommand implements Callable<Integer> {
   long electionTimeoutMillis = ReplicaSettings.DEFAULTS.electionTimeoutMillis();
 
   @Option(
+      names = "--replacement-timeout",
+      paramLabel = "SECONDS",
+      description = "The silence after which a spare replaces a voter. Default: ${DEFAULT-VALUE}.")
+  int replacementTimeoutSeconds =
+      (int) (ReplicaSettings.DEFAULTS.replacementTimeoutMillis() / 1_000);
+
+  @Option(
       names = "--log-retention",
       paramLabel = "MIB",
       description =
@@ -206,6 +213,11 @@ final class ServerCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--election-timeout must be at least 100");
     }
 
+    if (replacementTimeoutSeconds * 1_000L < 4 * electionTimeoutMillis) {
+      throw new IllegalArgumentException(
+          "--replacement-timeout %d s is under four times --election-timeout %d ms"
+              .formatted(replacementTimeoutSeconds, electionTimeoutMillis));
+    }
     return new NodeConfig(
         nodeId,
         dataDirectory,
@@ -218,6 +230,7 @@ final class ServerCommand implements Callable<Integer> {
         maxConnections,
         ReplicaSettings.DEFAULTS
             .withElectionTimeout(electionTimeoutMillis)
+            .withReplacementTimeout(replacementTimeoutSeconds * 1_000L)
             .withCacheLimit(memoryBytes / 100 * LOG_CACHE_PERCENT)
             .withCatchUp(createCatchUpSettings()),
         NodeConfig.Secrets.readFrom(System.getenv()),

@@ -136,11 +136,14 @@ final class StatusTable {
     if (status == null) {
       return ROW.formatted(nodeId, address, "unreachable", "-", "-", "-", lag, "-", "-");
     }
-    boolean learner = member != null && !member.voter() && status.role().equals("follower");
+    String role =
+        member != null && !member.voter() && status.role().equals("follower")
+            ? member.describeRole()
+            : status.role();
     return ROW.formatted(
         nodeId,
         address,
-        learner ? "learner" : status.role(),
+        role,
         status.term(),
         status.commitLsn(),
         status.appliedLsn(),

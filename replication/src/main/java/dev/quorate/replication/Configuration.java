@@ -46,6 +46,15 @@ public record Configuration(long clusterId, List<Member> members) {
     return members.stream().filter(Member::voter).map(Member::nodeId).toList();
   }
 
+  public List<Member> listMembers(Member.Role role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  public boolean hasRole(int nodeId, Member.Role role) {
+    Member member = findMember(nodeId);
+    return member != null && member.role() == role;
+  }
+
   public boolean isVoter(int nodeId) {
     Member member = findMember(nodeId);
     return member != null && member.voter();
@@ -85,6 +94,18 @@ public record Configuration(long clusterId, List<Member> members) {
   public Configuration withoutMember(int nodeId) {
     return new Configuration(
         clusterId, members.stream().filter(member -> member.nodeId() != nodeId).toList());
+  }
+
+  public Configuration withoutPlacements() {
+    return new Configuration(
+        clusterId, members.stream().map(member -> member.withPlacement(Placement.NONE)).toList());
+  }
+
+  /** Returns whether it has a role or a placement that earlier releases cannot decode. */
+  public boolean needsClusterVersion4() {
+    return members.stream()
+        .anyMatch(member ->
+            !member.equals(new Member(member.nodeId(), member.address(), member.voter())));
   }
 
   public byte[] encode() {

@@ -1,6 +1,8 @@
 package dev.quorate.replication;
 
-/** A change of one member. */
+import java.util.Map;
+
+/** A change of the configuration, which adds or removes at most one voter. */
 public sealed interface MembershipChange {
   record AddLearner(int nodeId, String address) implements MembershipChange {}
 
@@ -12,4 +14,13 @@ public sealed interface MembershipChange {
 
   /** Removes a learner, or a voter other than the coordinator. */
   record Remove(int nodeId) implements MembershipChange {}
+
+  /** Sets whether a learner may replace a dead voter. */
+  record SetSpare(int nodeId, boolean isSpare) implements MembershipChange {}
+
+  /** Promotes a spare, and marks a voter as outgoing, so that any coordinator removes it next. */
+  record Replace(int voterId, int spareId) implements MembershipChange {}
+
+  /** Records what members have reported. */
+  record SetPlacements(Map<Integer, Placement> placementsByNode) implements MembershipChange {}
 }

@@ -1,5 +1,7 @@
 package dev.quorate.replication;
 
+import java.util.List;
+
 /**
  * What a node has measured of itself, and tells every other member.
  *
@@ -9,6 +11,7 @@ package dev.quorate.replication;
  * @param isSlow whether it has found itself much slower than its peers
  * @param canTakeOver whether it is a voter that has been fit to coordinate for a while
  * @param sendsBulkData whether it coordinates a bulk load or a catch-up, which can fill any link
+ * @param heardNodeIds the members from which it received any message in the last interval
  */
 public record NodeHealth(
     Placement placement,
@@ -17,7 +20,8 @@ public record NodeHealth(
     long avoidingSessionCount,
     boolean isSlow,
     boolean canTakeOver,
-    boolean sendsBulkData) {
+    boolean sendsBulkData,
+    List<Integer> heardNodeIds) {
   /** The round trip to a node, or to a majority, that is not heard. */
   public static final long UNREACHABLE_MILLIS = Integer.MAX_VALUE;
 
@@ -30,6 +34,7 @@ public record NodeHealth(
         avoidingSessionCount,
         true,
         false,
-        sendsBulkData);
+        sendsBulkData,
+        heardNodeIds);
   }
 }

@@ -90,7 +90,7 @@ public interface Replica {
   /** Sets what this node reports to its peers, instead of {@link Placement#NONE}. */
   void setPlacement(Placement placement);
 
-  /** Returns what a member last reported, or null if this process has not heard it. */
+  /** Returns what a member last reported, to this process or to a coordinator, or null. */
   @Nullable Placement findPlacement(int nodeId);
 
   /**

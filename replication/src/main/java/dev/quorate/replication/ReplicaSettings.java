@@ -15,6 +15,7 @@ package dev.quorate.replication;
  *     unapplied events exceed it delays new work
  * @param catchUp the log on disk, and snapshots
  * @param maxApplyLagEvents how far a majority's applied LSN may trail the commit LSN
+ * @param replacementTimeoutMillis for how long a voter is dead before a spare replaces it
  */
 public record ReplicaSettings(
     long electionTimeoutMillis,
@@ -24,10 +25,19 @@ public record ReplicaSettings(
     long retainedCacheBytes,
     long maxCacheBytes,
     CatchUpSettings catchUp,
-    long maxApplyLagEvents) {
+    long maxApplyLagEvents,
+    long replacementTimeoutMillis) {
   public static final ReplicaSettings DEFAULTS =
       new ReplicaSettings(
-          500, 2_200, 1 << 20, 16L << 20, 4L << 20, 96L << 20, CatchUpSettings.DEFAULTS, 100_000);
+          500,
+          2_200,
+          1 << 20,
+          16L << 20,
+          4L << 20,
+          96L << 20,
+          CatchUpSettings.DEFAULTS,
+          100_000,
+          600_000);
 
   public ReplicaSettings withElectionTimeout(long millis) {
     return new ReplicaSettings(
@@ -38,7 +48,8 @@ public record ReplicaSettings(
         retainedCacheBytes,
         maxCacheBytes,
         catchUp,
-        maxApplyLagEvents);
+        maxApplyLagEvents,
+        replacementTimeoutMillis);
   }
 
   public ReplicaSettings withCatchUp(CatchUpSettings settings) {
@@ -50,7 +61,21 @@ public record ReplicaSettings(
         retainedCacheBytes,
         maxCacheBytes,
         settings,
-        maxApplyLagEvents);
+        maxApplyLagEvents,
+        replacementTimeoutMillis);
+  }
+
+  public ReplicaSettings withReplacementTimeout(long millis) {
+    return new ReplicaSettings(
+        electionTimeoutMillis,
+        stallTimeoutMillis,
+        maxBatchBytes,
+        maxInFlightBytes,
+        retainedCacheBytes,
+        maxCacheBytes,
+        catchUp,
+        maxApplyLagEvents,
+        millis);
   }
 
   /** Lowers {@code maxCacheBytes} to {@code limitBytes}, but not below two windows in flight. */
@@ -63,7 +88,8 @@ public record ReplicaSettings(
         retainedCacheBytes,
         Math.min(maxCacheBytes, Math.max(limitBytes, 2 * maxInFlightBytes)),
         catchUp,
-        maxApplyLagEvents);
+        maxApplyLagEvents,
+        replacementTimeoutMillis);
   }
 
   /** Returns how long a coordinator's own disk or row store may hold up sessions. */
@@ -79,6 +105,11 @@ public record ReplicaSettings(
   /** Returns the time without replies from a majority after which a node counts as isolated. */
   public long getIsolationTimeoutMillis() {
     return 4 * getHeartbeatIntervalMillis();
+  }
+
+  /** Returns the time between two health reports. */
+  public long getSampleIntervalMillis() {
+    return electionTimeoutMillis / 2;
   }
 
   public long getHeartbeatIntervalMillis() {

@@ -115,17 +115,29 @@ final class WireReader {
 
   NodeHealth getHealth() {
     return new NodeHealth(
-        new Placement(getString(), getString(), source.getInt()),
+        getPlacement(),
         getNonNegativeLong(),
         getNonNegativeLong(),
         getNonNegativeLong(),
         getBoolean(),
         getBoolean(),
-        getBoolean());
+        getBoolean(),
+        getList(WireReader::getNodeId));
   }
 
   private Member getMember() {
-    return new Member(getNodeId(), getString(), getBoolean());
+    int nodeId = getNodeId();
+    String address = getString();
+    int encodedRole = source.get();
+    Member.Role[] roles = Member.Role.values();
+    Member.Role role =
+        roles[(int) checkRange("role", encodedRole & ~Member.PLACEMENT_FLAG, roles.length - 1)];
+    boolean hasPlacement = (encodedRole & Member.PLACEMENT_FLAG) != 0;
+    return new Member(nodeId, address, role, hasPlacement ? getPlacement() : Placement.NONE);
+  }
+
+  private Placement getPlacement() {
+    return new Placement(getString(), getString(), source.getInt());
   }
 
   private String getString() {

@@ -150,20 +150,28 @@ final class WireWriter {
   }
 
   WireWriter putHealth(NodeHealth health) {
-    return putString(health.placement().region())
-        .putString(health.placement().zone())
-        .putInt(health.placement().coordinatorPriority())
+    return putPlacement(health.placement())
         .putLong(health.majorityRoundTripMillis())
         .putLong(health.stallPercent())
         .putLong(health.avoidingSessionCount())
         .putBoolean(health.isSlow())
         .putBoolean(health.canTakeOver())
-        .putBoolean(health.sendsBulkData());
+        .putBoolean(health.sendsBulkData())
+        .putList(health.heardNodeIds(), WireWriter::putInt);
   }
 
   private WireWriter putMember(Member member) {
 
-    return putInt(member.nodeId()).putString(member.address()).putBoolean(member.voter());
+    putInt(member.nodeId()).putString(member.address());
+    return member.placement().equals(Placement.NONE)
+        ? putByte(member.role().ordinal())
+        : putByte(member.role().ordinal() | Member.PLACEMENT_FLAG).putPlacement(member.placement());
+  }
+
+  private WireWriter putPlacement(Placement placement) {
+    return putString(placement.region())
+        .putString(placement.zone())
+        .putInt(placement.coordinatorPriority());
   }
 
   private WireWriter putString(String value) {

@@ -25,6 +25,10 @@ class CodecTest {
       IncarnationVector.EMPTY.withIncarnation(1, 11).withIncarnation(4, 44);
   private static final Configuration CONFIGURATION =
       new Configuration(99, List.of(new Member(1, "hôte:1", true), new Member(2, "", false)));
+  private static final Configuration VERSION_4_CONFIGURATION =
+      CONFIGURATION
+          .withMember(new Member(3, "", Member.Role.SPARE, Placement.NONE))
+          .withMember(new Member(4, "", Member.Role.OUTGOING_VOTER, new Placement("east", "a", 7)));
   private static final Metadata METADATA = new Metadata(99, 3, 2, VECTOR, true);
   private static final Ballot BALLOT = new Ballot(POSITION, true, false, true);
   private static final TransactionEntry ENTRY =
@@ -52,7 +56,8 @@ class CodecTest {
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
           new MessageBody.HealthReport(
-              new NodeHealth(new Placement("east", "a", 7), 30, 5, 8_500, true, false, true)),
+              new NodeHealth(
+                  new Placement("east", "a", 7), 30, 5, 8_500, true, false, true, List.of(1, 4))),
           new MessageBody.SwitchoverNotice(SwitchoverReason.SLOW_COORDINATOR),
           new MessageBody.AbortRequest(7, true),
           new MessageBody.CommandLineReport(List.of(1, 2, 4)),
@@ -78,6 +83,8 @@ class CodecTest {
         new Sample(METADATA, METADATA.encode(), Metadata::decode),
         new Sample(mark, mark.encode(), HighWaterMark::decode),
         new Sample(unprovenMark, unprovenMark.encode(), HighWaterMark::decode),
+        new Sample(
+            VERSION_4_CONFIGURATION, VERSION_4_CONFIGURATION.encode(), Configuration::decode),
         new Sample(CONFIGURATION, CONFIGURATION.encode(), Configuration::decode),
         new Sample(decision, decision.encode(), TakeoverDecision::decode));
   }

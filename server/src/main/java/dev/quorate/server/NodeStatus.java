@@ -100,7 +100,8 @@ public record NodeStatus(
    * @param lagEvents on the coordinator, how far the member's durable log is behind the commit LSN
    * @param roundTripMillis the recent median from this node, once the member has answered a ping
    * @param supportedClusterVersion known once the member has connected to this node
-   * @param placement likewise, from cluster version 4
+   * @param placement what it last reported, from cluster version 4
+   * @param spare whether it is a learner that may replace a dead voter
    */
   public record Member(
       int nodeId,
@@ -111,7 +112,13 @@ public record NodeStatus(
       @Nullable Long lagEvents,
       @Nullable Long roundTripMillis,
       @Nullable Integer supportedClusterVersion,
-      @Nullable Placement placement) {
+      @Nullable Placement placement,
+      boolean spare) {
+    /** Returns "voter", "spare" or "learner". */
+    public String describeRole() {
+      return voter ? "voter" : spare ? "spare" : "learner";
+    }
+
     public boolean supportsClusterVersion(int number) {
       return supportedClusterVersion != null && supportedClusterVersion >= number;
     }

@@ -1,33 +1,16 @@
 package dev.quorate.server;
 
+import dev.quorate.replication.FailureDomains;
 import dev.quorate.replication.Placement;
 import dev.quorate.server.NodeStatus.Member;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a change of the voters after which one zone's or region's loss takes the majority. */
+/** Applies {@link FailureDomains} to the membership changes of an operator. */
 public final class PlacementRules {
   /** Ends the message of each violation. */
   public static final String FORCE_HINT = "use --force to accept that";
-
-  /** The zone or region with the most voters. */
-  private record LargestDomain(String name, int voterCount, int totalVoterCount) {
-    boolean isNeededForMajority() {
-      return voterCount > 0 && 2 * voterCount >= totalVoterCount;
-    }
-
-    boolean hasLargerShareThan(LargestDomain other) {
-      return voterCount * other.totalVoterCount > other.voterCount * totalVoterCount;
-    }
-
-    String describeViolation(String kind) {
-      return "%s %s would have %d of the %d voters, so its loss would leave no majority; %s"
-          .formatted(kind, name, voterCount, totalVoterCount, FORCE_HINT);
-    }
-  }
 
   private PlacementRules() {}
 
@@ -46,9 +29,7 @@ public final class PlacementRules {
   }
 
   /**
-   * Returns why a promotion, a removal or both together are refused, or null. A cluster that
-   * already depends on a zone may change as long as that zone's share does not grow, and one that
-   * depends on a region may go on doing so.
+   * Returns why a promotion, a removal or both together are refused, or null.
    *
    * @param promotedId 0 for none
    * @param removedId 0 for none
@@ -68,30 +49,13 @@ public final class PlacementRules {
             .filter(member -> member.voter() || member.nodeId() == promotedId)
             .filter(member -> member.nodeId() != removedId)
             .toList();
-    Function<Placement, String> toZone =
-        placement -> placement.zone().isEmpty() ? "" : placement.formatLocation();
-    LargestDomain zone = findLargestDomain(after, toZone);
-    if (zone.isNeededForMajority() && zone.hasLargerShareThan(findLargestDomain(before, toZone))) {
-      return zone.describeViolation("zone");
-    }
-    LargestDomain region = findLargestDomain(after, Placement::region);
-    return region.isNeededForMajority()
-            && !findLargestDomain(before, Placement::region).isNeededForMajority()
-        ? region.describeViolation("region")
-        : null;
+    String violation = FailureDomains.findViolation(listPlacements(before), listPlacements(after));
+    return violation == null ? null : violation + "; " + FORCE_HINT;
   }
 
-  private static LargestDomain findLargestDomain(
-      List<Member> voters, Function<Placement, String> toDomain) {
-    Map<String, Integer> voterCounts = new TreeMap<>();
-    for (Member voter : voters) {
-      if (voter.placement() != null) {
-        voterCounts.merge(toDomain.apply(voter.placement()), 1, Integer::sum);
-      }
-    }
-    voterCounts.put("", 0); // Voters that declare none share no domain.
-    Map.Entry<String, Integer> largest =
-        voterCounts.entrySet().stream().max(Map.Entry.comparingByValue()).orElseThrow();
-    return new LargestDomain(largest.getKey(), largest.getValue(), voters.size());
+  private static List<Placement> listPlacements(List<Member> voters) {
+    return voters.stream()
+        .map(voter -> Objects.requireNonNullElse(voter.placement(), Placement.NONE))
+        .toList();
   }
 }

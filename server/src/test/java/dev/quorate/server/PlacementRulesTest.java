@@ -54,7 +54,8 @@ class PlacementRulesTest {
               null,
               null,
               null,
-              placement));
+              placement,
+              false));
     }
 
     String violation = PlacementRules.findViolation(members, promotedId, removedId);

@@ -16,7 +16,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Changes the cluster's membership, one node at a time. */
-@Command(name = "member", description = "Lists, adds, promotes, removes or replaces members.")
+@Command(
+    name = "member",
+    description = "Lists, adds, promotes, removes or replaces members, and marks spares.")
 public final class MemberCommand {
   private static final String REFUSED = "55000";
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
@@ -54,11 +56,13 @@ public final class MemberCommand {
     try (AdminConnection connection = cluster.connect()) {
       NodeStatus status = connection.fetchStatus();
       for (NodeStatus.Member member : status.members()) {
-        String role = member.voter() ? "voter" : "learner";
+
         System.out.printf(
             "%-4d %-11s %s%n",
             member.nodeId(),
-            Objects.equals(status.coordinatorId(), member.nodeId()) ? "coordinator" : role,
+            Objects.equals(status.coordinatorId(), member.nodeId())
+                ? "coordinator"
+                : member.describeRole(),
             member.peerAddress());
       }
     }
@@ -73,6 +77,18 @@ public final class MemberCommand {
     try (AdminConnection connection = cluster.connect()) {
       connection.callFunction("quorate_add_learner", nodeId, address);
       System.out.println("Node " + nodeId + " is a learner.");
+    }
+  }
+
+  @Command(name = "spare", description = "Lets a learner replace a voter that stays dead.")
+  void setSpare(
+      @Parameters(paramLabel = "N", description = "The learner's ID.") int nodeId,
+      @Option(names = "--clear", description = "Make it an ordinary learner again.") boolean clears,
+      @Mixin ClusterOptions cluster)
+      throws SQLException, IOException {
+    try (AdminConnection connection = cluster.connect()) {
+      connection.callFunction("quorate_set_spare", nodeId, !clears);
+      System.out.println("Node " + nodeId + (clears ? " is a learner." : " is a spare."));
     }
   }
 
@@ -148,7 +164,7 @@ public final class MemberCommand {
     if (isAdded && status.members().stream().noneMatch(member -> member.nodeId() == oldNodeId)) {
       System.out.printf(
           "Node %d is not a member, and node %d is already a %s.%n",
-          oldNodeId, newNodeId, findMember(status, newNodeId).voter() ? "voter" : "learner");
+          oldNodeId, newNodeId, findMember(status, newNodeId).describeRole());
       return;
     }
     boolean voter = findMember(status, oldNodeId).voter();

@@ -1,5 +1,6 @@
 package dev.quorate.replication.health;
 
+import dev.quorate.replication.Member;
 import dev.quorate.replication.NodeHealth;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.SwitchoverReason;
@@ -68,6 +69,11 @@ public final class SwitchoverPolicy {
                 1,
                 10 * timeoutMillis,
                 (own, _) -> own.health().isSlow()),
+            new Rule(
+                SwitchoverReason.OUTGOING_VOTER,
+                1,
+                10 * timeoutMillis,
+                (own, _) -> own.configuration().hasRole(own.nodeId(), Member.Role.OUTGOING_VOTER)),
             // The delay lets an operator stop or remove the node that has just handed over.
             new Rule(
                 SwitchoverReason.COORDINATOR_PRIORITY,

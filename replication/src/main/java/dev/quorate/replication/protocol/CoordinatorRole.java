@@ -35,6 +35,7 @@ final class CoordinatorRole implements ReplicaRole {
 
   final FollowerGroup followers;
   final ReplicaMargin margin;
+  final MembershipRepair repair;
 
   private final ReplicaContext node;
   private final long term;
@@ -79,6 +80,7 @@ final class CoordinatorRole implements ReplicaRole {
     readConfirmer = new ReadConfirmer(node, followers, openingLsn);
     watchdog = new Watchdog(node, followers, openingLsn);
     margin = new ReplicaMargin(node, followers, openingLsn);
+    repair = new MembershipRepair(node, this);
   }
 
   @Override
@@ -281,14 +283,17 @@ final class CoordinatorRole implements ReplicaRole {
   /** Requires a ready coordinator, whose own term's commit has settled all inherited changes. */
   long changeMembership(MembershipChange change) throws RequestRefusedException {
     Configuration changed = planConfiguration(change);
-    if (change instanceof MembershipChange.Promote(int learnerId)) {
-      GrowthRules.checkPromotion(node, followers, learnerId);
+    GrowthRules.checkChange(node, followers, changed);
+    if (changed.needsClusterVersion4()
+        && !node.getConfiguration().needsClusterVersion4()
+        && node.effects.getClusterVersion() < 4) {
+      throw new RequestRefusedException("spares need cluster version 4; upgrade every member");
     }
     return appendConfiguration(changed);
   }
 
   Configuration planConfiguration(MembershipChange change) throws RequestRefusedException {
-    if (node.log.getIndex().getConfigurationLsn() > node.log.getCommitLsn()) {
+    if (hasUncommittedChange()) {
       throw new RequestRefusedException("the previous membership change is not yet committed");
     }
     if (handover != null) {
@@ -298,7 +303,14 @@ final class CoordinatorRole implements ReplicaRole {
         node.getConfiguration(), change, node.nodeId, this::isCurrent);
   }
 
-  private boolean isCurrent(int memberId) {
+  /** A change of placements alone leaves the quorums as they are, so another one may follow it. */
+  private boolean hasUncommittedChange() {
+    Configuration committed = node.log.getIndex().findConfiguration(node.log.getCommitLsn());
+    return committed == null
+        || !committed.withoutPlacements().equals(node.getConfiguration().withoutPlacements());
+  }
+
+  boolean isCurrent(int memberId) {
     FollowerStream stream = followers.find(memberId);
     return memberId == node.nodeId || (stream != null && margin.isCurrent(stream));
   }

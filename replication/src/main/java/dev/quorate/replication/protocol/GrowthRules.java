@@ -1,6 +1,7 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.ObsoleteCommandLineException;
 import dev.quorate.replication.RequestRefusedException;
@@ -41,10 +42,32 @@ public final class GrowthRules {
     return configuration.getVoterCount() < MIN_COPY_COUNT;
   }
 
-  static void checkPromotion(ReplicaContext node, FollowerGroup followers, int learnerId)
+  static void checkChange(ReplicaContext node, FollowerGroup followers, Configuration changed)
       throws RequestRefusedException {
-    if (!needsCommandLines(node.getConfiguration())) {
-      checkSyncedCopies(node, followers, learnerId);
+    Configuration current = node.getConfiguration();
+    for (int voterId : changed.listVoterIds()) {
+      if (!current.isVoter(voterId)) {
+        checkPromotion(node, followers, voterId);
+      }
+    }
+    boolean changesVoters = !changed.listVoterIds().equals(current.listVoterIds());
+    for (Member spare : changed.listMembers(Member.Role.SPARE)) {
+      // Three voters replace a dead one without its copy, so each one's is checked in advance.
+      if (changed.getVoterCount() == MIN_COPY_COUNT
+          && (changesVoters || !current.hasRole(spare.nodeId(), Member.Role.SPARE))) {
+        checkSyncedCopies(node, followers, changed, spare.nodeId());
+      }
+    }
+  }
+
+  private static void checkPromotion(ReplicaContext node, FollowerGroup followers, int learnerId)
+      throws RequestRefusedException {
+    Configuration current = node.getConfiguration();
+    if (!needsCommandLines(current)) {
+      if (current.getVoterCount() > MIN_COPY_COUNT
+          || !current.hasRole(learnerId, Member.Role.SPARE)) {
+        checkSyncedCopies(node, followers, current, learnerId);
+      }
       return;
     }
     checkCommandLine(node.nodeId, node.getCommandLineIds(), learnerId);
@@ -59,19 +82,22 @@ public final class GrowthRules {
     }
   }
 
-  private static void checkSyncedCopies(ReplicaContext node, FollowerGroup followers, int learnerId)
+  /** Checks that three voters of {@code electorate} have synced the last configuration. */
+  private static void checkSyncedCopies(
+      ReplicaContext node, FollowerGroup followers, Configuration electorate, int learnerId)
       throws RequestRefusedException {
     long configurationLsn = node.log.getIndex().getConfigurationLsn();
     List<Integer> unsyncedIds = new ArrayList<>();
     if (node.log.getDurableLsn() < configurationLsn) {
       unsyncedIds.add(node.nodeId);
     }
-    for (FollowerStream stream : followers.getVoterStreams()) {
-      if (!stream.isProven() || stream.getDurableLsn() < configurationLsn) {
+    for (FollowerStream stream : followers.getStreams()) {
+      if (electorate.isVoter(stream.followerId)
+          && (!stream.isProven() || stream.getDurableLsn() < configurationLsn)) {
         unsyncedIds.add(stream.followerId);
       }
     }
-    if (node.getConfiguration().getVoterCount() - unsyncedIds.size() < MIN_COPY_COUNT) {
+    if (electorate.getVoterCount() - unsyncedIds.size() < MIN_COPY_COUNT) {
       throw new RequestRefusedException(
           ("%d voters must have synced the configuration with learner %d, and voters %s have not."
                   + " Start them, with an empty data directory if theirs is lost")

@@ -1,14 +1,17 @@
 package dev.quorate.replication.protocol;
 
 import dev.quorate.replication.Configuration;
+import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.HealthReport;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.NodeHealth;
 import dev.quorate.replication.Placement;
+import dev.quorate.replication.health.DeadVoterDetector;
 import dev.quorate.replication.health.HealthSample;
 import dev.quorate.replication.health.SlowNodeDetector;
 import dev.quorate.replication.health.SwitchoverPolicy;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures this node, exchanges {@link NodeHealth} with the other members, and carries out the
- * decisions of {@link SlowNodeDetector} and {@link SwitchoverPolicy}.
+ * decisions of {@link SlowNodeDetector}, {@link DeadVoterDetector} and {@link SwitchoverPolicy}.
  */
 final class HealthMonitor {
   private static final int MAX_REPORT_AGE_SAMPLES = 4;
@@ -38,6 +41,11 @@ final class HealthMonitor {
   private final SwitchoverPolicy switchoverPolicy;
   private final Map<Integer, Report> reportsByPeer = new TreeMap<>();
 
+  private final DeadVoterDetector deadVoters;
+
+  /** The senders of any message in this interval. A node with an empty disk sends no report. */
+  private final BitSet heardNodeIds = new BitSet();
+
   private Placement placement = Placement.NONE;
   private long sampleIndex;
   private long sampleStartMillis;
@@ -51,6 +59,11 @@ final class HealthMonitor {
     this.node = node;
     detector = new SlowNodeDetector(node.settings);
     switchoverPolicy = new SwitchoverPolicy(node.settings);
+    deadVoters = new DeadVoterDetector(node.settings);
+  }
+
+  void onMessage(int senderId) {
+    heardNodeIds.set(senderId);
   }
 
   void onReport(int peerId, HealthReport report) {
@@ -78,7 +91,11 @@ final class HealthMonitor {
       return placement;
     }
     Report report = reportsByPeer.get(nodeId);
-    return report == null ? null : report.health().placement();
+    if (report != null) {
+      return report.health().placement();
+    }
+    Member member = node.getConfiguration().findMember(nodeId);
+    return member == null || member.placement().equals(Placement.NONE) ? null : member.placement();
   }
 
   int getCoordinatorPriority(int nodeId) {
@@ -94,7 +111,7 @@ final class HealthMonitor {
     if (elapsedMillis > node.settings.getHeartbeatIntervalMillis()) {
       stallMillis += elapsedMillis;
     }
-    if (node.nowMillis - sampleStartMillis < node.settings.electionTimeoutMillis() / 2) {
+    if (node.nowMillis - sampleStartMillis < node.settings.getSampleIntervalMillis()) {
       return;
     }
     HealthSample sample = takeSample();
@@ -125,6 +142,10 @@ final class HealthMonitor {
     if (decision != null) {
       node.sendToVoters(sample.configuration(), new SwitchoverNotice(decision.reason()));
       node.effects.requestSwitchover(decision.successorId(), decision.reason());
+    }
+    deadVoters.addSample(sample);
+    if (node.getRole() instanceof CoordinatorRole coordinator && coordinator.isReady()) {
+      coordinator.repair.advance(deadVoters.listDeadVoterIds());
     }
   }
 
@@ -173,7 +194,9 @@ final class HealthMonitor {
             detector.isSlow(),
             readySampleCount >= MIN_READY_SAMPLES
                 && majorityMillis <= node.settings.electionTimeoutMillis() / 2,
-            sampleIndex < bulkEndSampleIndex);
+            sampleIndex < bulkEndSampleIndex,
+            configuration.listNodeIds().stream().filter(heardNodeIds::get).toList());
+    heardNodeIds.clear();
     return new HealthSample(
         node.nodeId, configuration, health, addedMillisByVoter, cpuPercent, healthByPeer);
   }

@@ -3,7 +3,9 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.Placement;
 import dev.quorate.replication.RequestRefusedException;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /** Validates a change of one member, so that the old and the new majorities always overlap. */
@@ -40,8 +42,7 @@ final class MembershipRules {
         if (!isCurrent.test(nodeId)) {
           throw new RequestRefusedException("learner " + nodeId + " has not caught up");
         }
-        yield checkMajority(
-            current.withMember(new Member(nodeId, learner.address(), true)), isCurrent);
+        yield checkMajority(current.withMember(learner.withRole(Member.Role.VOTER)), isCurrent);
       }
       case MembershipChange.Remove(int nodeId) -> {
         if (getMember(current, nodeId).nodeId() == coordinatorId) {
@@ -50,6 +51,32 @@ final class MembershipRules {
         }
         yield checkMajority(current.withoutMember(nodeId), isCurrent);
       }
+      case MembershipChange.SetSpare(int nodeId, boolean isSpare) -> {
+        Member learner = getMember(current, nodeId);
+        if (learner.voter()) {
+          throw new RequestRefusedException(
+              "node " + nodeId + " is a voter; only a learner can be a spare");
+        }
+        yield current.withMember(
+            learner.withRole(isSpare ? Member.Role.SPARE : Member.Role.LEARNER));
+      }
+      case MembershipChange.Replace(int voterId, int spareId) -> {
+        if (!current.hasRole(voterId, Member.Role.VOTER)
+            || !current.hasRole(spareId, Member.Role.SPARE)) {
+          throw new RequestRefusedException(
+              "node " + voterId + " must be a voter, and node " + spareId + " a spare");
+        }
+        yield applyChange(current, new MembershipChange.Promote(spareId), coordinatorId, isCurrent)
+            .withMember(getMember(current, voterId).withRole(Member.Role.OUTGOING_VOTER));
+      }
+      case MembershipChange.SetPlacements(Map<Integer, Placement> placementsByNode) ->
+          new Configuration(
+              current.clusterId(),
+              current.members().stream()
+                  .map(member ->
+                      member.withPlacement(
+                          placementsByNode.getOrDefault(member.nodeId(), member.placement())))
+                  .toList());
     };
   }
 

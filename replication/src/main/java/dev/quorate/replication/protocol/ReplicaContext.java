@@ -181,7 +181,10 @@ final class ReplicaContext {
     if (nowMillis < readinessLimitEndMillis) {
       return readinessLimit;
     }
-    return state.isProven() && !applyFeed.isLagging(nowMillis) && !health.detector.isSlow()
+    return state.isProven()
+            && !applyFeed.isLagging(nowMillis)
+            && !health.detector.isSlow()
+            && !getConfiguration().hasRole(nodeId, Member.Role.OUTGOING_VOTER)
         ? Readiness.READY
         : Readiness.DEGRADED;
   }

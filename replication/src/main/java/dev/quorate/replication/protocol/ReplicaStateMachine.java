@@ -143,6 +143,7 @@ public final class ReplicaStateMachine implements Replica {
     if (senderId == node.nodeId || senderId == Member.NO_NODE) {
       return;
     }
+    node.health.onMessage(senderId);
     switch (message.body()) {
       case Ping(long sentMillis) -> node.send(senderId, new PingReply(sentMillis));
       case PingReply reply -> node.roundTrips.onReply(senderId, reply);

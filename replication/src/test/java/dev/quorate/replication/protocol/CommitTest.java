@@ -43,7 +43,8 @@ class CommitTest {
             4_000,
             20_000,
             CatchUpSettings.ofFixedRetention(50_000, 200_000),
-            100);
+            100,
+            ReplicaSettings.DEFAULTS.replacementTimeoutMillis());
     Scenario scenario = Scenario.start(oneEventPerMessage);
     scenario.blockEventsTo(3, 4, 5);
     Transaction transaction = scenario.begin(1).commit();

@@ -36,7 +36,8 @@ final class Scenario {
           1_000,
           20_000,
           CatchUpSettings.ofFixedRetention(50_000, 200_000),
-          100);
+          100,
+          ReplicaSettings.DEFAULTS.replacementTimeoutMillis());
 
   static final int[] ALL_NODES = {1, 2, 3, 4, 5};
 

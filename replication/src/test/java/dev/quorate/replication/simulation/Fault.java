@@ -25,7 +25,16 @@ enum Fault {
   CONNECTION_RESET,
   WIPED_DISK,
   OLD_DISK,
-  DAMAGED_LOG;
+  DAMAGED_LOG,
+  /** Each round trip of the node takes 100 to 400 ms longer. */
+  SLOW_LINKS,
+  /** The process runs for a tenth to a half of the time. */
+  THROTTLING;
+
+  /** The other modes omit these, so that their recorded seeds keep their faults. */
+  boolean needsZonesMode() {
+    return this == SLOW_LINKS || this == THROTTLING;
+  }
 
   /** Returns true if the node may lose what it has promised. */
   boolean losesState() {

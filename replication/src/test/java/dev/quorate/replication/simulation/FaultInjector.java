@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Starts and ends random faults. A node counts as faulty until it has also caught up. At most a
@@ -19,6 +21,8 @@ import java.util.TreeMap;
  */
 final class FaultInjector {
   private static final double[] CLOCK_RATES = {0, 0.1, 10};
+  private static final List<Fault> ZONE_FAULTS =
+      List.of(Fault.POWER_LOSS, Fault.KILL, Fault.ISOLATION);
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
@@ -43,9 +47,12 @@ final class FaultInjector {
     this.random = cluster.random;
     this.profile = profile;
     double share = random.nextDouble(0.2, 1);
-    List<Fault> subset =
-        Arrays.stream(Fault.values()).filter(_ -> random.nextDouble() < share).toList();
-    faults = subset.isEmpty() ? List.of(Fault.values()) : subset;
+    List<Fault> available =
+        Arrays.stream(Fault.values())
+            .filter(fault -> profile.hasZones() || !fault.needsZonesMode())
+            .toList();
+    List<Fault> subset = available.stream().filter(_ -> random.nextDouble() < share).toList();
+    faults = subset.isEmpty() ? available : subset;
     double milestoneFaultRate = random.nextBoolean() ? 0 : random.nextDouble(0.3);
     cluster.setMilestoneListener(node -> {
       if (random.nextDouble() < milestoneFaultRate) {
@@ -63,6 +70,8 @@ final class FaultInjector {
     diskImages.computeIfAbsent(imaged.getId(), _ -> new ArrayList<>()).add(imaged.disk.copy());
     if (!profile.checksOutage() && random.nextInt(6) == 0) {
       injectClusterFault();
+    } else if (profile.hasZones() && random.nextInt(5) == 0) {
+      injectZoneFault();
     } else {
       SimulatedNode leading = findLeadingNode();
       injectRandomFault(leading != null && random.nextBoolean() ? leading : pickNode());
@@ -107,6 +116,12 @@ final class FaultInjector {
   }
 
   private void updateHealth() {
+    if (profile.hasZones()) {
+      // A voter that a spare has replaced never catches up, and is no longer one of the five.
+      catchUpLsns
+          .keySet()
+          .removeIf(id -> cluster.checker.getCommittedConfiguration().findMember(id) == null);
+    }
     amnesicIds.removeIf(
         id -> cluster.getNode(id).isProven() && cluster.getNode(id).disk.damagedLsns.isEmpty());
     catchUpLsns
@@ -147,6 +162,20 @@ final class FaultInjector {
     return leading;
   }
 
+  private void injectZoneFault() {
+    updateHealth();
+    SimulatedNode leading = findLeadingNode();
+    String zone = (leading != null && random.nextBoolean() ? leading : pickNode()).placement.zone();
+    Fault fault = ZONE_FAULTS.get(random.nextInt(ZONE_FAULTS.size()));
+    long durationMillis = random.nextInt(1, profile.maxFaultMillis());
+    cluster.count("zone faults");
+    for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
+      if (node.placement.zone().equals(zone)) {
+        inject(node, fault, () -> durationMillis);
+      }
+    }
+  }
+
   private void injectClusterFault() {
     switch (random.nextInt(4)) {
       case 0 -> List.copyOf(cluster.getNodes()).forEach(node -> inject(node, Fault.POWER_LOSS));
@@ -155,12 +184,17 @@ final class FaultInjector {
         long sides = random.nextLong();
         cluster.trace(0, "the network splits by the bits of " + Long.toBinaryString(sides & 0xffe));
         Cut cut = cluster.network.addCut((from, to, _) -> (sides >> from & 1) != (sides >> to & 1));
-        scheduleRepair(() -> cluster.network.removeCut(cut));
+        scheduleRepair(
+            drawDuration(profile.maxFaultMillis()), () -> cluster.network.removeCut(cut));
       }
     }
   }
 
   private void inject(SimulatedNode node, Fault fault) {
+    inject(node, fault, () -> drawDuration(profile.maxFaultMillis()));
+  }
+
+  private void inject(SimulatedNode node, Fault fault, LongSupplier durationMillis) {
     int id = node.getId();
     if ((profile.checksOutage() && !admits(catchUpLsns.keySet(), id))
         || (fault.losesState() && !admits(amnesicIds, id))) {
@@ -174,13 +208,15 @@ final class FaultInjector {
     catchUpLsns.put(id, Long.MAX_VALUE);
     activeFaultCounts.merge(id, 1, Integer::sum);
     Runnable repair = begin(node, fault);
-    scheduleRepair(() -> {
-      cluster.trace(id, "end of " + fault);
-      repair.run();
-      repairMillisByNode.put(id, cluster.getNowMillis());
-      activeFaultCounts.merge(id, -1, Integer::sum);
-      catchUpLsns.put(id, cluster.checker.getCommitLsn() + 1);
-    });
+    scheduleRepair(
+        durationMillis.getAsLong(),
+        () -> {
+          cluster.trace(id, "end of " + fault);
+          repair.run();
+          repairMillisByNode.put(id, cluster.getNowMillis());
+          activeFaultCounts.merge(id, -1, Integer::sum);
+          catchUpLsns.put(id, cluster.checker.getCommitLsn() + 1);
+        });
   }
 
   private boolean admits(Set<Integer> affectedIds, int nodeId) {
@@ -215,6 +251,16 @@ final class FaultInjector {
       case PAUSE -> {
         node.setPaused(true);
         yield () -> node.setPaused(false);
+      }
+      case SLOW_LINKS -> {
+        node.addedRoundTripMillis = random.nextInt(100, 401);
+        yield () -> node.addedRoundTripMillis = 0;
+      }
+      case THROTTLING -> {
+        boolean[] isEnded = {false};
+        int pauseMillis = random.nextInt(60, 370);
+        throttleProcess(node, pauseMillis / random.nextInt(1, 10), pauseMillis, () -> isEnded[0]);
+        yield () -> isEnded[0] = true;
       }
       case CLOCK_DRIFT -> {
         node.setClockRate(CLOCK_RATES[random.nextInt(CLOCK_RATES.length)]);
@@ -257,6 +303,16 @@ final class FaultInjector {
     };
   }
 
+  private void throttleProcess(
+      SimulatedNode node, int runMillis, int pauseMillis, BooleanSupplier isEnded) {
+    if (!isEnded.getAsBoolean()) {
+      node.setPaused(true);
+      cluster.scheduler.schedule(pauseMillis, () -> node.setPaused(false));
+      cluster.scheduler.schedule(
+          pauseMillis + runMillis, () -> throttleProcess(node, runMillis, pauseMillis, isEnded));
+    }
+  }
+
   private SimulatedDisk pickImage(SimulatedNode node) {
     List<SimulatedDisk> images = diskImages.getOrDefault(node.getId(), List.of(node.disk));
     return images.get(random.nextInt(images.size()));
@@ -291,9 +347,9 @@ final class FaultInjector {
     return () -> cluster.network.removeCut(cut);
   }
 
-  private void scheduleRepair(Runnable repair) {
+  private void scheduleRepair(long delayMillis, Runnable repair) {
     pendingRepairs.add(repair);
-    cluster.scheduler.schedule(drawDuration(profile.maxFaultMillis()), () -> runRepair(repair));
+    cluster.scheduler.schedule(delayMillis, () -> runRepair(repair));
   }
 
   private void runRepair(Runnable repair) {

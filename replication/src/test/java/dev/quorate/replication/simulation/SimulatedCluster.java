@@ -186,10 +186,7 @@ public final class SimulatedCluster {
   }
 
   private static String describeStatus(ReplicaStatus status) {
-    List<String> members =
-        status.configuration().members().stream()
-            .map(member -> member.nodeId() + (member.voter() ? "" : " (learner)"))
-            .toList();
+    List<String> members = status.configuration().members().stream().map(Member::describe).toList();
     return "node %d: %s of %d in term %d, log %d..%d, durable %d, commit %d, applied %d, %s; %s%s"
         .formatted(
             status.nodeId(),

@@ -23,6 +23,7 @@ public final class SimulatedNode {
   int maxDiskLatencyMillis = 2;
   int minDiskLatencyMillis;
   long wallClockOffsetMillis;
+  int addedRoundTripMillis;
   Placement placement = Placement.NONE;
 
   /** The --cluster of later starts, or null for the current members. */

@@ -22,6 +22,7 @@ public final class Simulation implements SeededRun {
   public static final long MAX_OUTAGE_MILLIS = 3_000;
 
   private static final long FAULT_PHASE_MILLIS = 12_000;
+  private static final long SPARE_START_MILLIS = 4_000;
   private static final long CONVERGENCE_TIMEOUT_MILLIS = 15_000;
 
   /** The parameters that a seed selects. */
@@ -32,6 +33,7 @@ public final class Simulation implements SeededRun {
       int maxFaultMillis,
       boolean keepsBootstrapFlag,
       boolean hasOperator,
+      boolean hasZones,
       int maxWorkloadIntervalMillis,
       Conditions network,
       Topology topology,
@@ -56,6 +58,7 @@ public final class Simulation implements SeededRun {
           checksOutage ? pick(random, 1_000, 3_000, 6_000) : pick(random, 300, 1_000, 3_000),
           !checksOutage || random.nextBoolean(),
           random.nextInt(3) == 0,
+          false,
           pick(random, 30, 60, 120),
           network,
           Topology.ONE_ZONE,
@@ -64,7 +67,7 @@ public final class Simulation implements SeededRun {
 
     /** Returns a copy for five nodes that keep the whole log, with every earlier configuration. */
     Profile withGrowth() {
-      return copyWith(5, topology, settings.withCatchUp(CatchUpSettings.DEFAULTS));
+      return copyWith(5, false, topology, settings.withCatchUp(CatchUpSettings.DEFAULTS));
     }
 
     /** A window must hold several round trips of the workload, as the default one does. */
@@ -72,11 +75,26 @@ public final class Simulation implements SeededRun {
       SplittableRandom random = new SplittableRandom(seed).split();
       return copyWith(
           nodeCount,
+          false,
           new Topology(pick(random, 2, 3, 5), pick(random, 30, 80, 150, 150)),
           drawSettings(random, 128));
     }
 
-    private Profile copyWith(int nodeCount, Topology topology, ReplicaSettings settings) {
+    /**
+     * Returns a copy for three or five voters in three zones, whose faults outlast the replacement
+     * timeout.
+     */
+    Profile withZones(long seed) {
+      SplittableRandom random = new SplittableRandom(seed).split();
+      return copyWith(
+          checksOutage ? 5 : pick(random, 3, 5),
+          true,
+          new Topology(3, pick(random, 0, 30, 80, 150)),
+          drawSettings(random, 128).withReplacementTimeout(pick(random, 500, 1_000, 2_500)));
+    }
+
+    private Profile copyWith(
+        int nodeCount, boolean hasZones, Topology topology, ReplicaSettings settings) {
       return new Profile(
           checksOutage,
           nodeCount,
@@ -84,6 +102,7 @@ public final class Simulation implements SeededRun {
           maxFaultMillis,
           keepsBootstrapFlag,
           hasOperator,
+          hasZones,
           maxWorkloadIntervalMillis,
           network,
           topology,
@@ -106,7 +125,8 @@ public final class Simulation implements SeededRun {
               pick(random, 50_000, 1_000_000),
               pick(random, 0, 2_000, 60_000),
               defaults.catchUp().snapshotBytesPerSecond()),
-          pick(random, 100, 1_000));
+          pick(random, 100, 1_000),
+          defaults.replacementTimeoutMillis());
     }
 
     private static int pick(SplittableRandom random, int... choices) {
@@ -155,6 +175,11 @@ public final class Simulation implements SeededRun {
         seed, new ModelApplication(), false, Profile.draw(seed).withSlowLinks(seed));
   }
 
+  /** Returns a run with declared zones and spares, slow nodes, and faults of whole zones. */
+  static Simulation withZones(long seed) {
+    return new Simulation(seed, new ModelApplication(), false, Profile.draw(seed).withZones(seed));
+  }
+
   @Override
   public Result run() {
     return runSeed(seed, cluster, this::runPhases);
@@ -187,7 +212,11 @@ public final class Simulation implements SeededRun {
 
   private long runPhases() {
     cluster.network.setConditions(profile.network());
-    cluster.network.setDelays(profile.topology()::getDelayMillis);
+    cluster.network.setDelays(this::getDelayMillis);
+    SpareOperator spares = new SpareOperator(cluster, profile.topology());
+    if (profile.hasZones()) {
+      cluster.getNodes().forEach(spares::placeNode);
+    }
     cluster.bootstrap();
     Workload workload = Workload.start(cluster, profile.maxWorkloadIntervalMillis());
     if (profile.checksOutage() || cluster.random.nextInt(4) > 0) {
@@ -198,6 +227,10 @@ public final class Simulation implements SeededRun {
       check(started, "the bootstrap did not finish");
     }
     Map<Integer, List<SimulatedDisk>> earlyImages = grows ? growCluster() : Map.of();
+    if (profile.hasZones()) {
+      spares.start();
+      cluster.runFor(SPARE_START_MILLIS);
+    }
     cluster.resetOutage();
     FaultInjector faults = new FaultInjector(cluster, profile);
     Operator operator = new Operator(cluster);
@@ -217,8 +250,20 @@ public final class Simulation implements SeededRun {
     operator.stop();
     faults.stop();
     cluster.network.setConditions(Conditions.RELIABLE);
+    spares.stop();
     checkConvergence(cluster, workload);
+    if (profile.hasZones() && !profile.hasOperator()) {
+      spares.checkVoters(profile.nodeCount());
+    }
     return outageMillis;
+  }
+
+  private int getDelayMillis(int senderId, int recipientId) {
+    int addedMillis =
+        Math.max(
+            cluster.getNode(senderId).addedRoundTripMillis,
+            cluster.getNode(recipientId).addedRoundTripMillis);
+    return profile.topology().getDelayMillis(senderId, recipientId) + addedMillis / 2;
   }
 
   /** On the worst networks a learner never becomes current, and its promotion is refused. */

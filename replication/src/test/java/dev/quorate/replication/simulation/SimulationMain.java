@@ -46,6 +46,7 @@ public final class SimulationMain {
           case "" -> new Simulation(seed, new ModelApplication());
           case "grow" -> new Simulation(seed, new ModelApplication(), true);
           case "slow-links" -> Simulation.withSlowLinks(seed);
+          case "zones" -> Simulation.withZones(seed);
           case "reconfigure" -> new ReconfigurationSimulation(seed, Evidence.MARK_OR_COMMAND_LINE);
           case "reconfigure-running" -> new ReconfigurationSimulation(seed, Evidence.MARK);
           case "reconfigure-rebooted" -> new ReconfigurationSimulation(seed, Evidence.GROWTH_RULES);

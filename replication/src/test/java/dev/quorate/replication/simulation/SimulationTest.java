@@ -14,6 +14,7 @@ class SimulationTest {
   private static final int SEED_COUNT = 1_000;
   private static final int GROWTH_SEED_COUNT = 200;
   private static final int SLOW_LINK_SEED_COUNT = 300;
+  private static final int ZONE_SEED_COUNT = 200;
   private static final int RECONFIGURATION_SEED_COUNT = 500;
 
   @Test
@@ -54,6 +55,17 @@ class SimulationTest {
             .map(seed -> Simulation.withSlowLinks(seed).run().counters().get("elections"))
             .sum();
     assertThat(electionCount).isGreaterThan(2 * SLOW_LINK_SEED_COUNT);
+  }
+
+  @Test
+  void zoneFaultsSlowNodesAndSparesKeepSafetyAndTheOutageBound() {
+    assertThat(
+            LongStream.range(0, ZONE_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> Simulation.withZones(seed).run())
+                .flatMap(result -> result.counters().keySet().stream())
+                .toList())
+        .contains("zone faults", "automatic switchovers", "runs with a replacement");
   }
 
   @ParameterizedTest

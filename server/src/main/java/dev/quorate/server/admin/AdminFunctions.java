@@ -105,6 +105,8 @@ final class AdminFunctions implements Extension {
                     : new AdminRequest.Remove(getNodeId(arguments))),
         Effect.ADMINISTERS_CLUSTER);
     define(
+        builder, "quorate_set_spare(int4, bool) bool", this::setSpare, Effect.ADMINISTERS_CLUSTER);
+    define(
         builder,
         "quorate_start_verification() int8",
         _ -> router.sendToCoordinator(new AdminRequest.StartVerification(), Long.class));
@@ -156,6 +158,15 @@ final class AdminFunctions implements Extension {
   /** Before cluster version 4 there is no placement, and so nothing to force. */
   private boolean isForced(Object[] arguments) {
     return (Boolean) arguments[1] && replica.getClusterVersion().isAtLeast(ClusterVersion.V4);
+  }
+
+  private Boolean setSpare(Object[] arguments) {
+    // A coordinator of an earlier release could not decode the request.
+    if (!replica.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
+      throw new AdminException("spares need cluster version 4; upgrade every member");
+    }
+    return changeMembership(
+        new AdminRequest.SetSpare(getNodeId(arguments), (Boolean) arguments[1]));
   }
 
   private long switchOver(int successorId) {

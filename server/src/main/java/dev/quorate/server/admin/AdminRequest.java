@@ -13,6 +13,7 @@ import dev.quorate.server.diagnostics.DiagnosticRequest;
   @JsonSubTypes.Type(AdminRequest.Remove.class),
   @JsonSubTypes.Type(AdminRequest.ForcePromote.class),
   @JsonSubTypes.Type(AdminRequest.ForceRemove.class),
+  @JsonSubTypes.Type(AdminRequest.SetSpare.class),
   @JsonSubTypes.Type(AdminRequest.StartVerification.class),
   @JsonSubTypes.Type(AdminRequest.GetChecksum.class),
   @JsonSubTypes.Type(AdminRequest.RebuildRows.class),
@@ -36,6 +37,9 @@ sealed interface AdminRequest {
 
   /** Removes without the placement rules, from cluster version 4. */
   record ForceRemove(int nodeId) implements AdminRequest {}
+
+  /** From cluster version 4. */
+  record SetSpare(int nodeId, boolean spare) implements AdminRequest {}
 
   record StartVerification() implements AdminRequest {}
 

@@ -81,6 +81,8 @@ public final class Administration implements AutoCloseable {
           changeIfPlacementAllows(new MembershipChange.Remove(memberId), Member.NO_NODE, memberId);
       case AdminRequest.ForceRemove(int memberId) ->
           changeMembership(new MembershipChange.Remove(memberId));
+      case AdminRequest.SetSpare(int learnerId, boolean isSpare) ->
+          changeMembership(new MembershipChange.SetSpare(learnerId, isSpare));
       case AdminRequest.StartVerification() -> verifier.startVerification(awaitLocalCoordinator());
       case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
       case AdminRequest.Diagnose(DiagnosticRequest inner) -> diagnostics.handleRequest(inner);

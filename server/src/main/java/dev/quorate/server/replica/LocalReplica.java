@@ -412,6 +412,7 @@ public final class LocalReplica {
         self
             ? Integer.valueOf(ClusterVersion.NEWEST.getNumber())
             : endpoint.getVersions().findSupportedVersion(memberId),
-        getClusterVersion().isAtLeast(ClusterVersion.V4) ? replica.findPlacement(memberId) : null);
+        getClusterVersion().isAtLeast(ClusterVersion.V4) ? replica.findPlacement(memberId) : null,
+        member.role() == Member.Role.SPARE);
   }
 }

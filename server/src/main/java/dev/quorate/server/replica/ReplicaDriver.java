@@ -429,10 +429,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       }
     }
     LOGGER.info(
-        "the members are {}",
-        configuration.members().stream()
-            .map(member -> member.nodeId() + (member.voter() ? "" : " (learner)"))
-            .toList());
+        "the members are {}", configuration.members().stream().map(Member::describe).toList());
     peerIds.remove(nodeId);
     peerDirectory.setLoggedAddresses(addresses);
     links.setPeers(peerIds);

@@ -12,6 +12,7 @@ import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
+import dev.quorate.sql.dml.DomainConstraints;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
@@ -87,6 +88,7 @@ public final class SqlEngine {
         new EngineEnvironment(
             functions.build(),
             BuiltInExtensions.OBJECT_NAMES,
+            new DomainConstraints(),
             temporaryDirectory,
             transactionFactory,
             context -> readNewestCatalog(context, readerFactory),
@@ -225,7 +227,7 @@ public final class SqlEngine {
                       .map(column ->
                           List.of(
                               column.name(),
-                              column.type().getOid(),
+                              column.type().getDeclaredOid(),
                               column.type().getTypmod(),
                               column.notNull(),
                               column.dropped(),

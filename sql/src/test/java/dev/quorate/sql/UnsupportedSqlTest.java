@@ -17,9 +17,7 @@ class UnsupportedSqlTest extends DatabaseTest {
         "SELECT int4pl(id, 1) FROM item",
         "SELECT name IS NOT NFKD NORMALIZED FROM item",
         "SELECT COLLATION FOR (name) FROM item",
-        "SELECT '(1,a)'::item",
-        "CREATE TABLE legacy (id int) WITH (oids = true)",
-        "CREATE TABLE batch (items item[])"
+        "CREATE TABLE legacy (id int) WITH (oids = true)"
       })
   void refusesStatement(String sql) {
     session.execute("CREATE TABLE item (id int, name text)");

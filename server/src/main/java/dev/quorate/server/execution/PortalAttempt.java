@@ -117,7 +117,8 @@ final class PortalAttempt {
     for (ResultColumn column : columns) {
       DataType type = column.type();
       DataType scalarType = type.isArray() ? type.getElementType() : type;
-      if (scalarType.is(Types.RECORD)
+      if (scalarType.isRow()
+          || (type.isArray() && scalarType.isDomain())
           || Types.isOidAlias(scalarType)
           || (!knowsTypes && ResultEncoder.dependsOnSettings(type))
           || (type.hasFloats() && session.getExtraFloatDigits() <= 0)) {

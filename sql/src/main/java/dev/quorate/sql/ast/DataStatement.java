@@ -12,8 +12,14 @@ public sealed interface DataStatement extends Statement
         DataStatement.Merge {
   @Nullable With with();
 
-  /** A column that is written; {@code subscripts} is not empty for {@code column[i] = ...}. */
-  record TargetColumn(String name, List<Expr> subscripts, Position position) {}
+  /** A column that is written; {@code path} is not empty for a part, as in {@code column[i].a}. */
+  record TargetColumn(String name, List<TargetStep> path, Position position) {}
+
+  sealed interface TargetStep {
+    record Field(String name) implements TargetStep {}
+
+    record Subscript(Expr index) implements TargetStep {}
+  }
 
   /**
    * {@code column = value}, or {@code (columns) = value}.

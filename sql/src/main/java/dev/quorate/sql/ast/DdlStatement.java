@@ -24,6 +24,7 @@ public sealed interface DdlStatement extends Statement {
     SEQUENCE,
     SCHEMA,
     TYPE,
+    DOMAIN,
     ROLE,
     DATABASE,
     COLUMN,
@@ -120,6 +121,12 @@ public sealed interface DdlStatement extends Statement {
 
   record CreateEnum(QualifiedName name, List<String> labels) implements DdlStatement {}
 
+  record CreateComposite(QualifiedName name, List<ColumnDefinition> attributes)
+      implements DdlStatement {}
+
+  /** {@code CREATE DOMAIN}; {@code value} has the base type and the clauses. */
+  record CreateDomain(QualifiedName name, ColumnDefinition value) implements DdlStatement {}
+
   record CreateDatabase(String name, List<Option> options) implements DdlStatement {}
 
   /**
@@ -180,8 +187,8 @@ public sealed interface DdlStatement extends Statement {
       implements DdlStatement {}
 
   /**
-   * {@code COMMENT ON}. For a column or constraint, {@code name} is its table and {@code member} is
-   * its own name. A null {@code text} removes the comment.
+   * {@code COMMENT ON}. For a column or constraint, {@code name} is its table or domain and {@code
+   * member} is its own name. A null {@code text} removes the comment.
    */
   record Comment(
       ObjectKind kind, QualifiedName name, @Nullable String member, @Nullable String text)

@@ -19,6 +19,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.CustomPlanOptions;
@@ -164,7 +165,8 @@ public final class Binder {
     Scalar value =
         assigned.expansion() != null
             ? assigned.expansion()
-            : new ExpressionBinder(scope, clause).bind(expr);
+            : new ExpressionBinder(scope, clause)
+                .bindForCast(expr, target.type(), CastContext.ASSIGNMENT);
     String description = clause == Clause.DEFAULT ? "default expression" : "expression";
     try {
       return compile(statement.coercions.coerceAssignment(value, target, description), clause);

@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Relabel;
 import dev.quorate.sql.expression.Routine;
@@ -14,15 +15,20 @@ import dev.quorate.sql.function.Cast;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.ResolvedFunction;
+import dev.quorate.sql.function.RowCasts;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts casts, and gives literals and parameters of unknown type the type of their context. */
 final class Coercions {
   private final StatementState statement;
+
+  /** The fields of each row constructor, before those of unknown type became text. */
+  private final IdentityHashMap<Scalar, List<Scalar>> untypedFieldsByRow = new IdentityHashMap<>(1);
 
   Coercions(StatementState statement) {
     this.statement = statement;
@@ -31,8 +37,13 @@ final class Coercions {
   /** Returns {@code value} as a {@code target}, or null if {@code context} allows no such cast. */
   @Nullable Scalar tryCoerce(Scalar value, DataType target, CastContext context) {
     DataType source = value.type();
-    if (source.equals(target)) {
+    // The input of a parameter checks its domain only if it is not null.
+    if (source.equals(target) && !(target.isDomain() && value instanceof Parameter)) {
       return value;
+    }
+    if (target.isDomain()) {
+      Scalar base = tryCoerce(value, target.getBaseType(), context);
+      return base == null ? null : Constructs.createDomainCheck(base, target);
     }
     if (statement.implicitCasts != null) {
       statement.implicitCasts.recordCast(value, target, context);
@@ -45,8 +56,17 @@ final class Coercions {
         && source.is(Types.UNKNOWN)) {
       return new Constant(target, null);
     }
-    if (source.is(Types.RECORD) && target.is(Types.RECORD)) {
+    if (source.isRow() && target.is(Types.RECORD)) {
       return value;
+    }
+    if (source.is(Types.RECORD) && target.isComposite()) {
+      if (Constructs.isRowConstructor(value)) {
+        return coerceFields(
+            untypedFieldsByRow.getOrDefault(value, value.getChildren()), target, context);
+      }
+      if (!source.getFields().isEmpty()) {
+        RowCasts.checkFieldCount(source.getFields().size(), target);
+      }
     }
     Cast cast = Casts.find(source, target, context);
     if (cast == null) {
@@ -58,6 +78,29 @@ final class Coercions {
     return cast.isIdentity()
         ? new Relabel(target, value)
         : Call.create(Routine.ofCast(cast, source, target, context), List.of(value));
+  }
+
+  /** Returns {@code ROW(fields)}, which a later cast can still give other field types. */
+  Scalar createRow(List<Scalar> fields) {
+    List<String> names = new ArrayList<>();
+    fields.forEach(_ -> names.add("f" + (names.size() + 1)));
+    Scalar row = Constructs.createRow(names, Scalars.mapAll(fields, this::resolveUnknown));
+    untypedFieldsByRow.put(row, fields);
+    return row;
+  }
+
+  /** Returns the row of the composite type {@code target} that has {@code fields}. */
+  Scalar coerceFields(List<Scalar> fields, DataType target, CastContext context) {
+    RowCasts.checkFieldCount(fields.size(), target);
+    List<Scalar> coerced = new ArrayList<>();
+    for (Scalar field : fields) {
+      Scalar value = tryCoerce(field, target.getFields().get(coerced.size()).type(), context);
+      if (value == null) {
+        throw RowCasts.createFieldError(field.type(), target, coerced.size());
+      }
+      coerced.add(value);
+    }
+    return Constructs.createRow(target.getBaseType(), coerced);
   }
 
   Scalar coerce(Scalar value, DataType target, CastContext context) {
@@ -75,7 +118,7 @@ final class Coercions {
     if (parameterType.is(Types.ANY) || parameterType.is(Types.UNKNOWN)) {
       return resolveUnknown(value);
     }
-    return value.type().is(parameterType)
+    return value.type().is(parameterType) && !parameterType.isDomain()
         ? value
         : coerce(value, parameterType.withoutTypmod(), CastContext.IMPLICIT);
   }

@@ -4,7 +4,6 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Call;
@@ -160,7 +159,7 @@ final class ExpressionBinder {
       case Expr.ArraySubquery subquery ->
           bindSubquery(expr, () -> Subqueries.bindArray(subquery.query(), scope));
       case Expr.ArrayConstructor array -> bindArray(array, null);
-      case Expr.Row row -> createRow(bindFields(row));
+      case Expr.Row row -> coercions.createRow(bindFields(row));
       case Expr.Cast cast -> bindCast(cast);
       case Expr.Collate collate -> bindCollate(collate);
       case Expr.Case caseExpr -> bindCase(caseExpr);
@@ -237,10 +236,22 @@ final class ExpressionBinder {
     return variable != null ? variable : scope.bindWholeRow(scope.resolveSource(star.qualifier()));
   }
 
-  Scalar createRow(List<Scalar> fields) {
-    List<String> names = new ArrayList<>();
-    fields.forEach(_ -> names.add("f" + (names.size() + 1)));
-    return Constructs.createRow(names, Scalars.mapAll(fields, coercions::resolveUnknown));
+  /**
+   * Binds {@code expr} for a cast to {@code target}. A row constructor passes the field types on,
+   * so that its parameters get them.
+   */
+  Scalar bindForCast(Expr expr, DataType target, CastContext context) {
+    if (!(expr instanceof Expr.Row row)
+        || !target.isComposite()
+        || row.fields().size() != target.getFields().size()
+        || row.fields().stream().anyMatch(Expr::expandsInList)) {
+      return bind(expr);
+    }
+    List<Scalar> fields = new ArrayList<>();
+    for (Expr field : row.fields()) {
+      fields.add(bindForCast(field, target.getFields().get(fields.size()).type(), context));
+    }
+    return coercions.coerceFields(fields, target, context);
   }
 
   private Scalar bindFieldSelect(Expr.FieldSelect select) {
@@ -248,18 +259,20 @@ final class ExpressionBinder {
     if (name == null) {
       throw SqlException.unsupported("row expansion via \"*\" in an expression");
     }
-    for (BoundColumn field : expandFields(requireRecord(bind(select.operand()), name))) {
-      if (field.name().equals(name)) {
-        return field.value();
-      }
+    Scalar row = requireRecord(bind(select.operand()), name);
+    int index = row.type().findField(name);
+    if (index >= 0) {
+      return Constructs.createFieldAccess(row, index);
     }
     throw new SqlException(
         SqlState.UNDEFINED_COLUMN,
-        "could not identify column \"" + name + "\" in record data type");
+        row.type().isComposite()
+            ? "column \"" + name + "\" not found in data type " + row.type().getDisplayName()
+            : "could not identify column \"" + name + "\" in record data type");
   }
 
   private static Scalar requireRecord(Scalar value, String fieldName) {
-    if (!value.type().is(Types.RECORD)) {
+    if (!value.type().isRow()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           "column notation .%s applied to type %s, which is not a composite type"
@@ -288,10 +301,14 @@ final class ExpressionBinder {
       elements.add(
           element instanceof Expr.ArrayConstructor nested
               ? bindArray(nested, castType)
-              : bind(element));
+              : castType == null
+                  ? bind(element)
+                  : bindForCast(element, castType.getElementType(), CastContext.EXPLICIT));
     }
     if (castType != null) {
-      boolean isNested = elements.stream().anyMatch(element -> element.type().isSubarray());
+      boolean isNested =
+          !castType.getElementType().isArray()
+              && elements.stream().anyMatch(element -> element.type().isSubarray());
       DataType elementType = isNested ? castType : castType.getElementType();
       return Constructs.createArray(
           castType,
@@ -314,29 +331,26 @@ final class ExpressionBinder {
       return bind(star);
     }
     DataType type = scope.resolver.resolveType(cast.type());
-    if (type.isArray() && cast.operand() instanceof Expr.ArrayConstructor array) {
-      return bindArray(array, type);
+    if (type.needsVersion4()
+        && !scope.statement.context.getBindingVersion().isAtLeast(ClusterVersion.V4)) {
+      throw SqlException.unsupported("type " + type.getDisplayName() + " before cluster version 4");
     }
-    return coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT);
+    Scalar operand =
+        type.isArray() && cast.operand() instanceof Expr.ArrayConstructor array
+            ? bindArray(array, type.getBaseType())
+            : bindForCast(cast.operand(), type, CastContext.EXPLICIT);
+    return coercions.coerce(operand, type, CastContext.EXPLICIT);
   }
 
   /** Returns whether {@code type} names the relation of {@code star}, as in pg_dump's t.*::t. */
   private boolean namesOwnRowType(Expr.Star star, TypeName type) {
     if (star.qualifier().isEmpty()
         || type.isArray()
-        || scope.resolver.findType(type.name()) != null) {
+        || !(scope.resolver.findTypeDefinition(type.name()) instanceof Relation named)) {
       return false;
     }
     Relation relation = scope.resolveSource(star.qualifier()).relation();
-    String schemaName = type.name().schema();
-    return relation != null
-        && relation.name().equals(type.name().name())
-        && (schemaName == null
-            || scope
-                .resolver
-                .getCatalog()
-                .get(Schema.class, relation.schemaOid())
-                .equals(scope.resolver.getCatalog().findSchema(schemaName)));
+    return relation != null && relation.oid() == named.oid();
   }
 
   private Scalar bindCollate(Expr.Collate collate) {

@@ -169,12 +169,7 @@ final class FunctionBinder {
       return null;
     }
     if (name.equals("pg_typeof")) {
-      if (arguments.getFirst() instanceof Call row
-          && row.getRoutine().name().equals("ROW")
-          && !(call.arguments().getFirst() instanceof Expr.Row)) {
-        throw SqlException.unsupported("pg_typeof of a whole row");
-      }
-      long oid = arguments.getFirst().type().getOid();
+      long oid = arguments.getFirst().type().getDeclaredOid();
       return Constructs.createCall(name + oid, Types.REGTYPE, arguments, (_, _) -> oid);
     }
     for (FunctionDefinition.Kind kind : FunctionDefinition.Kind.values()) {
@@ -182,8 +177,13 @@ final class FunctionBinder {
         return null;
       }
     }
+    int fieldIndex =
+        call.name().schema() == null ? arguments.getFirst().type().findField(name) : -1;
+    if (fieldIndex >= 0) {
+      return Constructs.createFieldAccess(arguments.getFirst(), fieldIndex);
+    }
     DataType type = scope.resolver.findType(call.name());
-    return type == null
+    return type == null || type.isComposite()
         ? null
         : coercions.tryCoerce(arguments.getFirst(), type, CastContext.EXPLICIT);
   }

@@ -5,7 +5,6 @@ import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
@@ -149,8 +148,8 @@ final class ImplicitCasts {
       return new TypeName(QualifiedName.of(Types.BPCHAR.getName()), List.of(), type.isArray());
     }
     return Parser.parseTypeName(
-        type.getOid() < Catalog.FIRST_USER_OID
+        Types.isBuiltIn(type)
             ? type.toString()
-            : Types.REGTYPE.formatText((long) type.getOid(), statement.context));
+            : Types.REGTYPE.formatText((long) type.getDeclaredOid(), statement.context));
   }
 }

@@ -4,6 +4,7 @@ import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
 /** A context for the input function of a literal. It records the session state that was read. */
 final class InputContext implements FunctionContext {
@@ -65,5 +66,10 @@ final class InputContext implements FunctionContext {
   @Override
   public void chargeWork(int units) {
     session.chargeWork(units);
+  }
+
+  @Override
+  public void checkDomain(int domainOid, @Nullable Object value) {
+    session.checkDomain(domainOid, value);
   }
 }

@@ -4,9 +4,9 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -34,7 +34,7 @@ public final class NameTranslator {
     this.sourceNames = source.createResolver();
   }
 
-  /** Translates the enum types of {@code tree}, and constants such as {@code 'name'::regclass}. */
+  /** Translates the types of {@code tree}, and constants such as {@code 'name'::regclass}. */
   public <T> T translate(T tree) {
     return Trees.rewrite(
         tree,
@@ -65,22 +65,20 @@ public final class NameTranslator {
       return typeName;
     }
     // "_name" is an array type.
-    EnumType enumType =
-        target
-            .getCatalog()
-            .find(EnumType.class, (type.isArray() ? type.getElementType() : type).getOid());
-    if (enumType == null) {
+    SchemaObject definition = target.getCatalog().findTypeDefinition(type);
+    if (definition == null) {
       return typeName;
     }
-    namedOids.add(enumType.oid());
-    QualifiedName name = QualifiedName.of(enumType.name());
+    namedOids.add(definition.oid());
+    QualifiedName name = QualifiedName.of(definition.name());
     DataType visible = target.createResolver().findType(name);
-    if (visible == null || visible.getOid() != enumType.oid()) {
+    if (visible == null || visible.getDeclaredOid() != definition.oid()) {
       name =
           QualifiedName.of(
-              target.getCatalog().get(Schema.class, enumType.schemaOid()).name(), enumType.name());
+              target.getCatalog().get(Schema.class, definition.schemaOid()).name(),
+              definition.name());
     }
-    return new TypeName(name, typeName.modifiers(), typeName.isArray() || type.isArray());
+    return new TypeName(name, typeName.modifiers(), typeName.isArray() || type.isSubarray());
   }
 
   private Expr translateConstant(Expr.Cast cast) {

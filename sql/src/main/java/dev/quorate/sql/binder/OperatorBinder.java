@@ -121,7 +121,7 @@ final class OperatorBinder {
       // A comparison with the NULL literal needs no equality operator. IS NULL differs for a row.
       Scalar operand = isNullLiteral(expr.left()) ? right.getFirst() : left.getFirst();
       if ((isNullLiteral(expr.left()) || isNullLiteral(expr.right()))
-          && !operand.type().is(Types.RECORD)
+          && !operand.type().isRow()
           && !operand.type().is(Types.UNKNOWN)) {
         return new NullTest(operand, !expr.negated());
       }
@@ -197,9 +197,7 @@ final class OperatorBinder {
     List<DataType> types = Scalars.getTypes(values);
     types.addFirst(operand.type());
     DataType type = Casts.findCommonType(types);
-    return type == null || type.isArray() || type.is(Types.RECORD) || type.getArrayOid() == 0
-        ? null
-        : type;
+    return type == null || type.isArray() || type.isRow() || type.getArrayOid() == 0 ? null : type;
   }
 
   Scalar bindQuantifiedArray(Expr.QuantifiedArray expr) {

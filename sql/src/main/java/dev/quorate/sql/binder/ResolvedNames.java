@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -77,6 +78,12 @@ final class ResolvedNames {
 
   Query getQuery() {
     return query;
+  }
+
+  List<DataType.Field> getOutputs() {
+    return outputs.stream()
+        .map(output -> new DataType.Field(output.name(), output.value().type()))
+        .toList();
   }
 
   List<String> getOutputNames() {

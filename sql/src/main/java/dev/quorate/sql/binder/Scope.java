@@ -202,7 +202,17 @@ public final class Scope {
       return values.getFirst();
     }
     statement.planSize.addColumns(columns.size());
-    Scalar row = Constructs.createRow(columns.stream().map(BoundColumn::name).toList(), values);
+    List<String> names = columns.stream().map(BoundColumn::name).toList();
+    Relation relation = source.relation();
+    boolean hasRowType =
+        relation != null
+            && relation.hasRowType()
+            && !statement.context.usesVersion3Results()
+            && names.equals(source.relationColumns().stream().map(BoundColumn::name).toList());
+    Scalar row =
+        relation != null && hasRowType
+            ? Constructs.createRow(relation.getRowType(), values)
+            : Constructs.createRow(names, values);
     return source.presence() == null
         ? row
         : new Case(

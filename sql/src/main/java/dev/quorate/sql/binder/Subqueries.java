@@ -57,7 +57,7 @@ final class Subqueries {
   /** Returns the columns of the only row of {@code query}. They share one execution. */
   static List<Scalar> bindRow(Query query, Scope scope, SharedValues shared) {
     BoundQuery bound = bindQuery(query, scope);
-    Scalar row = new ExpressionBinder(scope).createRow(bound.getValues());
+    Scalar row = scope.statement.coercions.createRow(bound.getValues());
     return BoundColumn.getValues(
         ExpressionBinder.expandFields(
             shared.shareValue(new Subquery(Subplan.Kind.SCALAR, row.type(), bound.node(), row))));

@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 public record TypedLiteral(Expr.Literal literal, List<DataType> types) {
   /** Returns whether input of {@code type} can read the time zone, clock or search path. */
   static boolean hasContextualInput(DataType type) {
-    DataType scalarType = type.isArray() ? type.getElementType() : type;
-    return scalarType.getCategory() == TypeCategory.DATETIME || Types.isOidAlias(scalarType);
+    return type.contains(
+        part -> part.getCategory() == TypeCategory.DATETIME || Types.isOidAlias(part));
   }
 
   /** Returns whether the value depends on the time zone or the clock. */

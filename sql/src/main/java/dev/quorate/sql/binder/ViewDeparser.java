@@ -17,6 +17,7 @@ import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,9 +73,9 @@ public final class ViewDeparser {
     }
   }
 
-  /** Throws the error that binding the query of {@code view} gives, if any. */
-  public static void bindView(ViewDefinition view, ExecutionContext context) {
-    var _ = new ResolvedNames(view, context);
+  /** Returns the name and type of each output of the query, or throws the error of binding it. */
+  public static List<DataType.Field> bindView(ViewDefinition view, ExecutionContext context) {
+    return new ResolvedNames(view, context).getOutputs();
   }
 
   /** Returns the tables whose primary keys make the GROUP BY clauses of {@code view} valid. */

@@ -51,7 +51,7 @@ public record Acl(
       case Schema schema -> schema.acl();
       case DatabaseDefinition database -> database.acl();
       case DefaultPrivileges defaults -> defaults.acl();
-      case EnumType type -> ownedBy(type.ownerOid());
+      case UserType type -> ownedBy(type.ownerOid());
       default -> null;
     };
   }

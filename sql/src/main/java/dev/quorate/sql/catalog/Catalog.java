@@ -6,6 +6,7 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,13 @@ public final class Catalog {
             ? maps.storedObjectsByClass.getOrDefault(kind, TreePMap.empty())
             : maps.storedObjects;
     return candidates.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Returns the tables, and each domain as a table of one column. */
+  public List<Table> listTablesAndDomains() {
+    return Stream.concat(
+            list(Table.class).stream(), list(DomainType.class).stream().map(DomainType::toTable))
+        .toList();
   }
 
   /** Returns the version that this one overlays with temporary objects, or else this one. */
@@ -230,13 +238,59 @@ public final class Catalog {
     return acl;
   }
 
-  public @Nullable EnumType findEnum(int schemaOid, String name) {
-    return findByName(EnumType.class, schemaOid, name);
+  /** Returns the {@link UserType} or the {@link Relation} whose type is called {@code name}. */
+  public @Nullable SchemaObject findTypeDefinition(int schemaOid, String name) {
+    UserType type = findByName(UserType.class, schemaOid, name);
+    Relation relation = findRelation(schemaOid, name);
+    return type == null && relation != null && relation.hasRowType() ? relation : type;
   }
 
-  /** Returns the built-in, enum or array type with {@code oid}. */
+  /** Returns the object that defines {@code type} or its elements, or null for a built-in type. */
+  public @Nullable SchemaObject findTypeDefinition(DataType type) {
+    return Types.isBuiltIn(type)
+        ? null
+        : find(SchemaObject.class, type.stripArray().getDeclaredOid());
+  }
+
+  /** Returns the type with {@code oid}, of any kind. */
   public @Nullable DataType findType(int oid) {
-    return oid < FIRST_USER_OID ? Types.findByOid(oid) : maps.enumTypesByOid.get(oid);
+    DataType type = oid < FIRST_USER_OID ? Types.findByOid(oid) : maps.userTypesByOid.get(oid);
+    if (type != null) {
+      return type;
+    }
+    for (int relationOid : new int[] {oid, oid ^ Relation.ARRAY_OID_BIT}) {
+      Relation relation = find(Relation.class, relationOid);
+      if (relation != null && relation.hasRowType()) {
+        return relationOid == oid ? relation.getRowType() : relation.getRowType().getArrayType();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the objects that use the type of {@code definition}, directly or through other types.
+   * Each follows those whose types it uses.
+   */
+  public List<CatalogObject> listTypeUsers(CatalogObject definition) {
+    List<CatalogObject> users = new ArrayList<>();
+    addTypeUsers(definition, new HashSet<>(Set.of(definition.oid())), users);
+    return users.reversed();
+  }
+
+  private void addTypeUsers(
+      CatalogObject definition, Set<Integer> visitedOids, List<CatalogObject> users) {
+    int arrayOid =
+        definition instanceof UserType type
+            ? type.arrayOid()
+            : definition.oid() ^ Relation.ARRAY_OID_BIT;
+    for (int typeOid : new int[] {definition.oid(), arrayOid}) {
+      for (CatalogObject user : maps.usersByType.getOrDefault(typeOid, TreePMap.empty()).values()) {
+        if (visitedOids.add(user.oid())) {
+          addTypeUsers(user, visitedOids, users);
+          users.add(user);
+        }
+      }
+    }
   }
 
   /** Returns the foreign keys that reference the table {@code tableOid}. */
@@ -320,11 +374,25 @@ public final class Catalog {
         && (acl.rowSecurity().contains(Acl.RowSecurity.FORCED) || !isMember(role, acl.ownerOid()));
   }
 
-  /** Returns this catalog with {@code object} under {@code oid}, or with nothing if it is null. */
+  /**
+   * Returns this catalog with {@code object} under {@code oid}, or with nothing if it is null. The
+   * object and the users of its type get the current definitions of their types.
+   */
   Catalog withObject(int oid, @Nullable CatalogObject object) {
-    CatalogMaps changed = maps.copy();
-    changed.store(oid, object);
-    return new Catalog(changed, systemRelations);
+    Catalog changed = new Catalog(maps.copy(), systemRelations);
+    changed.maps.store(oid, object);
+    if (object != null) {
+      changed.refreshTypes(object);
+      changed.listTypeUsers(object).forEach(changed::refreshTypes);
+    }
+    return changed;
+  }
+
+  /** Changes a catalog under construction. The encoding of a type is its OID. */
+  private void refreshTypes(CatalogObject user) {
+    if (!listUserTypes(user).isEmpty()) {
+      maps.store(user.oid(), (CatalogObject) CatalogCodec.decode(CatalogCodec.encode(user), this));
+    }
   }
 
   RecordDigests getDigests() {
@@ -337,22 +405,20 @@ public final class Catalog {
     return new Catalog(changed, systemRelations);
   }
 
-  /** Returns the enums of the columns and index keys of {@code relation}, and of their arrays. */
-  public static List<DataType> listEnumTypes(Relation relation) {
-    List<Index> indexes = relation instanceof Table table ? table.indexes() : List.of();
-    return Stream.concat(Stream.of(relation), indexes.stream())
-        .flatMap(part -> part.columns().stream())
-        .map(column -> column.type().isArray() ? column.type().getElementType() : column.type())
-        .filter(type -> type.getOid() >= FIRST_USER_OID)
+  /** Returns the types that {@code object} uses and that are not built in, with arrays stripped. */
+  public static List<DataType> listUserTypes(CatalogObject object) {
+    return object.listUsedTypes().stream()
+        .filter(type -> !Types.isBuiltIn(type))
+        .map(DataType::stripArray)
         .toList();
   }
 
-  boolean hasTypesOf(Relation relation) {
-    return listEnumTypes(relation).stream().allMatch(this::hasType);
+  boolean hasTypesOf(CatalogObject object) {
+    return listUserTypes(object).stream().allMatch(this::hasType);
   }
 
   boolean hasType(DataType type) {
-    return findType(type.getOid()) != null;
+    return findType(type.getDeclaredOid()) != null;
   }
 
   Catalog asOverlayOf(Catalog base) {
@@ -365,20 +431,6 @@ public final class Catalog {
         comments.isEmpty()
             ? maps.commentsByObject.minus(objectOid)
             : maps.commentsByObject.plus(objectOid, comments);
-    return new Catalog(changed, systemRelations);
-  }
-
-  /** Returns this catalog with its enums' current names and labels in the columns that use them. */
-  Catalog withRefreshedColumnTypes() {
-    CatalogMaps changed = maps.copy();
-    for (Relation relation : list(Relation.class)) {
-      if (listEnumTypes(relation).isEmpty()) {
-        continue;
-      }
-      // The encoding of a type is its OID.
-      changed.store(
-          relation.oid(), (Relation) CatalogCodec.decode(CatalogCodec.encode(relation), this));
-    }
     return new Catalog(changed, systemRelations);
   }
 

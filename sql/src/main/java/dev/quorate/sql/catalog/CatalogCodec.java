@@ -56,7 +56,9 @@ final class CatalogCodec {
           DefaultPrivileges.class,
           UpgradeState.class,
           SettingDefaults.class,
-          TimeZoneData.class);
+          TimeZoneData.class,
+          CompositeType.class,
+          DomainType.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);
@@ -113,8 +115,8 @@ final class CatalogCodec {
   }
 
   /**
-   * Decodes a record, whose columns' types are those of {@code types}. An enum that is missing
-   * there becomes a placeholder with its OID; see {@link Catalog#hasTypesOf}.
+   * Decodes a record, whose columns' types are those of {@code types}. A type that is missing there
+   * becomes a placeholder with its OID; see {@link Catalog#hasTypesOf}.
    */
   static Object decode(byte[] encoded, Catalog types) {
     int offset = hasTimeZoneHeader(encoded) ? TIME_ZONE_HEADER.length : HEADER_LENGTH;
@@ -149,7 +151,9 @@ final class CatalogCodec {
       boolean hasCollation =
           type.hasDeclaredCollation() || type.getCollation() == Collation.UNICODE;
       output.writeArray(
-          new int[] {type.getOid(), type.getTypmod(), COLLATIONS.indexOf(type.getCollation())},
+          new int[] {
+            type.getDeclaredOid(), type.getDeclaredTypmod(), COLLATIONS.indexOf(type.getCollation())
+          },
           0,
           hasCollation ? 3 : 2);
     }
@@ -162,7 +166,7 @@ final class CatalogCodec {
       int[] oidAndTypmod = context.readValue(input, int[].class);
       DataType type = ((Catalog) context.getAttribute(Catalog.class)).findType(oidAndTypmod[0]);
       if (type == null && oidAndTypmod[0] >= Catalog.FIRST_USER_OID) {
-        return DataType.createEnum(oidAndTypmod[0], 0, "dropped type", List.of());
+        type = DataType.createEnum(oidAndTypmod[0], 0, "dropped type", List.of());
       }
       DataType modified =
           Objects.requireNonNull(type, "type " + oidAndTypmod[0]).withTypmod(oidAndTypmod[1]);

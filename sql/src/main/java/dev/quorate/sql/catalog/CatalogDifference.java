@@ -40,7 +40,7 @@ final class CatalogDifference {
 
   Catalog createCatalog() {
     Catalog catalog = base;
-    boolean changesEnum = false;
+    boolean mayLackEnum = false;
     // Removals come first, so that an object can take the name that another one had.
     for (ByteBuffer key : removedKeys) {
       int oid = KeySpace.getId(key.array());
@@ -48,7 +48,7 @@ final class CatalogDifference {
       if (KeySpace.COMMENT.contains(key.array())) {
         catalog = catalog.withComments(oid, List.of());
       } else {
-        changesEnum |= base.find(EnumType.class, oid) != null;
+        mayLackEnum |= base.find(EnumType.class, oid) != null;
         catalog = catalog.withObject(oid, null);
       }
     }
@@ -56,12 +56,12 @@ final class CatalogDifference {
       int oid = KeySpace.getId(addition.key().array());
       catalog = catalog.withDigest(addition.key(), addition.digest());
       if (addition.decoded() instanceof CatalogObject object) {
-        changesEnum |= object instanceof Relation relation && !base.hasTypesOf(relation);
+        mayLackEnum |= object instanceof Relation relation && !base.hasTypesOf(relation);
         catalog = catalog.withObject(oid, object);
       } else {
         catalog = catalog.withComments(oid, List.of((Comment[]) addition.decoded()));
       }
     }
-    return changesEnum ? DroppedTypes.repairCatalog(catalog.withRefreshedColumnTypes()) : catalog;
+    return mayLackEnum ? DroppedTypes.repairCatalog(catalog) : catalog;
   }
 }

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.RecordDigests.Digest;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -130,7 +130,13 @@ public final class CatalogEditor {
   /** Returns a new OID or storage ID. */
   public int allocateId() {
     try {
-      return Math.toIntExact(transaction.allocateObjectId());
+      while (true) {
+        int id = Math.toIntExact(transaction.allocateObjectId());
+        // It must not be the OID of the array of a row type.
+        if (catalog.find(CatalogObject.class, id ^ Relation.ARRAY_OID_BIT) == null) {
+          return id;
+        }
+      }
     } catch (TransactionException e) {
       if (e.getReason() != TransactionException.Reason.SEQUENCE_EXHAUSTED) {
         throw e;
@@ -163,11 +169,18 @@ public final class CatalogEditor {
   /** Adds or replaces {@code object}. Indexes and constraints are stored with their table. */
   public void put(CatalogObject object) {
     boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
-    boolean changesType = object instanceof EnumType && catalog.findType(object.oid()) != null;
-    store(object.oid(), object, isTemporary);
-    if (changesType) {
-      edit(false, Catalog::withRefreshedColumnTypes);
+    for (DataType type : object.listUsedTypes()) {
+      if (type.needsVersion4()) {
+        catalog.requireClusterVersion(ClusterVersion.V4, "storing type " + type.getDisplayName());
+      }
+      if (!isTemporary
+          && catalog.findTypeDefinition(type) instanceof Relation used
+          && used.isTemporary()) {
+        throw SqlException.unsupported(
+            "a temporary table's row type in permanent object \"" + object.name() + "\"");
+      }
     }
+    store(object.oid(), object, isTemporary);
   }
 
   /** Removes the object {@code oid} and its comments. */
@@ -217,23 +230,19 @@ public final class CatalogEditor {
     }
   }
 
-  /** Refuses a catalog in which a relation has a type that no longer exists. */
+  /** Refuses a catalog in which an object has a type that no longer exists. */
   private void requireTypesInUse() {
-    boolean changesEnum =
-        changedOids.stream().anyMatch(oid -> published.find(EnumType.class, oid) != null);
-    List<Relation> relations =
-        changesEnum
-            ? permanent.list(Relation.class)
-            : changedOids.stream()
-                .map(oid -> permanent.find(Relation.class, oid))
-                .filter(Objects::nonNull)
-                .toList();
-    for (Relation relation : relations) {
-      if (!permanent.hasTypesOf(relation)) {
-        throw new SqlException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop a type that %s %s uses"
-                .formatted(NameResolver.getKindName(relation), relation.name()));
+    for (int oid : changedOids) {
+      CatalogObject object = permanent.find(CatalogObject.class, oid);
+      CatalogObject old = published.find(CatalogObject.class, oid);
+      List<CatalogObject> users =
+          object != null ? List.of(object) : old != null ? permanent.listTypeUsers(old) : List.of();
+      for (CatalogObject user : users) {
+        if (!permanent.hasTypesOf(user)) {
+          throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop a type that \"" + user.name() + "\" uses");
+        }
       }
     }
   }

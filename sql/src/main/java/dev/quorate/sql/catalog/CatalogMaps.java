@@ -1,6 +1,7 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -16,7 +17,7 @@ final class CatalogMaps {
   static final int GLOBAL_SCOPE = 0;
 
   /**
-   * {@code kind} is {@link Schema}, {@link Role}, {@link EnumType}, {@link Relation} or {@link
+   * {@code kind} is {@link Schema}, {@link Role}, {@link UserType}, {@link Relation} or {@link
    * Constraint}.
    */
   record NameKey(Class<?> kind, int schemaOid, String name) {}
@@ -34,7 +35,11 @@ final class CatalogMaps {
 
   PMap<NameKey, CatalogObject> objectsByName = HashTreePMap.empty();
   PMap<NameKey, PMap<Integer, Constraint>> constraintsByName = HashTreePMap.empty();
-  PMap<Integer, DataType> enumTypesByOid = HashTreePMap.empty();
+  PMap<Integer, DataType> userTypesByOid = HashTreePMap.empty();
+
+  /** By the OID of a type that is not built in, the stored objects that use it directly. */
+  PMap<Integer, PMap<Integer, CatalogObject>> usersByType = HashTreePMap.empty();
+
   PMap<Integer, PMap<Integer, Catalog.Referrer>> referrersByTable = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Sequence>> sequencesByTable = HashTreePMap.empty();
 
@@ -50,7 +55,8 @@ final class CatalogMaps {
     copy.objectsByOid = objectsByOid;
     copy.objectsByName = objectsByName;
     copy.constraintsByName = constraintsByName;
-    copy.enumTypesByOid = enumTypesByOid;
+    copy.userTypesByOid = userTypesByOid;
+    copy.usersByType = usersByType;
     copy.referrersByTable = referrersByTable;
     copy.sequencesByTable = sequencesByTable;
     return copy;
@@ -79,11 +85,18 @@ final class CatalogMaps {
   void index(CatalogObject object, boolean adds) {
     objectsByOid = update(objectsByOid, object.oid(), object, adds);
     objectsByName = update(objectsByName, getNameKey(object), object, adds);
+    if (!(object instanceof Index)) {
+      for (DataType type : object.listUsedTypes()) {
+        if (!Types.isBuiltIn(type)) {
+          usersByType = updateGroup(usersByType, type.getDeclaredOid(), object.oid(), object, adds);
+        }
+      }
+    }
     switch (object) {
-      case EnumType type -> {
+      case UserType type -> {
         DataType dataType = type.toDataType();
-        enumTypesByOid = update(enumTypesByOid, type.oid(), dataType, adds);
-        enumTypesByOid = update(enumTypesByOid, type.arrayOid(), dataType.getArrayType(), adds);
+        userTypesByOid = update(userTypesByOid, type.oid(), dataType, adds);
+        userTypesByOid = update(userTypesByOid, type.arrayOid(), dataType.getArrayType(), adds);
       }
       case Table table -> {
         table.indexes().forEach(index -> index(index, adds));
@@ -113,7 +126,7 @@ final class CatalogMaps {
   static NameKey getNameKey(CatalogObject object) {
     return switch (object) {
       case Relation relation -> new NameKey(Relation.class, relation.schemaOid(), relation.name());
-      case EnumType type -> new NameKey(EnumType.class, type.schemaOid(), type.name());
+      case UserType type -> new NameKey(UserType.class, type.schemaOid(), type.name());
       default -> new NameKey(object.getClass(), GLOBAL_SCOPE, object.name());
     };
   }

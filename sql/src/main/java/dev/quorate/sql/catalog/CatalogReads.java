@@ -1,7 +1,6 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.QualifiedName;
-import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
@@ -108,6 +107,8 @@ public final class CatalogReads {
         transaction.markAltered(oid);
       } else if (oldObject instanceof EnumType oldType && newObject instanceof EnumType newType) {
         markEnumChange(transaction, before, oldType, newType);
+      } else if (oldObject instanceof DomainType || oldObject instanceof CompositeType) {
+        transaction.markAltered(oid);
       } else if (newObject instanceof TimeZoneData data) {
         // A local transaction may have computed their entries or rows with the previous data.
         TimeZoneData previous = before.getTimeZoneData();
@@ -184,14 +185,9 @@ public final class CatalogReads {
       transaction.markAltered(oldType.oid());
     }
     if (!newType.labels().containsAll(oldType.labels())) {
-      for (Table table : before.list(Table.class)) {
-        if (table.columns().stream()
-            .map(Column::type)
-            .mapToInt(DataType::getOid)
-            .anyMatch(oid -> oid == oldType.oid() || oid == oldType.arrayOid())) {
-          transaction.markAltered(table.oid());
-        }
-      }
+      before.listTypeUsers(oldType).stream()
+          .filter(Table.class::isInstance)
+          .forEach(table -> transaction.markAltered(table.oid()));
     }
   }
 
@@ -200,7 +196,7 @@ public final class CatalogReads {
     int schemaOid;
     if (object instanceof Relation relation) {
       schemaOid = relation.schemaOid();
-    } else if (object instanceof EnumType type) {
+    } else if (object instanceof UserType type) {
       schemaOid = type.schemaOid();
     } else {
       return null;

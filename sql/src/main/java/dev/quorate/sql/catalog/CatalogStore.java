@@ -67,7 +67,7 @@ public final class CatalogStore {
     }
     emptyCatalog = empty;
     // Jackson takes hundreds of milliseconds to initialize, which must not stall an event loop.
-    Table emptyTable = new Table(0, 0, "", Acl.PUBLIC_READ, 0, List.of(), List.of(), List.of(), -1);
+    Table emptyTable = Table.createTransient(0, 0, "", List.of());
     CatalogCodec.decode(CatalogCodec.encode(emptyTable), initialCatalog);
     CatalogCodec.decode(CatalogCodec.encode(TimeZoneData.LOCAL), initialCatalog);
   }

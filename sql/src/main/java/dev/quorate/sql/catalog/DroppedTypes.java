@@ -13,7 +13,7 @@ final class DroppedTypes {
   static Catalog repairCatalog(Catalog catalog) {
     Catalog repaired = catalog;
     for (Relation relation : catalog.list(Relation.class)) {
-      if (!catalog.hasTypesOf(relation)) {
+      if (!(relation instanceof CompositeType) && !catalog.hasTypesOf(relation)) {
         repaired = repaired.withObject(relation.oid(), repairRelation(relation, catalog));
       }
     }

@@ -36,8 +36,7 @@ record LaterLabels(Catalog original, Catalog extended) {
       }
     }
     if (!extended.equals(current)) {
-      transaction.tryRerunOnSnapshot(
-          new LaterLabels(original, extended.withRefreshedColumnTypes()));
+      transaction.tryRerunOnSnapshot(new LaterLabels(original, extended));
     }
   }
 }

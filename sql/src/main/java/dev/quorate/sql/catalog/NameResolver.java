@@ -201,10 +201,11 @@ public final class NameResolver {
   /** Returns a relation of a FROM clause: one that has rows and on which the role holds SELECT. */
   public Relation resolveReadableRelation(QualifiedName name) {
     Relation relation = resolveRelation(name);
-    if (relation instanceof Index) {
+    if (relation instanceof Index || relation instanceof CompositeType) {
+      String kind = relation instanceof Index ? "an index" : "a composite type";
       throw name.position()
           .attachTo(
-              new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is an index"));
+              new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is " + kind));
     }
     requirePrivilege(relation, Privilege.SELECT);
     return relation;
@@ -246,16 +247,20 @@ public final class NameResolver {
       case Index _ -> "index";
       case ViewDefinition _ -> "view";
       case Sequence _ -> "sequence";
+      case CompositeType _ -> "type";
       default -> "table";
     };
   }
 
-  public @Nullable EnumType findEnum(QualifiedName name) {
+  /**
+   * Returns the object that defines the type {@code name}, which is not a built-in or array type.
+   */
+  public @Nullable SchemaObject findTypeDefinition(QualifiedName name) {
     for (Schema schema : getCandidateSchemas(name)) {
-      EnumType type = catalog.findEnum(schema.oid(), name.name());
-      if (type != null) {
-        recordLookup(name, type, schema.oid());
-        return type;
+      SchemaObject definition = catalog.findTypeDefinition(schema.oid(), name.name());
+      if (definition != null) {
+        recordLookup(name, definition, schema.oid());
+        return definition;
       }
     }
     recordLookup(name, null, 0);
@@ -270,15 +275,13 @@ public final class NameResolver {
         return builtIn;
       }
     }
-    EnumType type = findEnum(name);
-    if (type != null) {
-      return catalog.findType(type.oid());
+    SchemaObject definition = findTypeDefinition(name);
+    boolean isArray = definition == null && name.name().startsWith("_");
+    if (isArray) {
+      definition = findTypeDefinition(QualifiedName.of(name.schema(), name.name().substring(1)));
     }
-    if (name.name().startsWith("_")) {
-      EnumType element = findEnum(QualifiedName.of(name.schema(), name.name().substring(1)));
-      return element == null ? null : catalog.findType(element.arrayOid());
-    }
-    return null;
+    DataType type = definition == null ? null : catalog.findType(definition.oid());
+    return type != null && isArray ? type.getArrayType() : type;
   }
 
   public DataType resolveType(TypeName typeName) {
@@ -286,10 +289,6 @@ public final class NameResolver {
     try {
       DataType type = findType(name);
       if (type == null) {
-        Relation relation = findRelation(name);
-        if (relation != null && !(relation instanceof Index || relation instanceof Sequence)) {
-          throw SqlException.unsupported("the row type of \"" + name + "\" as a data type");
-        }
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT,
             "type \"" + name + (typeName.isArray() ? "[]" : "") + "\" does not exist");

@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -25,6 +26,19 @@ public record Table(
     List<Constraint> constraints,
     long estimatedRowCount)
     implements Relation {
+
+  /** Returns a table that has no storage and is in no catalog. */
+  public static Table createTransient(int oid, int schemaOid, String name, List<Column> columns) {
+    return new Table(oid, schemaOid, name, Acl.PUBLIC_READ, 0, columns, List.of(), List.of(), -1);
+  }
+
+  @Override
+  public List<DataType> listUsedTypes() {
+    return Stream.concat(
+            columns.stream(), indexes.stream().flatMap(index -> index.columns().stream()))
+        .map(Column::type)
+        .toList();
+  }
 
   public @Nullable Index findPrimaryKey() {
     for (Index index : indexes) {

@@ -153,9 +153,14 @@ public final class TemporaryObjects {
               ? catalog.withComments(comments[0].objectOid(), List.of(comments))
               : catalog.withObject(((Relation) decoded).oid(), (Relation) decoded);
     }
-    for (Relation relation : catalog.listTemporaryRelations()) {
-      if (!permanent.hasTypesOf(relation)) {
-        catalog = removeTable(catalog, relation);
+    for (boolean mayLackTypes = true; mayLackTypes; ) {
+      mayLackTypes = false;
+      for (Relation relation : catalog.listTemporaryRelations()) {
+        if (!catalog.hasTypesOf(relation)) {
+          catalog = removeTable(catalog, relation);
+          // Another table may have a column of its row type.
+          mayLackTypes = true;
+        }
       }
     }
     for (Relation relation : catalog.listTemporaryRelations()) {

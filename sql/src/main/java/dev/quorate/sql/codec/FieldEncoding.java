@@ -11,13 +11,13 @@ import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Types;
 import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +41,7 @@ final class FieldEncoding {
       case INTERVAL, UUID -> writeBytes(output, type.formatBinary(value));
       case NUMERIC -> writeNumeric(output, value);
       case ARRAY -> writeBytes(output, encodeArray(type.getElementType(), (ArrayValue) value));
-      case RECORD ->
-          writeBytes(
-              output, new RowCodec(getFieldTypes(type)).encode(((RecordValue) value).values()));
+      case RECORD -> writeBytes(output, encodeRecord(type, (RecordValue) value));
     }
   }
 
@@ -64,12 +62,11 @@ final class FieldEncoding {
       case BYTES -> input.readBytes(length);
       case JSONB -> JsonbEncoding.read(input);
       case INTERVAL, UUID ->
-          type.withoutTypmod()
+          (type.is(Types.UUID) ? Types.UUID : Types.INTERVAL)
               .parseBinary(ByteBuffer.wrap(input.readBytes(length)), TypeContext.DEFAULT);
       case NUMERIC -> readNumeric(input, length);
       case ARRAY -> readArray(input, type.getElementType());
-      case RECORD ->
-          new RecordValue(type, new RowCodec(getFieldTypes(type)).decode(input.readBytes(length)));
+      case RECORD -> readRecord(input, type, length);
     };
   }
 
@@ -145,11 +142,37 @@ final class FieldEncoding {
     return new ArrayValue(lengths, lowerBounds, elements);
   }
 
-  private static List<DataType> getFieldTypes(DataType type) {
-    if (type.getFields().isEmpty()) {
+  /** Writes a field for each position, so that the type can gain and lose columns later. */
+  private static byte[] encodeRecord(DataType type, RecordValue record) {
+    if (type.getFields().isEmpty() && !type.isComposite()) {
       throw SqlException.unsupported("storing a record whose fields are unknown");
     }
-    return type.getFields().stream().map(DataType.Field::type).toList();
+    ByteWriter output = new ByteWriter(8 * record.values().length);
+    int position = 0;
+    for (int index = 0; index < type.getFields().size(); index++) {
+      for (; position < type.getFieldPositions().get(index); position++) {
+        output.writeByte(0);
+      }
+      write(output, type.getFields().get(index).type(), record.values()[index]);
+      Values.checkBytes(output.getSize());
+      position++;
+    }
+    return output.toByteArray();
+  }
+
+  private static RecordValue readRecord(ByteReader input, DataType type, int length) {
+    int end = input.position + length;
+    Object[] values = new Object[type.getFields().size()];
+    for (int position = 0, index = 0; input.position < end && index < values.length; position++) {
+      if (position == type.getFieldPositions().get(index)) {
+        values[index] = read(input, type.getFields().get(index).type());
+        index++;
+      } else {
+        skip(input, 1);
+      }
+    }
+    input.position = end;
+    return new RecordValue(type.getBaseType(), values);
   }
 
   private static EnumLabel findLabel(DataType type, long oid) {

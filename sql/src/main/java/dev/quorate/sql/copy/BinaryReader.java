@@ -103,6 +103,8 @@ final class BinaryReader implements RowReader {
         }
         values[columnIndex] =
             columns.get(columnIndex).type().parseBinary(ByteBuffer.wrap(bytes), context);
+      } else {
+        columns.get(columnIndex).type().checkDomain(null, context);
       }
     }
     columnIndex = -1;

@@ -4,6 +4,7 @@ import static dev.quorate.sql.copy.RowReader.createFormatError;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.dml.Violations;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.StatementMemory;
 import java.io.IOException;
@@ -76,7 +77,9 @@ final class DelimitedReader implements RowReader {
         fields.set(index, text);
       }
       columnIndex = index;
-      values[index] = text == null ? null : columns.get(index).type().parseText(text, context);
+      DataType type = columns.get(index).type();
+      values[index] =
+          text == null ? type.checkDomain(null, context) : type.parseText(text, context);
       columnIndex = -1;
     }
     return true;

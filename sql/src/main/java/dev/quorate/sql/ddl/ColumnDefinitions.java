@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -68,7 +69,7 @@ final class ColumnDefinitions {
 
   static Table append(Table table, Column column) {
     checkNewName(table, column.name());
-    checkType(column);
+    checkType(table, column);
     if (table.columns().size() == MAX_COLUMN_COUNT) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
@@ -102,7 +103,7 @@ final class ColumnDefinitions {
   }
 
   static void checkNewName(Relation relation, String name) {
-    if (SYSTEM_COLUMNS.contains(name)) {
+    if (SYSTEM_COLUMNS.contains(name) && !(relation instanceof CompositeType)) {
       throw new SqlException(
           SqlState.DUPLICATE_COLUMN,
           "column name \"" + name + "\" conflicts with a system column name");
@@ -131,6 +132,15 @@ final class ColumnDefinitions {
       columns.add(column);
     }
     return List.copyOf(columns);
+  }
+
+  static void checkType(Relation relation, Column column) {
+    checkType(column);
+    if (column.type().contains(part -> part.isComposite() && part.getOid() == relation.oid())) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "composite type " + relation.name() + " cannot be made a member of itself");
+    }
   }
 
   static void checkType(Column column) {
@@ -195,6 +205,11 @@ final class ColumnDefinitions {
 
   static Table addIdentity(
       DdlContext context, Table table, int position, ColumnDefinition.Identity identity) {
+    if (table.columns().get(position).type().isDomain()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "identity column type must be smallint, integer, or bigint");
+    }
     SequenceDdl.createOwned(context, table, position, true, identity.options());
     return table.withColumn(
         position,
@@ -214,7 +229,8 @@ final class ColumnDefinitions {
     String text =
         value == null
                 || (value instanceof Expr.Literal literal
-                    && literal.kind() == Expr.LiteralKind.NULL)
+                    && literal.kind() == Expr.LiteralKind.NULL
+                    && !column.type().isDomain())
             ? null
             : SqlPrinter.print(
                 StoredExpressions.normalize(

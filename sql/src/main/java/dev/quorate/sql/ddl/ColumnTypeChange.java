@@ -121,7 +121,7 @@ final class ColumnTypeChange {
         oldColumn.withType(
             ColumnDefinitions.applyCollation(
                 context.createResolver().resolveType(action.type()), action.collation()));
-    ColumnDefinitions.checkType(column);
+    ColumnDefinitions.checkType(table, column);
 
     if (action.using() != null && column.generation() == Column.Generation.STORED) {
       throw new SqlException(
@@ -242,12 +242,16 @@ final class ColumnTypeChange {
   }
 
   private static boolean widensInteger(DataType source, DataType target) {
-    return source.isInteger() && target.isInteger() && source.getLength() < target.getLength();
+    return source.isInteger()
+        && target.isInteger()
+        && !target.isDomain()
+        && source.getLength() < target.getLength();
   }
 
   /** Returns whether {@code target} differs only in admitting more values than {@code source}. */
   private static boolean relaxesLimit(DataType source, DataType target) {
-    if (source.getCollation() != target.getCollation()) {
+    if (source.getCollation() != target.getCollation()
+        || (target.isDomain() && !source.equals(target))) {
       return false;
     }
     if (source.isArray() && source.is(target)) {

@@ -181,8 +181,14 @@ final class DdlContext {
     return false;
   }
 
+  void checkTypeNameIsFree(int schemaOid, String name) {
+    if (getCatalog().findTypeDefinition(schemaOid, name) != null) {
+      throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+    }
+  }
+
   /**
-   * Reports {@code error} as a notice under IF EXISTS or IF NOT EXISTS, and throws it otherwise.
+   * * Reports {@code error} as a notice under IF EXISTS or IF NOT EXISTS, and throws it otherwise.
    */
   void skipOrThrow(boolean skips, SqlException error) {
     if (!skips) {

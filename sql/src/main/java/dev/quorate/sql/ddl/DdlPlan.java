@@ -6,6 +6,8 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.CompositeType;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -100,6 +102,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
+      case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
+      case DdlStatement.CreateDomain create -> DomainDdl.create(context, create);
       case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
       case DdlStatement.BuiltInExtensionCommand _ ->
           execution.requireSuperuser("create or comment on an extension");
@@ -121,12 +125,14 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
           throw SqlException.unsupported(command)
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
+    RowTypeChanges.checkUsers(context);
     DefinitionCheck.checkChanges(context);
     TemporaryDependencies.checkRenames(context);
     if (context.editor.hasTemporaryChanges()) {
       TemporaryDependencies.updateClaims(context.createExecutionContext());
     }
     IndexDdl.rebuildWholeRowIndexes(context);
+    RowTypeChanges.rebuildIndexes(context);
     context.editor.publish();
     if (isLimitedBySize()) {
       context.editor.checkGrowth();
@@ -144,7 +150,10 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
   private static void setComment(DdlContext context, DdlStatement.Comment comment) {
     ObjectKind kind =
         switch (comment.kind()) {
-          case COLUMN -> ObjectLookup.getActualKind(context, ObjectKind.TABLE, comment.name());
+          case COLUMN ->
+              context.createResolver().findRelation(comment.name()) instanceof CompositeType
+                  ? ObjectKind.TYPE
+                  : ObjectLookup.getActualKind(context, ObjectKind.TABLE, comment.name());
           case CONSTRAINT -> ObjectKind.TABLE;
           default -> comment.kind();
         };
@@ -157,8 +166,9 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       context.editor.setComment(
           object.oid(), ((Relation) object).resolveColumn(comment.member()) + 1, text);
     } else {
+      Table table = object instanceof DomainType domain ? domain.toTable() : (Table) object;
       context.editor.setComment(
-          TableAlteration.resolveConstraint((Table) object, comment.member()).oid(), 0, text);
+          TableAlteration.resolveConstraint(table, comment.member()).oid(), 0, text);
     }
   }
 
@@ -170,7 +180,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateView _ -> "CREATE VIEW";
       case DdlStatement.CreateSequence _ -> "CREATE SEQUENCE";
       case DdlStatement.CreateSchema _ -> "CREATE SCHEMA";
-      case DdlStatement.CreateEnum _ -> "CREATE TYPE";
+      case DdlStatement.CreateEnum _, DdlStatement.CreateComposite _ -> "CREATE TYPE";
+      case DdlStatement.CreateDomain _ -> "CREATE DOMAIN";
       case DdlStatement.CreateDatabase _ -> "CREATE DATABASE";
       case DdlStatement.CreateRole _ -> "CREATE ROLE";
       case DdlStatement.BuiltInExtensionCommand command -> command.commandTag();

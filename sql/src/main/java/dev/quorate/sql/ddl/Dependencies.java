@@ -5,15 +5,17 @@ import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DefaultPrivileges;
-import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -42,8 +44,8 @@ final class Dependencies {
       return new Item(object.oid(), Part.WHOLE, 0);
     }
 
-    static Item ofColumn(Table table, int position) {
-      return new Item(table.oid(), Part.COLUMN, position);
+    static Item ofColumn(Relation relation, int position) {
+      return new Item(relation.oid(), Part.COLUMN, position);
     }
 
     static Item ofIndex(Index index) {
@@ -112,7 +114,7 @@ final class Dependencies {
     if (object instanceof Schema) {
       for (CatalogObject member : catalog.list(CatalogObject.class)) {
         if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
-            || (member instanceof EnumType type && type.schemaOid() == item.oid())) {
+            || (member instanceof UserType type && type.schemaOid() == item.oid())) {
           dependents.add(Item.of(member));
         }
       }
@@ -165,6 +167,15 @@ final class Dependencies {
   /** Returns {@code item} as error messages name it. */
   String describe(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
+    if (object instanceof CompositeType type && item.part() == Part.COLUMN) {
+      return "column "
+          + type.columns().get(item.partId()).name()
+          + " of composite type "
+          + type.name();
+    }
+    if (object instanceof DomainType domain && item.part() == Part.CONSTRAINT) {
+      object = domain.toTable();
+    }
     if (!(object instanceof Table table) || item.part() == Part.WHOLE) {
       String kindName =
           object instanceof Relation relation
@@ -215,7 +226,12 @@ final class Dependencies {
    */
   private List<Item> findUsers(CatalogObject object) {
     List<Item> users = new ArrayList<>();
-    for (Table table : catalog.list(Table.class)) {
+    for (CompositeType type : catalog.list(CompositeType.class)) {
+      type.getLivePositions().stream()
+          .filter(position -> hasType(type.columns().get(position), object))
+          .forEach(position -> users.add(Item.ofColumn(type, position)));
+    }
+    for (Table table : catalog.listTablesAndDomains()) {
       for (int position = 0; position < table.columns().size(); position++) {
         Column column = table.columns().get(position);
         if (hasType(column, object)) {
@@ -249,6 +265,11 @@ final class Dependencies {
                 || isNaming(view.query(), Parser::parseQuery, object))
         .map(Item::of)
         .forEach(users::add);
+    // A domain is dropped with its base type or its default.
+    users.replaceAll(user ->
+        user.part() != Part.CONSTRAINT && catalog.find(DomainType.class, user.oid()) != null
+            ? new Item(user.oid(), Part.WHOLE, 0)
+            : user);
     return users;
   }
 
@@ -259,11 +280,10 @@ final class Dependencies {
     Set<Integer> oids =
         NameTranslator.findNamedOids(parser.apply(text), context.forStoredExpressions());
     return oids.contains(object.oid())
-        || (object instanceof EnumType type && oids.contains(type.arrayOid()));
+        || (object instanceof UserType type && oids.contains(type.arrayOid()));
   }
 
   private static boolean hasType(Column column, CatalogObject type) {
-    return (column.type().isArray() ? column.type().getElementType() : column.type()).getOid()
-        == type.oid();
+    return column.type().stripArray().getDeclaredOid() == type.oid();
   }
 }

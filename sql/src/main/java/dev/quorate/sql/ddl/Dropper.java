@@ -5,9 +5,12 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
@@ -47,6 +50,14 @@ final class Dropper {
     }
     List<Item> targets = new ArrayList<>();
     for (QualifiedName name : statement.names()) {
+      if (statement.kind() == DdlStatement.ObjectKind.TYPE
+          && context.createResolver().findTypeDefinition(name) instanceof Relation owner
+          && !(owner instanceof CompositeType)) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop type %s because %s %s requires it"
+                .formatted(owner.name(), NameResolver.getKindName(owner), owner.name()));
+      }
       CatalogObject object =
           ObjectLookup.findDroppable(context, statement.kind(), name, statement.ifExists());
       if (object instanceof Role role) {
@@ -78,8 +89,7 @@ final class Dropper {
     String kind = statement.kind().toLowerCase(Locale.ROOT);
     NameResolver resolver = context.createResolver();
     for (QualifiedName name : statement.names()) {
-      if ((kind.equals("materialized view") && resolver.findRelation(name) != null)
-          || (kind.equals("domain") && resolver.findType(name) != null)) {
+      if (kind.equals("materialized view") && resolver.findRelation(name) != null) {
         throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a " + kind);
       }
       context.addNotice(
@@ -180,6 +190,18 @@ final class Dropper {
           dropTable(table);
         } else {
           dropParts(table);
+        }
+      } else if (object instanceof CompositeType type && !isDroppedWhole(oid)) {
+        CompositeDdl.dropAttributes(
+            context, type, position -> items.contains(Item.ofColumn(type, position)));
+      } else if (object instanceof DomainType domain) {
+        DomainDdl.dropChecks(
+            context,
+            domain,
+            check ->
+                isDroppedWhole(oid) || items.contains(new Item(oid, Part.CONSTRAINT, check.oid())));
+        if (isDroppedWhole(oid)) {
+          context.editor.remove(oid);
         }
       } else {
         ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);

@@ -31,7 +31,7 @@ final class EnumDdl {
 
   static void create(DdlContext context, DdlStatement.CreateEnum statement) {
     Schema schema = context.createResolver().resolveCreationSchema(statement.name());
-    checkNewName(context, schema.oid(), statement.name().name());
+    context.checkTypeNameIsFree(schema.oid(), statement.name().name());
     int oid = context.editor.allocateId();
     int arrayOid = context.editor.allocateId();
     List<EnumLabel> labels = new ArrayList<>();
@@ -52,12 +52,6 @@ final class EnumDdl {
             statement.name().name(),
             context.getCurrentRole().oid(),
             List.copyOf(labels)));
-  }
-
-  static void setName(DdlContext context, EnumType type, int schemaOid, String name) {
-    checkNewName(context, schemaOid, name);
-    context.editor.put(
-        new EnumType(type.oid(), type.arrayOid(), schemaOid, name, type.ownerOid(), type.labels()));
   }
 
   /** Index keys hold sort orders, so a new label takes one between its neighbors'. */
@@ -158,7 +152,7 @@ final class EnumDdl {
    * does. Any other may be invalid since an earlier release.
    */
   private static void compileStoredText(DdlContext context, String label) {
-    for (Table table : context.getCatalog().list(Table.class)) {
+    for (Table table : context.getCatalog().listTablesAndDomains()) {
       DefinitionCheck.bindTable(
           table,
           context.createExpressions(table),
@@ -179,13 +173,6 @@ final class EnumDdl {
   private static boolean mayContain(String text, String label, Function<String, Object> parser) {
     return Trees.findAll(parser.apply(text), Expr.Literal.class).stream()
         .anyMatch(literal -> StoredExpressions.mayName(literal.text(), label));
-  }
-
-  private static void checkNewName(DdlContext context, int schemaOid, String name) {
-    if (context.getCatalog().findEnum(schemaOid, name) != null
-        || context.getCatalog().findRelation(schemaOid, name) instanceof Table) {
-      throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
-    }
   }
 
   private static int findLabel(List<EnumLabel> labels, String name) {

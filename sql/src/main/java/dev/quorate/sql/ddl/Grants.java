@@ -6,14 +6,15 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
@@ -38,13 +39,14 @@ final class Grants {
       return;
     }
     for (CatalogObject target : resolveTargets(context, statement)) {
+      boolean isType = target instanceof UserType || target instanceof CompositeType;
       if (statement.revoke()
-          && (target instanceof EnumType
+          && (isType
               || (target instanceof DatabaseDefinition
                   && !statement.privileges().equals(List.of("create"))))) {
         throw SqlException.unsupported("revoking CONNECT, TEMPORARY or the USAGE of a type");
       }
-      if (!(target instanceof EnumType)) {
+      if (!isType) {
         ObjectKind kind =
             switch (target) {
               case DatabaseDefinition _ -> ObjectKind.DATABASE;
@@ -161,6 +163,7 @@ final class Grants {
       int schemaOid = ObjectLookup.resolve(context, ObjectKind.SCHEMA, name).oid();
       for (Relation relation : context.getCatalog().list(Relation.class)) {
         if (relation.schemaOid() == schemaOid
+            && !(relation instanceof CompositeType)
             && (relation instanceof Sequence) == (statement.kind() == ObjectKind.SEQUENCE)) {
           context.requireOwner(relation);
           targets.add(relation);

@@ -8,8 +8,10 @@ import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DatabaseDefinition;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
@@ -18,6 +20,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -50,6 +53,12 @@ final class ObjectAlteration {
       CatalogObject object = context.getCatalog().get(CatalogObject.class, target.oid());
       lockObject(context, object, TableAlteration.chooseLockMode(action));
       switch (action) {
+        case AlterAction.AddColumn _,
+            AlterAction.DropColumn _,
+            AlterAction.RenameColumn _,
+            AlterAction.SetColumnType _
+            when object instanceof CompositeType type ->
+            CompositeDdl.alter(context, type, action);
         case AlterAction.SetColumnType _ when target instanceof Table original -> {
           if (!hasChangedTypes) {
             ColumnTypeChange.apply(context, original, typeChanges);
@@ -85,6 +94,10 @@ final class ObjectAlteration {
         case AlterAction.RenameColumn rename when object instanceof ViewDefinition view ->
             ViewDdl.renameColumn(context, view, rename);
         default -> {
+          if (object instanceof DomainType domain) {
+            DomainDdl.alter(context, domain, action);
+            continue;
+          }
           if (!(object instanceof Table table)) {
             throw createWrongKindError(object);
           }
@@ -131,6 +144,7 @@ final class ObjectAlteration {
         switch (object) {
           case Table table -> table.withAcl(change.apply(table.acl()));
           case ViewDefinition view -> view.withAcl(change.apply(view.acl()));
+          case CompositeType type -> type.withAcl(change.apply(type.acl()));
           case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
           case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
           case DatabaseDefinition database ->
@@ -169,6 +183,12 @@ final class ObjectAlteration {
         context.editor.put(translated);
       }
     }
+    for (DomainType domain : catalog.list(DomainType.class)) {
+      if (!isTemporary && StoredExpressions.mayNameAny(domain.toTable(), changedNames)) {
+        context.editor.put(
+            domain.withRules(StoredExpressions.rewriteAll(domain.toTable(), names::translate)));
+      }
+    }
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       if (isTemporary || !StoredExpressions.mayNameAny(view, changedNames)) {
         continue;
@@ -184,7 +204,7 @@ final class ObjectAlteration {
     switch (object) {
       case Index index -> renameIndex(context, index, name);
       case Relation relation -> setRelationName(context, relation, relation.schemaOid(), name);
-      case EnumType type -> EnumDdl.setName(context, type, type.schemaOid(), name);
+      case UserType type -> setTypeName(context, type, type.schemaOid(), name);
       case Schema schema -> SchemaDdl.rename(context, schema, name);
       case Role role -> RoleDdl.rename(context, role, name);
       default -> throw SqlException.unsupported("renaming the database");
@@ -217,8 +237,8 @@ final class ObjectAlteration {
       case Sequence sequence when sequence.owner() != null ->
           throw SqlException.unsupported("moving an owned sequence into another schema");
       case Relation relation when relation.schemaOid() == schemaOid -> {}
-      case EnumType type when type.schemaOid() == schemaOid -> {}
-      case EnumType type -> EnumDdl.setName(context, type, schemaOid, type.name());
+      case UserType type when type.schemaOid() == schemaOid -> {}
+      case UserType type -> setTypeName(context, type, schemaOid, type.name());
       case Table table -> {
         table
             .indexes()
@@ -241,13 +261,22 @@ final class ObjectAlteration {
     }
   }
 
+  private static void setTypeName(DdlContext context, UserType type, int schemaOid, String name) {
+    context.checkTypeNameIsFree(schemaOid, name);
+    context.editor.put(type.withIdentity(schemaOid, name, type.ownerOid()));
+  }
+
   private static void setRelationName(
       DdlContext context, Relation relation, int schemaOid, String name) {
     context.checkRelationNameIsFree(schemaOid, name, false);
+    if (relation.hasRowType()) {
+      context.checkTypeNameIsFree(schemaOid, name);
+    }
     context.editor.put(
         switch (relation) {
           case Table table -> table.withName(schemaOid, name);
           case ViewDefinition view -> view.withName(schemaOid, name);
+          case CompositeType type -> type.withName(schemaOid, name);
           case Sequence sequence -> sequence.withName(schemaOid, name);
           default -> throw createWrongKindError(relation);
         });
@@ -257,15 +286,8 @@ final class ObjectAlteration {
     context.requireMember(owner);
     switch (object) {
       case Index _ -> {}
-      case EnumType type ->
-          context.editor.put(
-              new EnumType(
-                  type.oid(),
-                  type.arrayOid(),
-                  type.schemaOid(),
-                  type.name(),
-                  owner.oid(),
-                  type.labels()));
+      case UserType type ->
+          context.editor.put(type.withIdentity(type.schemaOid(), type.name(), owner.oid()));
       default -> changeAcl(context, object, acl -> acl.withOwner(owner.oid()));
     }
     context

@@ -4,12 +4,14 @@ import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DatabaseDefinition;
-import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.Locale;
@@ -55,7 +57,7 @@ final class ObjectLookup {
     return switch (object) {
       case Relation relation when !relation.isTemporary() ->
           context.getCatalog().get(Schema.class, relation.schemaOid());
-      case EnumType type -> context.getCatalog().get(Schema.class, type.schemaOid());
+      case UserType type -> context.getCatalog().get(Schema.class, type.schemaOid());
       case null, default -> null;
     };
   }
@@ -67,7 +69,7 @@ final class ObjectLookup {
       case Schema schema -> context.requireOwner(schema.acl().ownerOid(), "schema", schema);
       case DatabaseDefinition database ->
           context.requireOwner(database.acl().ownerOid(), "database", database);
-      case EnumType type -> context.requireOwner(type.ownerOid(), "type", type);
+      case UserType type -> context.requireOwner(type.ownerOid(), "type", type);
       default -> RoleDdl.requireAdministrator(context, (Role) object);
     }
   }
@@ -85,7 +87,7 @@ final class ObjectLookup {
         switch (kind) {
           case SCHEMA -> catalog.findSchema(name.name());
           case ROLE -> catalog.findRole(name.name());
-          case TYPE -> resolver.findEnum(name);
+          case TYPE, DOMAIN -> resolver.findTypeDefinition(name);
           case DATABASE ->
               name.name().equals(context.createExecutionContext().getSession().getDatabaseName())
                   ? catalog.getDatabase()
@@ -97,7 +99,15 @@ final class ObjectLookup {
         resolver.resolveSchema(name.schema());
       }
       context.skipOrThrow(
-          ifExists, new SqlException(missingState, kindName + " \"" + name + "\" does not exist"));
+          ifExists,
+          new SqlException(
+              missingState,
+              (kind == ObjectKind.DOMAIN ? "type" : kindName)
+                  + " \""
+                  + name
+                  + "\" does not exist"));
+    } else if (kind == ObjectKind.DOMAIN && !(object instanceof DomainType)) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a domain");
     } else if (object instanceof Relation relation
         && !NameResolver.getKindName(relation).equals(kindName)) {
       throw new SqlException(
@@ -111,7 +121,7 @@ final class ObjectLookup {
   static ObjectKind getActualKind(DdlContext context, ObjectKind writtenKind, QualifiedName name) {
     Relation relation =
         writtenKind == ObjectKind.TABLE ? context.createResolver().findRelation(name) : null;
-    return relation == null
+    return relation == null || relation instanceof CompositeType
         ? writtenKind
         : ObjectKind.valueOf(NameResolver.getKindName(relation).toUpperCase(Locale.ROOT));
   }

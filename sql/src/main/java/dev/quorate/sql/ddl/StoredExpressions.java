@@ -7,6 +7,7 @@ import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -66,14 +67,19 @@ final class StoredExpressions {
         .translate(replaceRowTypes(StoredLiterals.resolve(tree, literals, context), context));
   }
 
-  /** Turns {@code t.*::t} into {@code t.*::record}, which survives a rename of the relation. */
+  /**
+   * Turns {@code t.*::t} into {@code t.*::record}, which survives a rename by a release of version
+   * 3.
+   */
   private static <T> T replaceRowTypes(T tree, ExecutionContext context) {
     return Trees.rewrite(
         tree,
         node ->
             node instanceof Expr.Cast cast
                     && cast.operand() instanceof Expr.Star
-                    && context.createResolver().findType(cast.type().name()) == null
+                    && context.usesVersion3Results()
+                    && context.createResolver().findTypeDefinition(cast.type().name())
+                        instanceof Relation
                 ? new Expr.Cast(cast.operand(), Parser.parseTypeName("record"), cast.position())
                 : node);
   }
@@ -86,6 +92,12 @@ final class StoredExpressions {
               new SqlException(
                   SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameter.number()));
     }
+  }
+
+  /** Returns the relation {@code oid}, or the domain {@code oid} as a table, or null. */
+  static @Nullable Relation findRelationOrDomain(Catalog catalog, int oid) {
+    DomainType domain = catalog.find(DomainType.class, oid);
+    return domain == null ? catalog.find(Relation.class, oid) : domain.toTable();
   }
 
   /** Returns the query of a view, or the expressions of a table. */

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ddl.Dependencies.Item;
@@ -124,7 +125,10 @@ final class TableAlteration {
     if (column.generation() == Generation.STORED && column.expression() != null) {
       TimeZoneGuard.requireStoredRules(execution, table, column.expression());
     }
-    if (column.generation() == Generation.STORED || Scalars.isVolatile(value)) {
+    // The default of a domain may be invalid, which is no error for an empty table.
+    if (column.generation() == Generation.STORED
+        || Scalars.isVolatile(value)
+        || column.type().isDomain()) {
       ExecutionContext rowContext =
           column.generation() == Generation.STORED ? execution.forStoredExpressions() : execution;
       StorageBuilder.rewriteTable(
@@ -151,7 +155,7 @@ final class TableAlteration {
     ConstraintDdl.addAll(context, table.oid(), action.column().constraints());
   }
 
-  private static void dropColumn(DdlContext context, Table table, AlterAction.DropColumn action) {
+  static void dropColumn(DdlContext context, Relation table, AlterAction.DropColumn action) {
     int position = table.findColumn(action.column());
     if (position < 0) {
       context.skipOrThrow(
@@ -331,8 +335,8 @@ final class TableAlteration {
         "column \"" + column.name() + "\" of relation \"" + table.name() + "\" " + predicate);
   }
 
-  private static SqlException createMissingError(
-      SqlState state, String kindName, String name, Table table) {
+  static SqlException createMissingError(
+      SqlState state, String kindName, String name, Relation table) {
     return new SqlException(
         state, kindName + " \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
   }

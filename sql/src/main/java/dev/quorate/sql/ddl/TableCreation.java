@@ -121,10 +121,7 @@ final class TableCreation {
     if (!context.checkRelationNameIsFree(schema.oid(), name.name(), ifNotExists)) {
       return null;
     }
-    if (context.getCatalog().findEnum(schema.oid(), name.name()) != null) {
-      throw new SqlException(
-          SqlState.DUPLICATE_OBJECT, "type \"" + name.name() + "\" already exists");
-    }
+    context.checkTypeNameIsFree(schema.oid(), name.name());
     int oid = context.editor.allocateId();
     if (onCommit != null) {
       context.editor.setOnCommit(oid, onCommit);

@@ -131,7 +131,7 @@ public final class TemporaryDdl {
   static void checkPermanentDefinitions(DdlContext context) {
     Catalog catalog = context.getCatalog();
     for (int oid : context.editor.getEditedOids()) {
-      Relation relation = catalog.find(Relation.class, oid);
+      Relation relation = StoredExpressions.findRelationOrDomain(catalog, oid);
       if (relation == null || relation.isTemporary()) {
         continue;
       }

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.catalog.TemporaryStorage.Use;
 import dev.quorate.sql.error.SqlException;
@@ -13,6 +14,7 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
+import dev.quorate.sql.type.Types;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -33,16 +35,7 @@ final class TemporaryDependencies {
     Map<Integer, Use> usesByOid = new TreeMap<>();
     for (Relation relation : catalog.listTemporaryRelations()) {
       List<String> texts = StoredExpressions.listTexts(relation);
-      for (DataType type : Catalog.listEnumTypes(relation)) {
-        usesByOid.putIfAbsent(type.getOid(), Use.COLUMN_TYPE);
-        List<String> labels =
-            catalog.get(EnumType.class, type.getOid()).labels().stream()
-                .map(EnumLabel::name)
-                .toList();
-        if (StoredExpressions.mayNameAny(relation, labels)) {
-          usesByOid.put(type.getOid(), Use.EXPRESSION);
-        }
-      }
+      Catalog.listUserTypes(relation).forEach(type -> claimType(relation, type, usesByOid));
       for (String text : texts) {
         for (int oid :
             NameTranslator.findNamedOids(
@@ -59,18 +52,48 @@ final class TemporaryDependencies {
         execution.getTransaction(), execution.getSession().getProcessId(), usesByOid);
   }
 
+  private static void claimType(Relation relation, DataType type, Map<Integer, Use> usesByOid) {
+    if (Types.isBuiltIn(type)) {
+      return;
+    }
+    if (!type.isSubarray()) {
+      usesByOid.putIfAbsent(type.getDeclaredOid(), Use.COLUMN_TYPE);
+      if (type.isComposite()) {
+        // This tells a stored row type from a relation that an expression names.
+        usesByOid.put(type.getArrayOid(), Use.COLUMN_TYPE);
+      }
+      if (StoredExpressions.mayNameAny(
+          relation, type.getEnumLabels().stream().map(EnumLabel::name).toList())) {
+        usesByOid.put(type.getOid(), Use.EXPRESSION);
+      }
+    }
+    type.listComponents().forEach(component -> claimType(relation, component, usesByOid));
+  }
+
+  /** Refuses to change the fields of a row type that another session's temporary table stores. */
+  static void checkFieldChange(DdlContext context, Relation relation) {
+    checkUses(
+        context,
+        relation,
+        relation.getRowType().getArrayOid(),
+        EnumSet.allOf(Use.class),
+        SqlState.OBJECT_IN_USE,
+        "alter");
+  }
+
   private static int getSchemaOid(CatalogObject object) {
-    return switch (object) {
-      case Relation relation -> relation.schemaOid();
-      case EnumType type -> type.schemaOid();
-      default -> object.oid();
-    };
+    return object instanceof SchemaObject member ? member.schemaOid() : object.oid();
   }
 
   /** Refuses to drop {@code object} while a temporary table of another session uses it. */
   static void checkDrop(DdlContext context, CatalogObject object) {
     checkUses(
-        context, object, EnumSet.allOf(Use.class), SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop");
+        context,
+        object,
+        object.oid(),
+        EnumSet.allOf(Use.class),
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "drop");
   }
 
   /** Refuses the renames that would change the meaning of another session's expressions. */
@@ -85,16 +108,20 @@ final class TemporaryDependencies {
               || getSchemaOid(old) != getSchemaOid(object)
               || (old instanceof EnumType type
                   && !new HashSet<>(((EnumType) object).labels()).containsAll(type.labels())))) {
-        checkUses(context, old, EnumSet.of(Use.EXPRESSION), SqlState.OBJECT_IN_USE, "alter");
+        checkUses(context, old, oid, EnumSet.of(Use.EXPRESSION), SqlState.OBJECT_IN_USE, "alter");
       }
     }
   }
 
   private static void checkUses(
-      DdlContext context, CatalogObject object, Set<Use> uses, SqlState state, String verb) {
+      DdlContext context,
+      CatalogObject object,
+      int claimedOid,
+      Set<Use> uses,
+      SqlState state,
+      String verb) {
     int ownProcessId = context.createExecutionContext().getSession().getProcessId();
-    for (int processId :
-        TemporaryStorage.lockAndListUsers(context.transaction, object.oid(), uses)) {
+    for (int processId : TemporaryStorage.lockAndListUsers(context.transaction, claimedOid, uses)) {
       if (processId != ownProcessId) {
         throw new SqlException(
             state,

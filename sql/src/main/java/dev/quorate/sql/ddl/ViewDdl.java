@@ -2,7 +2,6 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
-import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.Query;
@@ -49,11 +48,6 @@ final class ViewDdl {
           SqlState.FEATURE_NOT_SUPPORTED,
           "views must not contain data-modifying statements in WITH");
     }
-    // Its columns would follow later changes of the table that gives the row type.
-    if (Trees.findAll(query, Expr.FunctionCall.class).stream()
-        .anyMatch(call -> call.name().name().contains("_populate_record"))) {
-      throw SqlException.unsupported("json_populate_record or a variant of it in a view");
-    }
     ExecutionContext execution = context.createExecutionContext();
     NameResolver resolver = execution.createResolver();
     Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
@@ -91,6 +85,7 @@ final class ViewDdl {
               existing.oid(), schema.oid(), name, existing.acl(), columns, text, references, null);
     } else {
       context.checkRelationNameIsFree(schema.oid(), name, false);
+      context.checkTypeNameIsFree(schema.oid(), name);
       view =
           new ViewDefinition(
               context.editor.allocateId(),

@@ -11,15 +11,8 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.expression.Constructs;
-import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
-import dev.quorate.sql.function.JsonbAssignment;
-import dev.quorate.sql.type.ArrayValue;
-import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Types;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -95,8 +88,9 @@ final class Assignments {
         binder.bindRowAssignment(
             subquery.query(), scope, columns, positions.indexOf(Collections.min(positions)));
     for (int index = 0; index < values.size(); index++) {
-      if (!targets.get(index).subscripts().isEmpty()) {
-        throw SqlException.unsupported("assigning a subquery's column to an array element");
+      if (!targets.get(index).path().isEmpty()) {
+        throw SqlException.unsupported(
+            "assigning a subquery's column to a field or an array element");
       }
       put(positions.get(index), values.get(index));
     }
@@ -109,8 +103,8 @@ final class Assignments {
       requireAssignable(column);
     }
 
-    if (!target.subscripts().isEmpty()) {
-      valuesByPosition.put(position, bindElement(position, target, value));
+    if (!target.path().isEmpty()) {
+      addPart(position, new ColumnPart(binder, scope, column, target.path()), value);
     } else if (value.isDefault()) {
       put(position, expressions.compileDefault(position));
     } else {
@@ -128,36 +122,19 @@ final class Assignments {
     }
   }
 
-  private Scalar bindElement(int position, TargetColumn target, AssignedValue value) {
+  private void addPart(int position, ColumnPart part, AssignedValue value) {
+    ColumnPart.requireExplicitValue(value);
     Column column = expressions.getTable().columns().get(position);
-    List<Scalar> operands = new ArrayList<>();
-    operands.add(
-        valuesByPosition.getOrDefault(
-            position, new Slot(firstSlot + position, column.type(), column.name())));
-    if (column.type().is(Types.JSONB)) {
-      operands.add(binder.bindAssignment(value, scope, Clause.UPDATE, column));
-      target
-          .subscripts()
-          .forEach(subscript -> operands.add(binder.bindJsonSubscript(subscript, scope)));
-      return Constructs.createCall(
-          "jsonb_assign", Types.JSONB, operands, (_, values) -> JsonbAssignment.assign(values));
+    Scalar container = valuesByPosition.get(position);
+    if (container != null && ColumnPart.isPartAssignment(container)) {
+      valuesByPosition.remove(position);
+    } else {
+      container = new Slot(firstSlot + position, column.type(), column.name());
     }
-    if (!column.type().isArray()) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "cannot subscript type "
-              + column.type().getDisplayName()
-              + " because it does not support subscripting");
-    }
-
-    operands.add(
-        binder.bindAssignment(
-            value, scope, Clause.UPDATE, column.withType(column.type().getElementType())));
-    for (Expr subscript : target.subscripts()) {
-      operands.add(
-          binder.bindAssignment(subscript, scope, Clause.UPDATE, column.withType(Types.INT4)));
-    }
-    return new ElementAssignment(column.type(), operands);
+    put(
+        position,
+        part.assign(
+            container, binder.bindAssignment(value, scope, Clause.UPDATE, part.getTarget())));
   }
 
   private static void requireAssignable(Column column) {
@@ -174,37 +151,5 @@ final class Assignments {
             : "a generated column";
     return new SqlException(SqlState.GENERATED_ALWAYS, message)
         .with(SqlException.Field.DETAIL, "Column \"" + column.name() + "\" is " + kind + ".");
-  }
-
-  /**
-   * An array with one element replaced; {@code operands} are it, the element and the subscripts.
-   */
-  private record ElementAssignment(DataType type, List<Scalar> operands) implements Scalar {
-    @Override
-    public Object evaluate(Object[] frame, EvaluationContext context) {
-      long[] subscripts = new long[operands.size() - 2];
-      for (int index = 0; index < subscripts.length; index++) {
-        if (!(operands.get(index + 2).evaluate(frame, context) instanceof Long subscript)) {
-          throw new SqlException(
-              SqlState.NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
-        }
-        subscripts[index] = subscript;
-      }
-      ArrayValue array =
-          operands.get(0).evaluate(frame, context) instanceof ArrayValue value
-              ? value
-              : ArrayValue.EMPTY;
-      return array.withElement(subscripts, operands.get(1).evaluate(frame, context));
-    }
-
-    @Override
-    public List<Scalar> getChildren() {
-      return operands;
-    }
-
-    @Override
-    public Scalar withChildren(List<Scalar> children) {
-      return new ElementAssignment(type, children);
-    }
   }
 }

@@ -13,6 +13,7 @@ import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
@@ -353,7 +354,10 @@ final class ForeignKeyEnforcer {
           switch (action) {
             case CASCADE -> new Slot(index, type, "");
             case SET_DEFAULT -> expressions.compileDefault(position);
-            default -> new Constant(type, null);
+            default ->
+                type.isDomain()
+                    ? Constructs.createDomainCheck(new Constant(type.getBaseType(), null), type)
+                    : new Constant(type, null);
           });
     }
     return TableWriter.forUpdate(expressions, assignments, Slot.NO_INDEX);
@@ -367,7 +371,7 @@ final class ForeignKeyEnforcer {
       DataType target = mapping.child.columns().get(mapping.childPositions[index]).type();
       values[index] =
           value == null
-              ? null
+              ? target.checkDomain(null, context)
               : Casts.resolve(source, target, CastContext.ASSIGNMENT)
                   .function()
                   .call(context, value);

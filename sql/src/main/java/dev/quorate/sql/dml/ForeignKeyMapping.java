@@ -314,7 +314,7 @@ public final class ForeignKeyMapping {
 
   private @Nullable Cast findCast(Column childColumn, Column parentColumn) {
     DataType source = childColumn.type();
-    DataType target = parentColumn.type().withoutTypmod();
+    DataType target = parentColumn.type().getBaseType().withoutTypmod();
     if (source.is(target)
         || (source.isInteger() && target.isInteger())
         || (source.isComparable()

@@ -36,7 +36,9 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -54,6 +56,9 @@ final class InsertPlanner {
   private final DataStatement.Insert insert;
   private final TableExpressions expressions;
   private final List<Integer> targetPositions = new ArrayList<>();
+
+  /** The targets that are not whole columns, by their index in {@link #targetPositions}. */
+  private final Map<Integer, ColumnPart> partsByIndex = new HashMap<>();
 
   /** Compiled on demand, by position. */
   private final Scalar[] defaults;
@@ -76,10 +81,14 @@ final class InsertPlanner {
     defaults = new Scalar[table.columns().size()];
     for (DataStatement.TargetColumn column : insert.columns()) {
       int position = Assignments.resolveColumn(table, column);
-      if (!column.subscripts().isEmpty()) {
-        throw SqlException.unsupported("INSERT into an array element");
+      int earlierIndex = targetPositions.indexOf(position);
+      if (!column.path().isEmpty()) {
+        partsByIndex.put(
+            targetPositions.size(),
+            new ColumnPart(binder, scope, table.columns().get(position), column.path()));
       }
-      if (targetPositions.contains(position)) {
+      if (earlierIndex >= 0
+          && (column.path().isEmpty() || !partsByIndex.containsKey(earlierIndex))) {
         throw column
             .position()
             .attachTo(
@@ -116,12 +125,13 @@ final class InsertPlanner {
         rows.add(selectTargets(bindRow(row), row.size()));
       }
     } else {
-      List<Column> columns = targetPositions.stream().map(table.columns()::get).toList();
+      List<Column> columns =
+          IntStream.range(0, targetPositions.size()).mapToObj(this::getTarget).toList();
       QueryPlan plan = binder.planInsertSource(rewriteSetValues(query), scope, columns);
       checkValueCount(plan.outputs().size());
       Scalar[] row = new Scalar[defaults.length];
       for (int index = 0; index < plan.outputs().size(); index++) {
-        setValue(row, targetPositions.get(index), plan.outputs().get(index));
+        setValue(row, index, plan.outputs().get(index));
       }
       rows.add(selectTargets(completeRow(row), plan.outputs().size()));
       source = plan.root();
@@ -228,19 +238,26 @@ final class InsertPlanner {
     checkValueCount(values.size());
     Scalar[] row = new Scalar[defaults.length];
     for (int index = 0; index < values.size(); index++) {
-      int position = targetPositions.get(index);
+      if (partsByIndex.containsKey(index)) {
+        ColumnPart.requireExplicitValue(values.get(index));
+      }
       if (!values.get(index).isDefault()) {
         setValue(
             row,
-            position,
-            binder.bindAssignment(
-                values.get(index), scope, Clause.VALUES, table.columns().get(position)));
+            index,
+            binder.bindAssignment(values.get(index), scope, Clause.VALUES, getTarget(index)));
       }
     }
     return completeRow(row);
   }
 
-  private void setValue(Scalar[] row, int position, Scalar value) {
+  private Column getTarget(int index) {
+    ColumnPart part = partsByIndex.get(index);
+    return part == null ? table.columns().get(targetPositions.get(index)) : part.getTarget();
+  }
+
+  private void setValue(Scalar[] row, int index, Scalar value) {
+    int position = targetPositions.get(index);
     Column column = table.columns().get(position);
     if (column.isIdentity() && insert.overriding() == Overriding.USER_VALUE) {
       return;
@@ -254,7 +271,13 @@ final class InsertPlanner {
           ? error.with(SqlException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.")
           : error;
     }
-    row[position] = value;
+    ColumnPart part = partsByIndex.get(index);
+    row[position] =
+        part == null
+            ? value
+            : part.assign(
+                Objects.requireNonNullElse(row[position], new Constant(column.type(), null)),
+                value);
   }
 
   private Scalar[] completeRow(Scalar[] row) {

@@ -8,6 +8,7 @@ import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -128,6 +129,11 @@ public final class TableExpressions {
       return new IdentityValue(
           column.type(),
           Objects.requireNonNull(getCatalog().findOwnedSequence(table.oid(), position)));
+    }
+    if (column.expression() == null && column.type().isDomain()) {
+      String text =
+          getCatalog().get(DomainType.class, column.type().getDeclaredOid()).defaultValue();
+      return compileDefault(binder.parseStoredExpression(text == null ? "NULL" : text), column);
     }
     if (column.expression() == null || column.generation() == Column.Generation.STORED) {
       return new Constant(column.type(), null);

@@ -71,7 +71,7 @@ final class WindowEvaluator {
       throw new SqlException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "frame " + boundName + " offset must not be null");
     }
-    DataType type = bound.offset().type().withoutTypmod();
+    DataType type = bound.offset().type().getBaseType().withoutTypmod();
     if (WindowBound.isNaN(offset) || type.compare(offset, type.parseText("0", context)) < 0) {
       throw new SqlException(
           SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,

@@ -2,7 +2,6 @@ package dev.quorate.sql.expression;
 
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public record Compare(Comparison comparison, DataType operandType, Scalar left, 
 
   /** Comparing records fails at the first pair of fields that has no order, if it gets that far. */
   static boolean isLeakproofFor(DataType type) {
-    return !(type.isArray() ? type.getElementType() : type).is(Types.RECORD);
+    return !type.contains(DataType::isRow);
   }
 
   /** Returns the equivalent comparison with its operands swapped. */

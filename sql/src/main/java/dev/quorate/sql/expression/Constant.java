@@ -1,12 +1,10 @@
 package dev.quorate.sql.expression;
 
-import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
-import java.util.Arrays;
-import java.util.Objects;
+import dev.quorate.sql.type.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A value that is known when the statement is planned. */
@@ -21,14 +19,9 @@ public record Constant(DataType type, @Nullable Object value) implements Scalar 
 
   @Override
   public boolean equals(Object other) {
-    if (!(other instanceof Constant constant) || !type.equals(constant.type)) {
-      return false;
-    }
-    if (value instanceof ArrayValue array && constant.value instanceof ArrayValue otherArray) {
-      return array.hasShapeOf(otherArray)
-          && Arrays.deepEquals(array.elements(), otherArray.elements());
-    }
-    return Objects.deepEquals(value, constant.value);
+    return other instanceof Constant constant
+        && type.equals(constant.type)
+        && Values.areIdentical(value, constant.value);
   }
 
   @Override

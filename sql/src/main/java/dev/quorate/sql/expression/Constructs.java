@@ -71,14 +71,29 @@ public final class Constructs {
     for (int i = 0; i < fields.size(); i++) {
       definitions.add(new DataType.Field(names.get(i), fields.get(i).type()));
     }
-    DataType type = DataType.createRecord(definitions);
+    return createRow(DataType.createRecord(definitions), fields);
+  }
+
+  /** Returns a row of {@code type}, whose field types {@code fields} have. */
+  public static Scalar createRow(DataType type, List<Scalar> fields) {
     return createCall(ROW_NAME, type, fields, (_, values) -> new RecordValue(type, values.clone()));
   }
 
+  public static boolean isRowConstructor(Scalar scalar) {
+    return scalar instanceof Call call && call.getRoutine().name().equals(ROW_NAME);
+  }
+
   static boolean isVolatileRow(Scalar scalar) {
-    return scalar instanceof Call call
-        && call.getRoutine().name().equals(ROW_NAME)
-        && Scalars.isVolatile(call);
+    return isRowConstructor(scalar) && Scalars.isVolatile(scalar);
+  }
+
+  /** Returns {@code value}, which has the base type of {@code domain}, as a value of the domain. */
+  public static Scalar createDomainCheck(Scalar value, DataType domain) {
+    return createCall(
+        "to_" + domain.getDisplayName(),
+        domain,
+        List.of(value),
+        (context, values) -> domain.checkDomain(values[0], context));
   }
 
   public static Scalar createFieldAccess(Scalar row, int fieldIndex) {

@@ -63,6 +63,11 @@ public final class DetachedContext implements EvaluationContext {
     throw createError("the search path");
   }
 
+  @Override
+  public void checkDomain(int domainOid, @Nullable Object value) {
+    throw createError("the constraints of a domain");
+  }
+
   private static SqlException createError(String requirement) {
     return new SqlException(
         SqlState.INTERNAL_ERROR, "an expression outside a statement needs " + requirement);

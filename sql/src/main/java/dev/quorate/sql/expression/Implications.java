@@ -3,7 +3,6 @@ package dev.quorate.sql.expression;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,9 +81,7 @@ public final class Implications {
     if (required.equals(Constant.TRUE)) {
       return true;
     }
-    if (required instanceof NullTest test
-        && test.isNegated()
-        && !test.operand().type().is(Types.RECORD)) {
+    if (required instanceof NullTest test && test.isNegated() && !test.operand().type().isRow()) {
       return isStrictIn(known, test.operand());
     }
     return known instanceof Compare first

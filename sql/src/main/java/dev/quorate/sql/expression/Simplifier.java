@@ -4,7 +4,6 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Types;
 import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ public final class Simplifier {
     for (Scalar field : test.operand().getChildren()) {
       // The test does not descend into a nested row.
       Scalar operand =
-          field.type().is(Types.RECORD)
+          field.type().isRow()
               ? foldConstants(Constructs.createRow(List.of("f1"), List.of(field)))
               : field;
       fieldTests.add(foldConstants(new NullTest(operand, test.isNegated())));
@@ -152,7 +151,7 @@ public final class Simplifier {
           new Compare(invertComparison(comparison), type, left, right);
       case Junction(boolean isAnd, List<Scalar> operands) ->
           simplifyJunction(!isAnd, Scalars.mapAll(operands, Simplifier::negate));
-      case NullTest test when !test.operand().type().is(Types.RECORD) ->
+      case NullTest test when !test.operand().type().isRow() ->
           new NullTest(test.operand(), !test.isNegated());
       default -> foldConstants(new Not(condition));
     };

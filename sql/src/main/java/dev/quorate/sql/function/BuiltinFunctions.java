@@ -29,6 +29,7 @@ final class BuiltinFunctions {
     JsonFunctions.register(registry);
     JsonbFunctions.register(registry);
     JsonBuilders.register(registry);
+    JsonRows.register(registry);
   }
 
   /** Registers the functions whose results depend on the collation of their arguments. */

@@ -17,6 +17,9 @@ public final class Casts {
    * Returns the cast to {@code target} and its modifier, or null if {@code context} allows none.
    */
   public static @Nullable Cast find(DataType source, DataType target, CastContext context) {
+    if (target.isDomain()) {
+      return findDomainCast(source, target, context);
+    }
     Cast conversion = findConversion(source, target.withoutTypmod(), context);
     if (conversion == null || target.getTypmod() < 0 || source.equals(target)) {
       return conversion;
@@ -35,8 +38,24 @@ public final class Casts {
         false);
   }
 
+  /** The caller checks a null value, which no {@link Cast} receives. */
+  private static @Nullable Cast findDomainCast(
+      DataType source, DataType domain, CastContext context) {
+    if (source.equals(domain)) {
+      return Cast.IDENTITY;
+    }
+    Cast base = find(source, domain.getBaseType(), context);
+    return base == null
+        ? null
+        : new Cast(
+            (functionContext, value) ->
+                domain.checkDomain(base.function().call(functionContext, value), functionContext),
+            base.volatility(),
+            false);
+  }
+
   /**
-   * Returns the type that parses a literal of type {@code target}. An interval's qualifier gives
+   * * Returns the type that parses a literal of type {@code target}. An interval's qualifier gives
    * the unit of a bare number, so it is needed while parsing; other modifiers apply afterwards.
    */
   public static DataType getInputType(DataType target) {
@@ -61,7 +80,7 @@ public final class Casts {
   public static DataType selectCommonType(List<DataType> types, String construct) {
     DataType common = selectCandidate(types);
     for (DataType type : types) {
-      if (!type.is(Types.UNKNOWN) && type.getCategory() != common.getCategory()) {
+      if (!hasCategoryOf(type, common)) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             construct
@@ -81,18 +100,24 @@ public final class Casts {
                 + common.getDisplayName());
       }
     }
-    return types.stream().allMatch(common::equals) ? common : common.withoutTypmod();
+    return types.stream().allMatch(common::equals) ? common : common.getBaseType().withoutTypmod();
   }
 
   /** Returns the common type of {@code types} without a modifier, or null if there is none. */
   public static @Nullable DataType findCommonType(List<DataType> types) {
-    DataType common = selectCandidate(types).withoutTypmod();
-    return types.stream()
-            .allMatch(type ->
-                type.is(Types.UNKNOWN)
-                    || (type.getCategory() == common.getCategory() && isImplicit(type, common)))
+    DataType candidate = selectCandidate(types);
+    DataType common =
+        (types.stream().allMatch(candidate::equals) ? candidate : candidate.getBaseType())
+            .withoutTypmod();
+    return types.stream().allMatch(type -> hasCategoryOf(type, common) && isImplicit(type, common))
         ? common
         : null;
+  }
+
+  private static boolean hasCategoryOf(DataType type, DataType common) {
+    return type.is(Types.UNKNOWN)
+        || type.getCategory() == common.getCategory()
+        || (type.isRow() && common.isRow());
   }
 
   static boolean isImplicit(DataType source, DataType target) {
@@ -111,7 +136,9 @@ public final class Casts {
       }
     }
     for (DataType type : types) {
-      if (type.is(Types.RECORD) && candidate.is(Types.RECORD) && !type.equals(candidate)) {
+      if (type.isRow()
+          && candidate.isRow()
+          && !type.getBaseType().equals(candidate.getBaseType())) {
         // Each value keeps its own fields, so the result must not declare those of one branch.
         return Types.RECORD;
       }
@@ -127,8 +154,11 @@ public final class Casts {
 
   private static @Nullable Cast findConversion(
       DataType source, DataType target, CastContext context) {
-    if (source.is(target)) {
+    if (source.is(target) || (source.isRow() && target.is(Types.RECORD))) {
       return Cast.IDENTITY;
+    }
+    if (source.is(Types.RECORD) && target.isComposite()) {
+      return RowCasts.createCast(source, target.getBaseType(), context);
     }
     if (source.is(Types.UNKNOWN)) {
       return target.is(Types.TEXT) || target.is(Types.VARCHAR)
@@ -143,14 +173,19 @@ public final class Casts {
         && target.isArray()
         && !target.is(Types.INT2VECTOR)
         && !target.is(Types.OIDVECTOR)) {
-      Cast element = findConversion(source.getElementType(), target.getElementType(), context);
+      DataType elementType = target.getElementType();
+      Cast element =
+          elementType.isDomain()
+              ? find(source.getElementType(), elementType, context)
+              : findConversion(source.getElementType(), elementType, context);
       if (element == null || element.isIdentity()) {
         return element;
       }
       return new Cast(
           (functionContext, value) ->
               ((ArrayValue) value)
-                  .mapElements(item -> element.function().call(functionContext, item)),
+                  .mapElements(item -> element.function().call(functionContext, item))
+                  .checkNullElements(elementType, functionContext),
           element.volatility(),
           false);
     }
@@ -162,7 +197,7 @@ public final class Casts {
 
   /** An index on a cast between text and an enum would be wrong after a label is renamed. */
   private static boolean hasRenamableLabels(DataType type) {
-    return (type.isArray() ? type.getElementType() : type).getCategory() == TypeCategory.ENUM;
+    return type.contains(part -> part.getCategory() == TypeCategory.ENUM);
   }
 
   private static Cast createTextCast(DataType source, DataType target) {
@@ -191,7 +226,7 @@ public final class Casts {
         ? hasSessionFormat(type.getElementType())
         : type.getCategory() == TypeCategory.DATETIME
             || type.is(Types.INTERVAL)
-            || type.is(Types.RECORD)
+            || type.isRow()
             || Types.isOidAlias(type);
   }
 }

@@ -78,7 +78,7 @@ final class JsonBuilders {
             Kind.AGGREGATE,
             types -> {
               DataType type = types.getFirst();
-              boolean isStructured = type.isArray() || type.is(Types.RECORD);
+              boolean isStructured = type.isArray() || type.isRow();
               return (Implementation.Aggregate)
                   context ->
                       new CollectingAccumulator(
@@ -181,10 +181,7 @@ final class JsonBuilders {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "null value not allowed for object key");
     }
-    if (keyType.isArray()
-        || keyType.is(Types.RECORD)
-        || keyType.is(Types.JSON)
-        || keyType.is(Types.JSONB)) {
+    if (keyType.isArray() || keyType.isRow() || keyType.is(Types.JSON) || keyType.is(Types.JSONB)) {
       throw FunctionErrors.createInvalidParameter(
           "key value must be scalar, not array, composite, or json");
     }

@@ -127,7 +127,7 @@ final class JsonFunctions {
   }
 
   /** PostgreSQL decodes every string of a json value, also those that a function does not need. */
-  private static Object checkEscapes(FunctionContext context, Object json) {
+  static Object checkEscapes(FunctionContext context, Object json) {
     if (json instanceof String text && !context.isForStoredExpressions()) {
       JsonText.checkEscapes(text);
     }

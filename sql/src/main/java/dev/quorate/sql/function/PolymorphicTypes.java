@@ -39,7 +39,10 @@ record PolymorphicTypes(DataType elementType, DataType compatibleType) {
         if (!elementType.is(Types.UNKNOWN) && !elementType.is(bound)) {
           return null;
         }
-        elementType = bound.withoutTypmod();
+        boolean keepsDomain =
+            !parameter.is(Types.ANYENUM)
+                && (elementType.is(Types.UNKNOWN) || elementType.equals(bound));
+        elementType = (keepsDomain ? bound : bound.getBaseType()).withoutTypmod();
       } else if (!Casts.isImplicit(argument, parameter)) {
         return null;
       }
@@ -57,9 +60,7 @@ record PolymorphicTypes(DataType elementType, DataType compatibleType) {
     if (parameter.is(Types.ANY)) {
       return argument.is(Types.UNKNOWN) ? Types.TEXT : argument;
     }
-    return parameter.is(Types.RECORD) && argument.is(Types.RECORD)
-        ? argument
-        : resolveResult(parameter);
+    return parameter.is(Types.RECORD) && argument.isRow() ? argument : resolveResult(parameter);
   }
 
   /** Returns {@code declared} with every polymorphic type replaced. */
@@ -78,7 +79,7 @@ record PolymorphicTypes(DataType elementType, DataType compatibleType) {
       }
       return declared.is(Types.ANYARRAY) ? elementType.getArrayType() : elementType;
     }
-    if (!declared.getFields().isEmpty()) {
+    if (declared.is(Types.RECORD) && !declared.getFields().isEmpty()) {
       return DataType.createRecord(
           declared.getFields().stream()
               .map(field -> new DataType.Field(field.name(), resolveResult(field.type())))

@@ -72,6 +72,10 @@ final class AlterParser {
       actions = List.of(new AlterAction.SetSchema(tokens.parseName()));
     } else if (kind == ObjectKind.TABLE) {
       actions = tokens.parseList(() -> parseTableAction(tokens));
+    } else if (kind == ObjectKind.TYPE && tokens.peek(1).is("attribute")) {
+      actions = tokens.parseList(() -> TypeDdlParser.parseAttributeAction(tokens));
+    } else if (kind == ObjectKind.DOMAIN && !tokens.isAt("owner")) {
+      actions = List.of(TypeDdlParser.parseDomainAction(tokens));
     } else {
       actions = List.of(parseOtherAction(tokens, kind));
     }
@@ -82,19 +86,27 @@ final class AlterParser {
     if (tokens.accept("to")) {
       return new AlterAction.RenameTo(tokens.parseName());
     }
-    if (kind == ObjectKind.TYPE) {
+    if (kind == ObjectKind.TYPE && !tokens.accept("attribute")) {
       tokens.expect("value");
       String label = tokens.parseString();
       tokens.expect("to");
       return new AlterAction.RenameEnumValue(label, tokens.parseString());
     }
-    tokens.require(kind == ObjectKind.TABLE || kind == ObjectKind.VIEW);
+    tokens.require(
+        kind == ObjectKind.TABLE
+            || kind == ObjectKind.VIEW
+            || kind == ObjectKind.TYPE
+            || (kind == ObjectKind.DOMAIN && tokens.isAt("constraint")));
     boolean isConstraint = tokens.acceptEither("constraint", "column");
     String name = tokens.parseName();
     tokens.expect("to");
+    String newName = tokens.parseName();
+    if (kind == ObjectKind.TYPE) {
+      ObjectParser.parseCascade(tokens);
+    }
     return isConstraint
-        ? new AlterAction.RenameConstraint(name, tokens.parseName())
-        : new AlterAction.RenameColumn(name, tokens.parseName());
+        ? new AlterAction.RenameConstraint(name, newName)
+        : new AlterAction.RenameColumn(name, newName);
   }
 
   private static AlterAction parseOtherAction(TokenStream tokens, ObjectKind kind) {

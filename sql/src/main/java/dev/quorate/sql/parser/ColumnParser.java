@@ -29,7 +29,11 @@ final class ColumnParser {
 
   static ColumnDefinition parseColumn(TokenStream tokens) {
     Position position = tokens.getPosition();
-    ColumnParser column = new ColumnParser(tokens, tokens.parseName());
+    return parseTypeAndClauses(tokens, tokens.parseName(), position);
+  }
+
+  static ColumnDefinition parseTypeAndClauses(TokenStream tokens, String name, Position position) {
+    ColumnParser column = new ColumnParser(tokens, name);
     TypeName type = TypeParser.parseType(tokens);
     tokens.refuse("compression", "column compression");
     while (tokens.isAt(Token.Kind.WORD)) {

@@ -74,7 +74,8 @@ final class CreateParser {
             OptionParser.parseSequenceOptions(tokens));
       }
       case SCHEMA -> parseSchema(tokens);
-      case TYPE -> parseEnum(tokens);
+      case TYPE -> TypeDdlParser.parseCreateType(tokens);
+      case DOMAIN -> TypeDdlParser.parseCreateDomain(tokens);
       case ROLE -> RoleParser.parseCreateRole(tokens, isUser);
       case DATABASE -> parseDatabase(tokens);
       case COLUMN, CONSTRAINT, ROUTINE -> throw tokens.createSyntaxError();
@@ -256,17 +257,6 @@ final class CreateParser {
 
     return new DdlStatement.CreateSchema(
         name != null ? name : Objects.requireNonNull(owner), ifNotExists, owner);
-  }
-
-  private static DdlStatement parseEnum(TokenStream tokens) {
-    QualifiedName name = tokens.parseQualifiedName();
-    if (!tokens.accept("as", "enum")) {
-      throw tokens.createUnsupportedError("CREATE TYPE for a type other than an enum");
-    }
-    return new DdlStatement.CreateEnum(
-        name,
-        tokens.parseParenthesized(
-            () -> tokens.isAt(")") ? List.of() : tokens.parseList(tokens::parseString)));
   }
 
   private static DdlStatement parseDatabase(TokenStream tokens) {

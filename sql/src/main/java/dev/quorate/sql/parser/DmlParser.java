@@ -241,15 +241,19 @@ final class DmlParser {
   private static TargetColumn parseTargetColumn(TokenStream tokens) {
     Position position = tokens.getPosition();
     String name = tokens.parseName();
-    List<Expr> subscripts = new ArrayList<>();
-    while (tokens.accept("[")) {
+    List<DataStatement.TargetStep> path = new ArrayList<>();
+    while (tokens.isAt("[") || tokens.isAt(".")) {
+      if (tokens.expectEither(".", "[")) {
+        tokens.refuse("*", "row expansion via \"*\" in a target");
+        path.add(new DataStatement.TargetStep.Field(tokens.parseLabel()));
+        continue;
+      }
       tokens.refuse(":", "assignment to an array slice");
-      subscripts.add(ExpressionParser.parseExpression(tokens));
+      path.add(new DataStatement.TargetStep.Subscript(ExpressionParser.parseExpression(tokens)));
       tokens.refuse(":", "assignment to an array slice");
       tokens.expect("]");
     }
-    tokens.refuse(".", "assignment to a qualified column or to a field");
-    return new TargetColumn(name, List.copyOf(subscripts), position);
+    return new TargetColumn(name, List.copyOf(path), position);
   }
 
   private static @Nullable Expr parseWhere(TokenStream tokens) {

@@ -26,7 +26,6 @@ final class ObjectParser {
               "CONSTRAINT TRIGGER",
               "CONVERSION",
               "DEFAULT PRIVILEGES",
-              "DOMAIN",
               "EVENT TRIGGER",
               "EXTENSION",
               "FOREIGN DATA",
@@ -56,7 +55,7 @@ final class ObjectParser {
               Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
 
   private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS =
-      Set.of("domain", "extension", "function", "policy", "procedure", "trigger");
+      Set.of("extension", "function", "policy", "procedure", "trigger");
 
   private static final Set<String> BUILT_IN_EXTENSIONS = Set.of("pg_stat_statements", "uuid-ossp");
 
@@ -209,9 +208,12 @@ final class ObjectParser {
       }
       name = Identifiers.toQualifiedName(names, position);
     } else if (tokens.accept("constraint")) {
-      kind = ObjectKind.CONSTRAINT;
       member = tokens.parseName();
       tokens.expect("on");
+      kind =
+          !tokens.peek(1).is("is") && !tokens.peek(1).is(".") && tokens.accept("domain")
+              ? ObjectKind.DOMAIN
+              : ObjectKind.CONSTRAINT;
       name = tokens.parseQualifiedName();
     } else {
       kind = parseKind(tokens, "COMMENT ON");

@@ -218,7 +218,7 @@ final class AccessPath {
     for (Scalar conjunct : request.conjuncts()) {
       Compare compare = IndexMatch.orientComparison(conjunct, value, tableSlots);
       if ((compare != null && compare.comparison() == Comparison.EQUAL)
-          || (conjunct.equals(new NullTest(value, false)) && !value.type().is(Types.RECORD))) {
+          || (conjunct.equals(new NullTest(value, false)) && !value.type().isRow())) {
         return true;
       }
     }

@@ -79,7 +79,7 @@ final class IndexMatch {
     for (Scalar conjunct : conjuncts) {
       Compare compare = orientComparison(conjunct, key, tableSlots);
       boolean isEquality = compare != null && compare.comparison() == Comparison.EQUAL;
-      if (isEquality || conjunct.equals(new NullTest(key, false))) {
+      if (isEquality || (conjunct.equals(new NullTest(key, false)) && !key.type().isRow())) {
         prefix.add(compare == null ? null : compare.right());
         usedConjuncts.add(conjunct);
         return true;
@@ -114,7 +114,7 @@ final class IndexMatch {
         lower = new KeyBounds.Limit(compare.right(), compare.comparison().test(0));
       } else if (compare != null && direction < 0 && upper == null) {
         upper = new KeyBounds.Limit(compare.right(), compare.comparison().test(0));
-      } else if (!conjunct.equals(new NullTest(key, true))) {
+      } else if (key.type().isRow() || !conjunct.equals(new NullTest(key, true))) {
         continue;
       }
       hasRange = true;

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 public record EngineEnvironment(
     FunctionRegistry functions,
     ObjectNames objectNames,
+    DomainChecker domainChecker,
     Path temporaryDirectory,
     Supplier<Transaction> transactionFactory,
     Function<ExecutionContext, Catalog> newestCatalogReader,

@@ -548,6 +548,11 @@ public final class ExecutionContext implements QueryContext {
     return environment.objectNames().findName(this, aliasType, oid);
   }
 
+  @Override
+  public void checkDomain(int domainOid, @Nullable Object value) {
+    environment.domainChecker().checkValue(this, domainOid, value);
+  }
+
   private TypeContext getTextSettings() {
     return isForStoredExpressions() ? TypeContext.DEFAULT : session;
   }

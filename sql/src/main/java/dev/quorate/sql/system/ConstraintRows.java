@@ -2,6 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
@@ -59,17 +60,20 @@ final class ConstraintRows {
   }
 
   static void writeConstraints(Catalog catalog, CatalogRowBuilder rows) {
-    for (Table table : catalog.list(Table.class)) {
+    for (Table table : catalog.listTablesAndDomains()) {
+      boolean isDomain = catalog.find(DomainType.class, table.oid()) != null;
       for (Constraint constraint : table.constraints()) {
         rows.addRow()
             .set("oid", constraint.oid())
             .set("conname", constraint.name())
             .set("connamespace", table.schemaOid())
-            .set("conrelid", table.oid())
+            .set(isDomain ? "contypid" : "conrelid", table.oid())
             .set("condeferrable", table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE)
             .set("condeferred", table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED)
-            .set("connoinherit", !(constraint instanceof Constraint.Check))
-            .setIntegers("conkey", toColumnNumbers(constraint.columns()), 1);
+            .set("connoinherit", !(constraint instanceof Constraint.Check));
+        if (!isDomain) {
+          rows.setIntegers("conkey", toColumnNumbers(constraint.columns()), 1);
+        }
         switch (constraint) {
           case Constraint.Check check ->
               rows.set("contype", "c")

@@ -14,6 +14,7 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.system.CatalogFunctions.Call;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +110,7 @@ final class DefinitionFunctions {
     if (call.arguments()[1] == null) {
       return SystemObjectNames.formatType(call.context(), type);
     }
-    boolean isBuiltin = type.getOid() < Catalog.FIRST_USER_OID;
+    boolean isBuiltin = Types.isBuiltIn(type);
     return isBuiltin && call.getInt(1) < 0
         ? SystemObjectNames.formatQualifiedType(call.getCatalog(), type)
         : SystemObjectNames.formatType(call.context(), type.withTypmod(call.getInt(1)));
@@ -138,7 +139,7 @@ final class DefinitionFunctions {
 
   private static Map<Integer, TableAndConstraint> indexConstraints(Catalog catalog) {
     Map<Integer, TableAndConstraint> constraints = new HashMap<>();
-    for (Table table : catalog.list(Table.class)) {
+    for (Table table : catalog.listTablesAndDomains()) {
       table
           .constraints()
           .forEach(constraint ->

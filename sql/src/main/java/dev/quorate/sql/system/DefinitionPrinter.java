@@ -9,6 +9,7 @@ import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -42,7 +43,10 @@ final class DefinitionPrinter {
 
   /** Prints a stored expression. The expressions of an index are stored as one row constructor. */
   String printExpression(String stored) {
-    Expr expression = Parser.parseExpression(stored);
+    return printTree(Parser.parseExpression(stored));
+  }
+
+  private String printTree(Expr expression) {
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
         .map(element -> PrintedConstants.normalize(element, context))
@@ -87,7 +91,9 @@ final class DefinitionPrinter {
     return switch (constraint) {
       case Constraint.Check check ->
           "CHECK ("
-              + printExpression(check.expression())
+              + (catalog.find(DomainType.class, table.oid()) == null
+                  ? printExpression(check.expression())
+                  : printDomainCheck(check.expression()))
               + ")"
               + (check.validated() ? "" : " NOT VALID");
       case Constraint.Unique unique -> {
@@ -101,6 +107,19 @@ final class DefinitionPrinter {
       }
       case Constraint.ForeignKey key -> printForeignKey(table, key);
     };
+  }
+
+  /** Prints VALUE as a keyword. No literal or name contains the placeholder. */
+  private String printDomainCheck(String stored) {
+    String placeholder = "\0";
+    Expr condition =
+        Trees.rewrite(
+            Parser.parseExpression(stored),
+            node ->
+                node instanceof Expr.ColumnRef column
+                    ? new Expr.ColumnRef(List.of(placeholder), column.position())
+                    : node);
+    return printTree(condition).replace(Identifiers.quote(placeholder), "VALUE");
   }
 
   String printView(ViewDefinition view) {

@@ -13,16 +13,20 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
-import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.Types;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -48,7 +52,10 @@ final class DependencyRows {
   static void writeDependencies(ExecutionContext context, CatalogRowBuilder rows) {
     Catalog catalog = context.getCatalog();
     DependencyRows writer = new DependencyRows(context, rows);
-    for (EnumType type : catalog.list(EnumType.class)) {
+    for (UserType type : catalog.list(UserType.class)) {
+      if (type instanceof DomainType domain) {
+        writer.writeDomain(domain);
+      }
       writer.addDependency(PG_TYPE, type.oid(), NORMAL, PG_NAMESPACE, type.schemaOid());
       writer.addDependency(PG_TYPE, type.arrayOid(), INTERNAL, PG_TYPE, type.oid());
     }
@@ -88,11 +95,23 @@ final class DependencyRows {
   }
 
   private void writeRelation(Relation relation) {
-    addDependency(PG_CLASS, relation.oid(), NORMAL, PG_NAMESPACE, relation.schemaOid());
+    if (relation instanceof CompositeType) {
+      addDependency(PG_TYPE, relation.oid(), NORMAL, PG_NAMESPACE, relation.schemaOid());
+      addDependency(PG_CLASS, relation.oid(), INTERNAL, PG_TYPE, relation.oid());
+    } else {
+      addDependency(PG_CLASS, relation.oid(), NORMAL, PG_NAMESPACE, relation.schemaOid());
+      if (relation.hasRowType()) {
+        addDependency(PG_TYPE, relation.oid(), INTERNAL, PG_CLASS, relation.oid());
+      }
+    }
+    if (relation.hasRowType()) {
+      addDependency(
+          PG_TYPE, relation.oid() ^ Relation.ARRAY_OID_BIT, INTERNAL, PG_TYPE, relation.oid());
+    }
     for (int position = 0; position < relation.columns().size(); position++) {
       Column column = relation.columns().get(position);
-      if (!column.dropped() && column.type().getOid() >= Catalog.FIRST_USER_OID) {
-        addDependency(PG_CLASS, relation.oid(), NORMAL, PG_TYPE, column.type().getOid())
+      if (!column.dropped() && !Types.isBuiltIn(column.type())) {
+        addDependency(PG_CLASS, relation.oid(), NORMAL, PG_TYPE, column.type().getDeclaredOid())
             .set("objsubid", position + 1L);
       }
     }
@@ -111,13 +130,27 @@ final class DependencyRows {
     }
   }
 
+  private void writeDomain(DomainType domain) {
+    if (!Types.isBuiltIn(domain.baseType())) {
+      addDependency(PG_TYPE, domain.oid(), NORMAL, PG_TYPE, domain.baseType().getDeclaredOid());
+    }
+    if (domain.defaultValue() != null) {
+      addConstantDependencies(PG_TYPE, domain.oid(), Parser.parseExpression(domain.defaultValue()));
+    }
+    for (Constraint.Check check : domain.checks()) {
+      addDependency(PG_CONSTRAINT, check.oid(), AUTOMATIC, PG_TYPE, domain.oid());
+      addConstantDependencies(
+          PG_CONSTRAINT, check.oid(), Parser.parseExpression(check.expression()));
+    }
+  }
+
   private void writeView(ViewDefinition view) {
     addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.oid());
     for (ViewDefinition.Reference reference : view.references()) {
       addColumnDependencies(
           PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns());
     }
-    if (view.query().contains("::regclass")) {
+    if (view.query().contains("::")) {
       addConstantDependencies(PG_REWRITE, view.oid(), Parser.parseQuery(view.query()));
     }
     // A dump adds primary keys last, and postpones a view that needs one.
@@ -130,9 +163,19 @@ final class DependencyRows {
     }
   }
 
-  /** Depends on the relation of each {@code regclass} constant in {@code tree}. */
+  /**
+   * Depends on the relation of each {@code regclass} constant in {@code tree}, and on the type of
+   * each cast.
+   */
   private void addConstantDependencies(int classOid, int objectOid, Object tree) {
     for (Expr.Cast cast : Trees.findAll(tree, Expr.Cast.class)) {
+      SchemaObject type =
+          Types.hasBuiltInName(cast.type().name().name())
+              ? null
+              : storedNames.findTypeDefinition(cast.type().name());
+      if (type != null) {
+        addDependency(classOid, objectOid, NORMAL, PG_TYPE, type.oid());
+      }
       Relation relation = storedNames.findRegclassConstant(cast);
       if (relation != null) {
         addDependency(classOid, objectOid, NORMAL, PG_CLASS, relation.oid());

@@ -30,7 +30,11 @@ final class Descriptions {
       Catalog catalog, Comment comment, CatalogRowBuilder rows) {
     return rows.addRow()
         .set("objoid", comment.objectOid())
-        .set("classoid", SystemOids.getClassOid(catalog, comment.objectOid()))
+        .set(
+            "classoid",
+            comment.columnNumber() > 0
+                ? SystemOids.PG_CLASS
+                : SystemOids.getClassOid(catalog, comment.objectOid()))
         .set("description", comment.text());
   }
 

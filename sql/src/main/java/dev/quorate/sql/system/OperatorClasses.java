@@ -41,6 +41,9 @@ final class OperatorClasses {
     if (keyType.getCategory() == TypeCategory.ENUM) {
       return Types.ANYENUM;
     }
+    if (keyType.isRow()) {
+      return Types.RECORD;
+    }
     if (keyType.is(Types.VARCHAR)) {
       return Types.TEXT;
     }

@@ -5,6 +5,7 @@ import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
@@ -34,7 +35,7 @@ final class RelationRows {
           .set("relowner", acl.ownerOid())
           .set("relnatts", listColumns(catalog, relation).size())
           .set("reltuples", -1.0);
-      // There are no row types, but clients tell tables from indexes by a reltype that is not 0.
+
       switch (relation) {
         case Index index ->
             rows.set("relkind", "i")
@@ -43,6 +44,7 @@ final class RelationRows {
         case Sequence _ ->
             rows.set("relkind", "S")
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.SEQUENCE_PRIVILEGES));
+        case CompositeType _ -> rows.set("relkind", "c").set("reltype", relation.oid());
         case ViewDefinition view ->
             rows.set("relkind", "v")
                 .set(
@@ -89,10 +91,10 @@ final class RelationRows {
             .set(
                 "attname",
                 column.dropped() ? "........pg.dropped." + number + "........" : column.name())
-            .set("atttypid", column.dropped() ? 0 : type.getOid())
-            .set("atttypmod", type.getTypmod())
+            .set("atttypid", column.dropped() ? 0 : type.getDeclaredOid())
+            .set("atttypmod", type.getDeclaredTypmod())
             .set("attlen", type.getLength())
-            .set("attndims", type.isArray() ? 1 : 0)
+            .set("attndims", type.isArray() && !type.isDomain() ? 1 : 0)
             .set("attbyval", TypeRows.isPassedByValue(type))
             .set("attalign", TypeRows.getAlignment(type))
             .set("attstorage", TypeRows.getStorage(type))
@@ -114,20 +116,28 @@ final class RelationRows {
   static void writeDefaults(Catalog catalog, CatalogRowBuilder rows) {
     for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
       DataType type = value.table().columns().get(value.position()).type();
-      boolean isUntyped =
-          value.expression() instanceof Expr.Literal literal
-              && literal.kind() == Expr.LiteralKind.STRING;
-      // The fields of an interval give a literal its units.
-      String typeName =
-          type.is(Types.INTERVAL)
-              ? type.toString()
-              : SystemObjectNames.formatQualifiedType(catalog, type);
       rows.addRow()
           .set("oid", value.oid())
           .set("adrelid", value.table().oid())
           .set("adnum", value.position() + 1L)
-          .set("adbin", SqlPrinter.print(value.expression()) + (isUntyped ? "::" + typeName : ""));
+          .set("adbin", printDefault(catalog, value.expression(), type));
     }
+  }
+
+  /** Returns the default {@code expression} of a column of {@code type}, with a cast if untyped. */
+  static String printDefault(Catalog catalog, Expr expression, DataType type) {
+    DataType baseType = type.getBaseType();
+    boolean isUntyped =
+        (expression instanceof Expr.Literal literal
+                && (literal.kind() == Expr.LiteralKind.STRING
+                    || literal.kind() == Expr.LiteralKind.NULL))
+            || (expression instanceof Expr.Row && type.isComposite());
+    // The fields of an interval give a literal its units.
+    String typeName =
+        type.is(Types.INTERVAL)
+            ? baseType.toString()
+            : SystemObjectNames.formatQualifiedType(catalog, baseType);
+    return SqlPrinter.print(expression) + (isUntyped ? "::" + typeName : "");
   }
 
   static void writeSequences(Catalog catalog, CatalogRowBuilder rows) {

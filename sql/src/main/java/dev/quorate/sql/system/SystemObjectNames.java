@@ -5,11 +5,11 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogReads;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
@@ -44,7 +44,7 @@ public final class SystemObjectNames implements ObjectNames {
               .createResolver()
               .resolveType(
                   Trees.rewrite(Parser.parseTypeName(name), SystemObjectNames::dropPosition))
-              .getOid();
+              .getDeclaredOid();
       case "regnamespace" ->
           context.createResolver().resolveSchema(parseUnqualifiedName(name)).oid();
       case "regrole" ->
@@ -120,21 +120,21 @@ public final class SystemObjectNames implements ObjectNames {
 
   /** Returns the SQL name of {@code type}, with its schema if the search path does not find it. */
   static String formatType(ExecutionContext context, DataType type) {
-    EnumType enumType = findEnum(context.getCatalog(), type);
-    if (enumType == null) {
+    SchemaObject definition = context.getCatalog().findTypeDefinition(type);
+    if (definition == null) {
       return type.toString();
     }
     return isVisible(context, type)
-        ? Identifiers.quote(enumType.name()) + (type.isArray() ? "[]" : "")
+        ? Identifiers.quote(definition.name()) + (type.isSubarray() ? "[]" : "")
         : formatQualifiedType(context.getCatalog(), type);
   }
 
   /** Returns a name that denotes {@code type} without its modifier under any search path. */
   static String formatQualifiedType(Catalog catalog, DataType type) {
-    EnumType enumType = findEnum(catalog, type);
-    String suffix = type.isArray() ? "[]" : "";
-    if (enumType != null) {
-      return formatQualified(catalog, enumType.schemaOid(), enumType.name()) + suffix;
+    SchemaObject definition = catalog.findTypeDefinition(type);
+    String suffix = type.isSubarray() ? "[]" : "";
+    if (definition != null) {
+      return formatQualified(catalog, definition.schemaOid(), definition.name()) + suffix;
     }
     // The SQL name, character, would imply a length of 1.
     return (type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)
@@ -143,13 +143,15 @@ public final class SystemObjectNames implements ObjectNames {
   }
 
   static boolean isVisible(ExecutionContext context, DataType type) {
-    EnumType enumType = findEnum(context.getCatalog(), type);
-    return enumType == null
-        || enumType.equals(context.createResolver().findEnum(QualifiedName.of(enumType.name())));
-  }
-
-  private static @Nullable EnumType findEnum(Catalog catalog, DataType type) {
-    return catalog.find(EnumType.class, (type.isArray() ? type.getElementType() : type).getOid());
+    SchemaObject definition = context.getCatalog().findTypeDefinition(type);
+    if (definition == null) {
+      return true;
+    }
+    SchemaObject visible =
+        context.createResolver().findTypeDefinition(QualifiedName.of(definition.name()));
+    return visible != null
+        && visible.oid() == definition.oid()
+        && !Types.hasBuiltInName(definition.name());
   }
 
   private static String formatQualified(Catalog catalog, int schemaOid, String name) {

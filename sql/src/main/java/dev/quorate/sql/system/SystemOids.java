@@ -2,11 +2,12 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DefaultPrivileges;
-import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.UserType;
 
 /** The OIDs that PostgreSQL gives to the built-in objects that catalog rows refer to. */
 final class SystemOids {
@@ -33,9 +34,10 @@ final class SystemOids {
   /** Returns the OID of the catalog table that lists the object {@code oid}. */
   static int getClassOid(Catalog catalog, int oid) {
     return switch (catalog.find(CatalogObject.class, oid)) {
+      case CompositeType _ -> PG_TYPE;
       case Relation _ -> PG_CLASS;
       case Schema _ -> PG_NAMESPACE;
-      case EnumType _ -> PG_TYPE;
+      case UserType _ -> PG_TYPE;
       case DefaultPrivileges _ -> PG_DEFAULT_ACL;
       case Role _ -> PG_AUTHID;
       case null, default -> oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;

@@ -1,7 +1,11 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.UserType;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
@@ -15,11 +19,39 @@ final class TypeRows {
     for (DataType type : Types.listTypes()) {
       writeType(rows, type, Catalog.PG_CATALOG_OID, Catalog.BOOTSTRAP_ROLE_OID);
     }
-    for (EnumType enumType : catalog.list(EnumType.class)) {
-      DataType type = enumType.toDataType();
-      writeType(rows, type, enumType.schemaOid(), enumType.ownerOid());
-      writeType(rows, type.getArrayType(), enumType.schemaOid(), enumType.ownerOid());
+    for (UserType definition : catalog.list(UserType.class)) {
+      DataType type = definition.toDataType();
+      writeType(rows, type, definition.schemaOid(), definition.ownerOid());
+      if (definition instanceof DomainType domain) {
+        writeDomain(catalog, rows, domain);
+      }
+      writeType(rows, type.getArrayType(), definition.schemaOid(), definition.ownerOid());
     }
+    for (Relation relation : RelationRows.listRelations(catalog)) {
+      if (relation.hasRowType()) {
+        DataType type = relation.getRowType();
+        writeType(rows, type, relation.schemaOid(), relation.acl().ownerOid());
+        rows.set("typrelid", relation.oid());
+        writeType(rows, type.getArrayType(), relation.schemaOid(), relation.acl().ownerOid());
+      }
+    }
+  }
+
+  private static void writeDomain(Catalog catalog, CatalogRowBuilder rows, DomainType domain) {
+    DataType baseType = domain.baseType();
+    String stored = domain.defaultValue();
+    String defaultValue =
+        stored == null
+            ? null
+            : RelationRows.printDefault(catalog, Parser.parseExpression(stored), baseType);
+    rows.set("typtype", "d")
+        .set("typispreferred", false)
+        .set("typnotnull", domain.notNull())
+        .set("typbasetype", baseType.getDeclaredOid())
+        .set("typtypmod", baseType.getDeclaredTypmod())
+        .set("typndims", baseType.isSubarray() ? 1 : 0)
+        .set("typdefaultbin", defaultValue)
+        .set("typdefault", defaultValue);
   }
 
   static void writeEnumLabels(Catalog catalog, CatalogRowBuilder rows) {
@@ -69,8 +101,8 @@ final class TypeRows {
   private static void writeType(
       CatalogRowBuilder rows, DataType type, int schemaOid, int ownerOid) {
     rows.addRow()
-        .set("oid", type.getOid())
-        .set("typname", type.getName())
+        .set("oid", type.getDeclaredOid())
+        .set("typname", type.getDeclaredName())
         .set("typnamespace", schemaOid)
         .set("typowner", ownerOid)
         .set("typlen", type.getLength())
@@ -84,12 +116,13 @@ final class TypeRows {
         .set(
             "typtype",
             switch (type.getCategory()) {
+              case COMPOSITE -> "c";
               case ENUM -> "e";
               case PSEUDO, UNKNOWN -> "p";
               default -> "b";
             });
-    if (type.isArray()) {
-      rows.set("typelem", type.getElementType().getOid())
+    if (type.isArray() && !type.isDomain()) {
+      rows.set("typelem", type.getElementType().getDeclaredOid())
           .set("typinput", Procedures.ARRAY_IN)
           .set("typreceive", Procedures.ARRAY_RECV);
     }

@@ -11,12 +11,13 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
   public Object parseText(String text, TypeContext context) {
     return new ArrayParser(text)
         .parse()
-        .mapElements(element -> elementType.parseText((String) element, context));
+        .mapElements(element -> elementType.parseText((String) element, context))
+        .checkNullElements(elementType, context);
   }
 
   @Override
-  public Object parseText(String text, int typmod, TypeContext context) {
-    return new ArrayFormat(elementType.withTypmod(typmod)).parseText(text, context);
+  public Object parseText(String text, DataType type, TypeContext context) {
+    return new ArrayFormat(elementType.withTypmod(type.getTypmod())).parseText(text, context);
   }
 
   @Override
@@ -53,13 +54,13 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
       throw new SqlException(SqlState.INVALID_BINARY_REPRESENTATION, "invalid array header");
     }
     ArrayValue.checkDimensionCount(dimensionCount);
-    if (elementOid != elementType.getOid()) {
+    if (elementOid != elementType.getDeclaredOid()) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "binary data has array element type "
               + elementOid
               + " instead of expected "
-              + elementType.getOid());
+              + elementType.getDeclaredOid());
     }
     int[] lengths = new int[dimensionCount];
     int[] lowerBounds = new int[dimensionCount];
@@ -69,18 +70,12 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
       lowerBounds[dimension] = input.getInt();
       count = ArrayValue.checkElementCount(count * Integer.toUnsignedLong(lengths[dimension]));
     }
-    Object[] elements = new Object[checkRemaining(input, 4L * count) / 4];
+    Object[] elements = new Object[BinaryInput.checkRemaining(input, 4L * count) / 4];
     long byteCount = 0;
     for (int index = 0; index < count; index++) {
-      int length = input.getInt();
-      if (length != -1) {
-        elements[index] =
-            elementType.parseBinary(
-                input.slice(input.position(), checkRemaining(input, length)), context);
-        input.position(input.position() + length);
-        byteCount += Values.estimateBytes(elements[index]);
-        Values.checkBytes(byteCount);
-      }
+      elements[index] = BinaryInput.readValue(input, elementType, context);
+      byteCount += Values.estimateBytes(elements[index]);
+      Values.checkBytes(byteCount);
     }
     return count == 0 ? ArrayValue.EMPTY : new ArrayValue(lengths, lowerBounds, elements);
   }
@@ -91,7 +86,7 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
     BinaryOutput output = new BinaryOutput();
     output.writeInt(array.getDimensionCount());
     output.writeInt(Arrays.asList(array.elements()).contains(null) ? 1 : 0);
-    output.writeInt(elementType.getOid());
+    output.writeInt(elementType.getDeclaredOid());
     for (int dimension = 0; dimension < array.getDimensionCount(); dimension++) {
       output.writeInt(array.lengths()[dimension]);
       output.writeInt(array.lowerBounds()[dimension]);
@@ -108,13 +103,5 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
       needsQuotes = Texts.isSpace(text.charAt(index)) || "\"\\{},".indexOf(text.charAt(index)) >= 0;
     }
     return needsQuotes ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : text;
-  }
-
-  private static int checkRemaining(ByteBuffer input, long byteCount) {
-    if (byteCount < 0 || byteCount > input.remaining()) {
-      throw new SqlException(
-          SqlState.INVALID_BINARY_REPRESENTATION, "insufficient data left in message");
-    }
-    return (int) byteCount;
   }
 }

@@ -155,6 +155,14 @@ public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
     return new ArrayValue(lengths, lowerBounds, mapped);
   }
 
+  /** Returns this array, or throws if it has a null element that {@code elementType} excludes. */
+  public ArrayValue checkNullElements(DataType elementType, TypeContext context) {
+    if (elementType.isDomain() && Arrays.asList(elements).contains(null)) {
+      elementType.checkDomain(null, context);
+    }
+    return this;
+  }
+
   /** Returns {@code array[s1][s2]...}: null if a subscript or their count is out of range. */
   public @Nullable Object getElement(long... subscripts) {
     int offset = findOffset(subscripts);

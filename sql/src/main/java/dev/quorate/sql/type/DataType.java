@@ -8,11 +8,16 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable SQL type together with its type modifier, such as {@code varchar(10)}. Use {@link
  * #is} to compare types regardless of modifier. Methods that take a value require a non-null one.
+ *
+ * <p>A domain is its base type with an annotation, so that operators, codecs and the wire protocol
+ * see the base type. Only {@link #equals}, the display name and the methods that name domains or
+ * declared types tell the two apart.
  */
 public final class DataType {
   public static final int NO_TYPMOD = -1;
@@ -31,20 +36,28 @@ public final class DataType {
       Representation representation,
       TypeFormat format) {}
 
+  private record Domain(int oid, int arrayOid, String name, DataType parent) {}
+
   private final Definition definition;
   private final Representation representation;
   private final int typmod;
   private final @Nullable DataType elementType;
+  private final @Nullable Domain domain;
 
   /** It annotates an expression or a column, and takes no part in {@link #equals}. */
   private final Collation collation;
 
   DataType(Definition definition, int typmod, @Nullable DataType elementType) {
-    this(definition, typmod, elementType, Collation.DEFAULT);
+    this(definition, typmod, elementType, Collation.DEFAULT, null);
   }
 
   private DataType(
-      Definition definition, int typmod, @Nullable DataType elementType, Collation collation) {
+      Definition definition,
+      int typmod,
+      @Nullable DataType elementType,
+      Collation collation,
+      @Nullable Domain domain) {
+    this.domain = domain;
     this.collation = collation;
     this.definition = definition;
     this.representation = definition.representation();
@@ -79,18 +92,114 @@ public final class DataType {
             TypeCategory.PSEUDO,
             -1,
             Representation.RECORD,
-            new RecordFormat(List.copyOf(fields))),
+            RecordFormat.createAnonymous(fields)),
         NO_TYPMOD,
         null);
   }
 
+  /** Returns a named row type. An element of {@code columns} is null if it has been dropped. */
+  public static DataType createComposite(
+      int oid, int arrayOid, String name, List<@Nullable Field> columns) {
+    return new DataType(
+        new Definition(
+            oid,
+            arrayOid,
+            name,
+            name,
+            TypeCategory.COMPOSITE,
+            -1,
+            Representation.RECORD,
+            RecordFormat.createNamed(columns)),
+        NO_TYPMOD,
+        null);
+  }
+
+  /** Returns a domain over {@code parent}. Its constraints are those of the catalog in use. */
+  public static DataType createDomain(int oid, int arrayOid, String name, DataType parent) {
+    return new DataType(
+        parent.definition,
+        parent.typmod,
+        parent.elementType,
+        parent.collation,
+        new Domain(oid, arrayOid, name, parent));
+  }
+
+  /** Returns the OID of the type, or of the base type of a domain. */
   public int getOid() {
     return definition.oid();
   }
 
+  /** Returns the OID by which the catalog knows the type, which may be a domain. */
+  public int getDeclaredOid() {
+    return domain == null ? definition.oid() : domain.oid();
+  }
+
+  /** Is {@link #getName} for the type that {@link #getDeclaredOid} identifies. */
+  public String getDeclaredName() {
+    return domain == null ? definition.name() : domain.name();
+  }
+
+  /** Is {@link #getTypmod}, but a domain has no modifier of its own. */
+  public int getDeclaredTypmod() {
+    return domain == null ? typmod : NO_TYPMOD;
+  }
+
+  public boolean isDomain() {
+    return domain != null;
+  }
+
+  /** Returns the type under all levels of domains. */
+  public DataType getBaseType() {
+    return domain == null ? this : new DataType(definition, typmod, elementType, collation, null);
+  }
+
+  /** Returns the element type if this is the array type of another, and otherwise this type. */
+  public DataType stripArray() {
+    return isSubarray() ? getElementType() : this;
+  }
+
+  /** Returns whether this is {@code record} or a composite type. */
+  public boolean isRow() {
+    return representation == Representation.RECORD;
+  }
+
+  /** Returns whether this is the row type of a relation, or one of {@code CREATE TYPE AS}. */
+  public boolean isComposite() {
+    return definition.category() == TypeCategory.COMPOSITE;
+  }
+
+  /** Returns whether the releases of cluster version 3 lack this type. */
+  public boolean needsVersion4() {
+    return contains(part -> part.isDomain() || part.isComposite());
+  }
+
+  /** Returns the types of which this one is directly made. */
+  public List<DataType> listComponents() {
+    if (domain != null) {
+      return List.of(domain.parent());
+    }
+    return elementType != null
+        ? List.of(elementType)
+        : getFields().stream().map(Field::type).toList();
+  }
+
+  /** Returns whether this type or a component at any depth satisfies {@code test}. */
+  public boolean contains(Predicate<DataType> test) {
+    return test.test(this)
+        || listComponents().stream().anyMatch(component -> component.contains(test));
+  }
+
+  /** Returns {@code value}, which may be null, or throws if this is a domain that excludes it. */
+  public @Nullable Object checkDomain(@Nullable Object value, TypeContext context) {
+    if (domain != null) {
+      context.checkDomain(domain.oid(), value);
+    }
+    return value;
+  }
+
   /** Returns the OID of the array type, or 0 if there is none. */
   public int getArrayOid() {
-    return definition.arrayOid();
+    return domain == null ? definition.arrayOid() : domain.arrayOid();
   }
 
   /** Returns pg_type.typname, such as {@code int4} or {@code _text}. */
@@ -100,7 +209,7 @@ public final class DataType {
 
   /** Returns the SQL name without the modifier, such as {@code character varying[]}. */
   public String getDisplayName() {
-    return definition.displayName();
+    return domain == null ? definition.displayName() : domain.name();
   }
 
   public TypeCategory getCategory() {
@@ -168,7 +277,7 @@ public final class DataType {
 
   /** Returns whether an array of such values has one more dimension. A vector is one element. */
   public boolean isSubarray() {
-    return isArray() && definition.arrayOid() == 0;
+    return isArray() && getArrayOid() == 0;
   }
 
   /** Returns the type of arrays of this type, which is this type if {@link #isSubarray}. */
@@ -176,21 +285,21 @@ public final class DataType {
     if (isSubarray()) {
       return this;
     }
-    if (definition.arrayOid() == 0) {
+    if (getArrayOid() == 0) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "could not find array type for data type " + getDisplayName());
     }
     return new DataType(
         new Definition(
-            definition.arrayOid(),
+            getArrayOid(),
             0,
-            "_" + getName(),
+            "_" + getDeclaredName(),
             getDisplayName() + "[]",
             TypeCategory.ARRAY,
             -1,
             Representation.ARRAY,
             new ArrayFormat(withoutTypmod())),
-        typmod,
+        getDeclaredTypmod(),
         this);
   }
 
@@ -199,20 +308,31 @@ public final class DataType {
     return definition.format() instanceof RecordFormat format ? format.fields() : List.of();
   }
 
+  /** Returns the index of the first of {@link #getFields} that is called {@code name}, or -1. */
+  public int findField(String name) {
+    return getFields().stream().map(Field::name).toList().indexOf(name);
+  }
+
+  /** Returns the storage position of each of {@link #getFields}, which skips dropped columns. */
+  public List<Integer> getFieldPositions() {
+    return ((RecordFormat) definition.format()).positions();
+  }
+
   /** Returns the labels of an enum type in sort order; empty for other types. */
   public List<EnumLabel> getEnumLabels() {
     return definition.format() instanceof EnumFormat format ? format.getLabels() : List.of();
   }
 
-  /** Returns this type with {@code newTypmod}, in PostgreSQL's encoding. */
+  /** Returns this type with {@code newTypmod}, in PostgreSQL's encoding. A domain keeps its own. */
   public DataType withTypmod(int newTypmod) {
-    return newTypmod == typmod
+    return newTypmod == typmod || domain != null
         ? this
         : new DataType(
             definition,
             newTypmod,
             elementType == null ? null : elementType.withTypmod(newTypmod),
-            collation);
+            collation,
+            null);
   }
 
   /** Returns whether this is a string type or an array of one. */
@@ -234,7 +354,7 @@ public final class DataType {
   public DataType withCollation(Collation newCollation) {
     return newCollation == getCollation()
         ? this
-        : new DataType(definition, typmod, elementType, newCollation);
+        : new DataType(definition, typmod, elementType, newCollation, domain);
   }
 
   public DataType withoutTypmod() {
@@ -250,13 +370,18 @@ public final class DataType {
     if (modifiers.isEmpty()) {
       return this;
     }
+    if (stripArray().isDomain()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "type modifier is not allowed for type \"" + getDisplayName() + "\"");
+    }
     DataType scalar = elementType == null ? this : elementType;
     return withTypmod(scalar.definition.format().encodeTypmod(getName(), modifiers));
   }
 
   /** Parses the text format and applies the modifier as an assignment does. */
   public Object parseText(String text, TypeContext context) {
-    return applyTypmod(definition.format().parseText(text, typmod, context), false);
+    return completeInput(definition.format().parseText(text, this, context), context);
   }
 
   public String formatText(Object value, TypeContext context) {
@@ -267,7 +392,7 @@ public final class DataType {
   public Object parseBinary(ByteBuffer input, TypeContext context) {
     Object value;
     try {
-      value = definition.format().parseBinary(input, context);
+      value = definition.format().parseBinary(input, this, context);
     } catch (BufferUnderflowException e) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
     }
@@ -276,7 +401,13 @@ public final class DataType {
           SqlState.INVALID_BINARY_REPRESENTATION,
           "incorrect binary data format for type " + getDisplayName());
     }
-    return applyTypmod(value, false);
+    return completeInput(value, context);
+  }
+
+  private Object completeInput(Object parsed, TypeContext context) {
+    Object value = applyTypmod(parsed, false);
+    checkDomain(value, context);
+    return value;
   }
 
   public byte[] formatBinary(Object value) {
@@ -313,7 +444,8 @@ public final class DataType {
     return other instanceof DataType type
         && is(type)
         && typmod == type.typmod
-        && getFields().equals(type.getFields())
+        && getDeclaredOid() == type.getDeclaredOid()
+        && (isComposite() || getFields().equals(type.getFields()))
         && Objects.equals(elementType, type.elementType);
   }
 
@@ -325,7 +457,7 @@ public final class DataType {
   /** Returns the SQL name with the modifier, as {@code format_type} does. */
   @Override
   public String toString() {
-    if (typmod < 0) {
+    if (getDeclaredTypmod() < 0) {
       return getDisplayName();
     }
     return elementType != null

@@ -27,11 +27,12 @@ final class IntervalFormat implements TypeFormat {
 
   @Override
   public Object parseText(String text, TypeContext context) {
-    return parseText(text, DataType.NO_TYPMOD, context);
+    return parseText(text, Types.INTERVAL, context);
   }
 
   @Override
-  public Object parseText(String text, int typmod, TypeContext context) {
+  public Object parseText(String text, DataType type, TypeContext context) {
+    int typmod = type.getTypmod();
     return new IntervalParser(text, listFields(typmod)).parse();
   }
 

@@ -1,15 +1,66 @@
 package dev.quorate.sql.type;
 
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The type record. It has no input format, and output takes the field types from each value. */
-record RecordFormat(List<DataType.Field> fields) implements TypeFormat {
+/**
+ * A row type. Only a named one has input formats. Output takes the field types from each value.
+ *
+ * @param positions the storage position of each field
+ */
+record RecordFormat(List<DataType.Field> fields, List<Integer> positions) implements TypeFormat {
+  static RecordFormat createAnonymous(List<DataType.Field> fields) {
+    return new RecordFormat(
+        List.copyOf(fields), IntStream.range(0, fields.size()).boxed().toList());
+  }
+
+  static RecordFormat createNamed(List<DataType.@Nullable Field> columns) {
+    List<DataType.Field> fields = new ArrayList<>();
+    List<Integer> positions = new ArrayList<>();
+    for (int position = 0; position < columns.size(); position++) {
+      DataType.Field field = columns.get(position);
+      if (field != null) {
+        fields.add(field);
+        positions.add(position);
+      }
+    }
+    return new RecordFormat(List.copyOf(fields), List.copyOf(positions));
+  }
+
   @Override
   public Object parseText(String text, TypeContext context) {
     throw SqlException.unsupported("input of anonymous composite types");
+  }
+
+  @Override
+  public Object parseText(String text, DataType type, TypeContext context) {
+    if (!type.isComposite()) {
+      return parseText(text, context);
+    }
+    DelimitedLiteral literal = new DelimitedLiteral(text, "record");
+    literal.skipSpaces();
+    literal.expect('(', "Missing left parenthesis.");
+    Object[] values = new Object[fields.size()];
+    for (int index = 0; index < values.length; index++) {
+      if (index > 0) {
+        literal.expect(',', "Too few columns.");
+      }
+      String field = literal.readItem(",)");
+      DataType fieldType = fields.get(index).type();
+      values[index] =
+          field == null
+              ? fieldType.checkDomain(null, context)
+              : fieldType.parseText(field, context);
+    }
+    literal.expect(')', "Too many columns.");
+    literal.expectEnd("Junk after right parenthesis.");
+    return new RecordValue(type.getBaseType(), values);
   }
 
   @Override
@@ -21,7 +72,8 @@ record RecordFormat(List<DataType.Field> fields) implements TypeFormat {
       output.add(
           field == null
               ? ""
-              : quoteField(record.type().getFields().get(index).type().formatText(field, context)));
+              : DelimitedLiteral.quoteItem(
+                  record.type().getFields().get(index).type().formatText(field, context), "(),"));
       Texts.checkLength(output.length());
     }
     return output.toString();
@@ -33,22 +85,44 @@ record RecordFormat(List<DataType.Field> fields) implements TypeFormat {
   }
 
   @Override
+  public Object parseBinary(ByteBuffer input, DataType type, TypeContext context) {
+    if (!type.isComposite()) {
+      return parseBinary(input, context);
+    }
+    int count = input.getInt();
+    if (count != fields.size()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "wrong number of columns: %d, expected %d".formatted(count, fields.size()));
+    }
+    Object[] values = new Object[count];
+    for (int index = 0; index < count; index++) {
+      DataType fieldType = fields.get(index).type();
+      int oid = input.getInt();
+      // As in PostgreSQL, only built-in types have the same OID in every database.
+      if (oid != fieldType.getDeclaredOid()
+          && Types.findByOid(oid) != null
+          && Types.findByOid(fieldType.getDeclaredOid()) != null) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "binary data has type %d instead of expected %d in record column %d"
+                .formatted(oid, fieldType.getDeclaredOid(), index + 1));
+      }
+      values[index] = BinaryInput.readValue(input, fieldType, context);
+    }
+    return new RecordValue(type.getBaseType(), values);
+  }
+
+  @Override
   public byte[] formatBinary(Object value) {
     RecordValue record = (RecordValue) value;
     BinaryOutput output = new BinaryOutput();
     output.writeInt(record.values().length);
     for (int index = 0; index < record.values().length; index++) {
       DataType type = record.type().getFields().get(index).type();
-      output.writeInt(type.getOid());
+      output.writeInt(type.getDeclaredOid());
       output.writeValue(type, record.values()[index]);
     }
     return output.toByteArray();
-  }
-
-  private static String quoteField(String text) {
-    boolean needsQuotes =
-        text.isEmpty()
-            || text.chars().anyMatch(next -> Texts.isSpace(next) || "\"\\(),".indexOf(next) >= 0);
-    return needsQuotes ? '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"' : text;
   }
 }

@@ -4,6 +4,7 @@ package dev.quorate.sql.type;
 public enum TypeCategory {
   ARRAY('A'),
   BOOLEAN('B'),
+  COMPOSITE('C'),
   DATETIME('D'),
   ENUM('E'),
   NETWORK('I'),

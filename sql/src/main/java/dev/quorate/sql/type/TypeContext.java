@@ -52,6 +52,12 @@ public interface TypeContext {
     return label;
   }
 
+  /**
+   * Throws if {@code value} violates a constraint of the domain {@code domainOid}. A context
+   * without a catalog only converts values that have been checked.
+   */
+  default void checkDomain(int domainOid, @Nullable Object value) {}
+
   /** Returns whether the {@code IntervalStyle} setting is iso_8601 instead of postgres. */
   default boolean hasIsoIntervalStyle() {
     return false;

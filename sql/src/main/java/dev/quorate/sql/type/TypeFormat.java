@@ -9,8 +9,8 @@ import java.util.List;
 interface TypeFormat {
   Object parseText(String text, TypeContext context);
 
-  /** Parses text whose meaning depends on {@code typmod}, without applying {@code typmod}. */
-  default Object parseText(String text, int typmod, TypeContext context) {
+  /** Parses text whose meaning depends on {@code type}, without applying its modifier. */
+  default Object parseText(String text, DataType type, TypeContext context) {
     return parseText(text, context);
   }
 
@@ -18,6 +18,11 @@ interface TypeFormat {
 
   /** Reads a value that extends to the limit of {@code input}. */
   Object parseBinary(ByteBuffer input, TypeContext context);
+
+  /** Reads a value that refers to its {@code type}. */
+  default Object parseBinary(ByteBuffer input, DataType type, TypeContext context) {
+    return parseBinary(input, context);
+  }
 
   byte[] formatBinary(Object value);
 

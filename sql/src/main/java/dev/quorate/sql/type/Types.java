@@ -333,6 +333,14 @@ public final class Types {
     return BY_OID.get(oid);
   }
 
+  public static boolean hasBuiltInName(String name) {
+    return BY_NAME.containsKey(name);
+  }
+
+  public static boolean isBuiltIn(DataType type) {
+    return BY_OID.containsKey(type.getDeclaredOid());
+  }
+
   /** Returns every built-in type, array types included, in OID order. */
   public static List<DataType> listTypes() {
     return List.copyOf(BY_OID.values());

@@ -6,6 +6,7 @@ import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,21 @@ public final class Values {
       }
     }
     return left.length() - right.length();
+  }
+
+  /** Returns whether two values of one type are indistinguishable, which 2.5 and 2.50 are not. */
+  public static boolean areIdentical(@Nullable Object left, @Nullable Object right) {
+    if (left instanceof ArrayValue array && right instanceof ArrayValue other) {
+      return array.hasShapeOf(other) && areAllIdentical(array.elements(), other.elements());
+    }
+    if (left instanceof RecordValue record && right instanceof RecordValue other) {
+      return record.type().equals(other.type()) && areAllIdentical(record.values(), other.values());
+    }
+    return Objects.deepEquals(left, right);
+  }
+
+  private static boolean areAllIdentical(Object[] left, Object[] right) {
+    return Arrays.equals(left, right, (first, second) -> areIdentical(first, second) ? 0 : 1);
   }
 
   /** Compares two values of {@code type}, with null equal to null and greater than any value. */

@@ -44,33 +44,34 @@ CREATE VIEW information_schema.columns AS
 SELECT r.table_catalog, r.table_schema, r.table_name, a.attname AS column_name,
   a.attnum::int4 AS ordinal_position,
   CASE WHEN a.attgenerated = '' THEN pg_get_expr(d.adbin, d.adrelid) END::varchar AS column_default,
-  CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
+  CASE WHEN a.attnotnull OR dom.typnotnull THEN 'NO' ELSE 'YES' END::varchar AS is_nullable,
   CASE WHEN t.typelem <> 0 AND t.typlen = -1 THEN 'ARRAY'
     WHEN n.nspname = 'pg_catalog' THEN format_type(t.oid, NULL)
     ELSE 'USER-DEFINED' END::varchar AS data_type,
-  CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(a.atttypmod, -1) - 4 END::int4
+  CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(coalesce(dom.typtypmod, a.atttypmod), -1) - 4 END::int4
     AS character_maximum_length,
   CASE WHEN t.typname IN ('bpchar', 'varchar', 'text')
-    THEN coalesce((nullif(a.atttypmod, -1) - 4) * 4, 1073741824) END::int4
+    THEN coalesce((nullif(coalesce(dom.typtypmod, a.atttypmod), -1) - 4) * 4, 1073741824) END::int4
     AS character_octet_length,
   CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
-    WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(a.atttypmod, -1) - 4) >> 16 END::int4
+    WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(coalesce(dom.typtypmod, a.atttypmod), -1) - 4) >> 16 END::int4
     AS numeric_precision,
   CASE WHEN t.typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2
     WHEN t.typname = 'numeric' THEN 10 END::int4 AS numeric_precision_radix,
   CASE WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0
-    WHEN t.typname = 'numeric' THEN (nullif(a.atttypmod, -1) - 4) & 65535 END::int4
+    WHEN t.typname = 'numeric' THEN (nullif(coalesce(dom.typtypmod, a.atttypmod), -1) - 4) & 65535 END::int4
     AS numeric_scale,
   CASE WHEN t.typname = 'date' THEN 0
     WHEN t.typname IN ('time', 'timestamp', 'timestamptz', 'interval')
-    THEN coalesce(nullif(a.atttypmod & 65535, 65535), 6) END::int4 AS datetime_precision,
+    THEN coalesce(nullif(coalesce(dom.typtypmod, a.atttypmod) & 65535, 65535), 6) END::int4 AS datetime_precision,
   CASE WHEN t.typname = 'interval'
-    THEN upper(substring(format_type(t.oid, a.atttypmod) FROM 'interval[()0-9]* (.*)')) END::varchar
+    THEN upper(substring(format_type(t.oid, coalesce(dom.typtypmod, a.atttypmod)) FROM 'interval[()0-9]* (.*)')) END::varchar
     AS interval_type,
   NULL::int4 AS interval_precision, NULL::name AS character_set_catalog,
   NULL::name AS character_set_schema, NULL::name AS character_set_name,
   NULL::name AS collation_catalog, NULL::name AS collation_schema, NULL::name AS collation_name,
-  NULL::name AS domain_catalog, NULL::name AS domain_schema, NULL::name AS domain_name,
+  CASE WHEN dom.oid IS NOT NULL THEN r.table_catalog END::name AS domain_catalog,
+  dn.nspname AS domain_schema, dom.typname AS domain_name,
   r.table_catalog AS udt_catalog, n.nspname AS udt_schema, t.typname AS udt_name,
   NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name,
   NULL::int4 AS maximum_cardinality, a.attnum::text::name AS dtd_identifier,
@@ -87,7 +88,9 @@ SELECT r.table_catalog, r.table_schema, r.table_name, a.attname AS column_name,
   CASE r.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM information_schema._pg_accessible_tables r
   JOIN pg_attribute a ON a.attrelid = r.oid
-  JOIN pg_type t ON t.oid = a.atttypid
+  LEFT JOIN (pg_type dom JOIN pg_namespace dn ON dn.oid = dom.typnamespace)
+    ON dom.oid = a.atttypid AND dom.typtype = 'd'
+  JOIN pg_type t ON t.oid = coalesce(dom.typbasetype, a.atttypid)
   JOIN pg_namespace n ON n.oid = t.typnamespace
   LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
   LEFT JOIN (pg_depend o JOIN pg_sequence s ON s.seqrelid = o.objid AND o.deptype = 'i')

@@ -159,12 +159,13 @@ class SystemCatalogsTest {
   }
 
   @Test
-  void viewCannotDependOnTheRowTypeOfATable() {
+  void viewKeepsTheColumnsOfTheRowTypeThatItExpands() {
     session.execute("CREATE TABLE shape (id int)");
     assertThat(
             session.getSqlState(
                 "CREATE VIEW shaped AS SELECT * FROM json_populate_record(NULL::shape, '{}')"))
-        .isEqualTo("0A000");
+        .isEqualTo("00000");
+    assertThat(session.getSqlState("ALTER TABLE shape ADD COLUMN added int")).isEqualTo("2BP01");
   }
 
   @Test

@@ -1,0 +1,194 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.binder.ViewDeparser;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a change to the columns of a relation means for the users of its row type. Stored values
+ * need no rewrite, because their fields keep their positions.
+ */
+final class RowTypeChanges {
+  /** Many operations visit every component of a type, and nesting multiplies their number. */
+  private static final int MAX_COMPONENT_COUNT = 100_000;
+
+  private static final int MAX_DEPTH = 100;
+
+  private RowTypeChanges() {}
+
+  /** Refuses the changes that would give a stored value or a view another meaning. */
+  static void checkUsers(DdlContext context) {
+    Catalog catalog = context.getCatalog();
+    for (int oid : context.editor.getEditedOids()) {
+      CatalogObject object = catalog.find(CatalogObject.class, oid);
+      if (object != null) {
+        checkSize(object);
+        catalog.listTypeUsers(object).forEach(RowTypeChanges::checkSize);
+      }
+    }
+    for (Relation relation : listChangedRelations(context)) {
+      Relation old = context.editor.getOriginal().get(Relation.class, relation.oid());
+      if (!relation.isTemporary() && !listFieldTypes(old).equals(listFieldTypes(relation))) {
+        TemporaryDependencies.checkFieldChange(context, relation);
+      }
+      List<CatalogObject> users = catalog.listTypeUsers(relation);
+      for (CatalogObject user : users) {
+        if (user instanceof Table table) {
+          checkStoredValues(old, relation, table);
+          context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+        }
+      }
+      checkDefinitions(context, relation, users);
+    }
+  }
+
+  /** An index key has the present fields of its type, so it changes with their number. */
+  static void rebuildIndexes(DdlContext context) {
+    for (Relation relation : listChangedRelations(context)) {
+      for (CatalogObject user : context.getCatalog().listTypeUsers(relation)) {
+        Table old = context.editor.getOriginal().find(Table.class, user.oid());
+        if (!(user instanceof Table table) || old == null) {
+          continue;
+        }
+        List<Index> indexes =
+            table.indexes().stream()
+                .filter(index ->
+                    old.getStorageIds().contains(index.storageId())
+                        && readsType(table, index, relation))
+                .toList();
+        if (indexes.stream().anyMatch(Index::isPrimary)) {
+          StorageBuilder.changePrimaryKey(context, table, table);
+        } else {
+          indexes.forEach(index -> StorageBuilder.rebuildIndex(context, index));
+        }
+      }
+    }
+  }
+
+  static SqlException createInUseError(CatalogObject type, Table table, Column column) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "cannot alter type \"%s\" because column \"%s.%s\" uses it"
+            .formatted(type.name(), table.name(), column.name()));
+  }
+
+  private static boolean readsType(Table table, Index index, Relation relation) {
+    return index.columns().stream().anyMatch(key -> hasRowType(key, relation))
+        || index.getExpressions().stream()
+            .anyMatch(text ->
+                RowReferences.usesWholeRow(table, Parser.parseExpression(text))
+                    || StoredExpressions.findColumns(table, text).stream()
+                        .anyMatch(position -> hasRowType(table.columns().get(position), relation)));
+  }
+
+  private static boolean hasRowType(Column column, Relation relation) {
+    return column.type().contains(part -> part.isComposite() && part.getOid() == relation.oid());
+  }
+
+  private static List<Relation> listChangedRelations(DdlContext context) {
+    List<Relation> changed = new ArrayList<>();
+    for (int oid : context.editor.getEditedOids()) {
+      Relation old = context.editor.getOriginal().find(Relation.class, oid);
+      Relation relation = context.getCatalog().find(Relation.class, oid);
+      if (old != null
+          && relation != null
+          && relation.hasRowType()
+          && !old.getRowType().getFields().equals(relation.getRowType().getFields())) {
+        changed.add(relation);
+      }
+    }
+    return changed;
+  }
+
+  private static List<DataType> listFieldTypes(Relation relation) {
+    return relation.getRowType().listComponents();
+  }
+
+  /** As in PostgreSQL, a stored field keeps its type, and an added one is null. */
+  private static void checkStoredValues(Relation old, Relation relation, Table user) {
+    for (int position : relation.getLivePositions()) {
+      Column field = relation.columns().get(position);
+      if (position < old.columns().size()
+          ? !field.type().equals(old.columns().get(position).type())
+          : field.expression() != null || field.isIdentity()) {
+        for (Column column : user.columns()) {
+          if (hasRowType(column, relation)) {
+            throw createInUseError(relation, user, column);
+          }
+        }
+      }
+    }
+  }
+
+  /** Stored text selects fields by name, and a view maps the columns of a star by position. */
+  private static void checkDefinitions(
+      DdlContext context, Relation relation, List<CatalogObject> users) {
+    Set<Integer> userOids =
+        users.stream().map(CatalogObject::oid).collect(Collectors.toCollection(HashSet::new));
+    List<String> typeNames =
+        Stream.concat(Stream.of(relation), users.stream()).map(CatalogObject::name).toList();
+    ExecutionContext after = context.createExecutionContext();
+    ExecutionContext before =
+        after.withTransaction(context.transaction, context.editor.getOriginal());
+    List<Relation> definitions = new ArrayList<>(after.getCatalog().listTablesAndDomains());
+    definitions.addAll(after.getCatalog().list(ViewDefinition.class));
+    for (Relation definition : definitions) {
+      Relation old = StoredExpressions.findRelationOrDomain(before.getCatalog(), definition.oid());
+      boolean mayUseType =
+          userOids.contains(definition.oid())
+              || (definition instanceof ViewDefinition view
+                  && view.references().stream().anyMatch(used -> userOids.contains(used.oid())))
+              || (StoredExpressions.mayNameAny(definition, typeNames)
+                  && StoredExpressions.mayNameAny(definition, List.of("::")));
+      if (old == null || !mayUseType || DefinitionCheck.findError(old, before) != null) {
+        continue;
+      }
+      SqlException error = DefinitionCheck.findError(definition, after);
+      if (error != null
+          || (definition instanceof ViewDefinition view
+              && !ViewDeparser.bindView(view, after)
+                  .equals(ViewDeparser.bindView((ViewDefinition) old, before)))) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot change the fields of type %s because the definition of \"%s\" depends on them"
+                .formatted(relation.name(), definition.name()));
+      }
+    }
+  }
+
+  private static void checkSize(CatalogObject object) {
+    int count = 0;
+    List<DataType> level = Catalog.listUserTypes(object);
+    for (int depth = 0; !level.isEmpty(); depth++) {
+      List<DataType> next = new ArrayList<>();
+      for (DataType type : level) {
+        next.addAll(type.listComponents());
+        if (count + next.size() > MAX_COMPONENT_COUNT || depth >= MAX_DEPTH) {
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the types of \"%s\" exceed %d nested fields or %d levels"
+                  .formatted(object.name(), MAX_COMPONENT_COUNT, MAX_DEPTH));
+        }
+      }
+      count += next.size();
+      level = next;
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.quorate.sql.dml;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DomainType;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.runtime.DomainChecker;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The constraints of domains, compiled once for each recent catalog. It is thread-safe. */
+public final class DomainConstraints implements DomainChecker {
+  private static final int MAX_CATALOG_COUNT = 4;
+
+  private record Check(String name, Scalar condition) {}
+
+  /** {@code checks} has those of the parent domains first, and each domain's in name order. */
+  private record Compiled(boolean isNotNull, List<Check> checks) {}
+
+  private final Cache<Catalog, Map<Integer, Compiled>> compiledByCatalog =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .maximumSize(MAX_CATALOG_COUNT)
+          .executor(Runnable::run)
+          .build();
+
+  @Override
+  public void checkValue(ExecutionContext context, int domainOid, @Nullable Object value) {
+    Catalog catalog = context.getCatalog().getPermanent();
+    DomainType domain = catalog.find(DomainType.class, domainOid);
+    if (domain == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "the domain with OID " + domainOid + " has been dropped");
+    }
+    Map<Integer, Compiled> compiledByOid =
+        compiledByCatalog.get(catalog, _ -> new ConcurrentHashMap<>());
+    // Compiling can check a literal of another domain, which computeIfAbsent does not allow.
+    Compiled compiled = compiledByOid.get(domainOid);
+    if (compiled == null) {
+      compiled = compile(context.withCatalog(catalog), domain);
+      compiledByOid.put(domainOid, compiled);
+    }
+    if (value == null && compiled.isNotNull()) {
+      throw createViolation(
+          catalog,
+          domain,
+          SqlState.NOT_NULL_VIOLATION,
+          "domain " + domain.name() + " does not allow null values");
+    }
+    Object[] frame = {value};
+    for (Check check : compiled.checks()) {
+      if (check.condition().evaluate(frame, context) instanceof Boolean holds && !holds) {
+        throw createViolation(
+                catalog,
+                domain,
+                SqlState.CHECK_VIOLATION,
+                "value for domain %s violates check constraint \"%s\""
+                    .formatted(domain.name(), check.name()))
+            .with(SqlException.Field.CONSTRAINT, check.name());
+      }
+    }
+  }
+
+  private static Compiled compile(ExecutionContext context, DomainType domain) {
+    DomainType parent =
+        context.getCatalog().find(DomainType.class, domain.baseType().getDeclaredOid());
+    Compiled inherited = parent == null ? new Compiled(false, List.of()) : compile(context, parent);
+    List<Check> checks = new ArrayList<>(inherited.checks());
+    TableExpressions expressions = new TableExpressions(context, domain.toTable());
+    domain.checks().stream()
+        .sorted(Comparator.comparing(Constraint.Check::name))
+        .forEach(check ->
+            checks.add(new Check(check.name(), expressions.compileCheck(check.expression()))));
+    return new Compiled(inherited.isNotNull() || domain.notNull(), List.copyOf(checks));
+  }
+
+  private static SqlException createViolation(
+      Catalog catalog, DomainType domain, SqlState state, String message) {
+    return new SqlException(state, message)
+        .with(SqlException.Field.SCHEMA, catalog.get(Schema.class, domain.schemaOid()).name())
+        .with(SqlException.Field.DATA_TYPE, domain.name());
+  }
+}

@@ -66,6 +66,14 @@ public sealed interface AlterAction {
 
   record ValidateConstraint(String name) implements AlterAction {}
 
+  record AttachPartition(QualifiedName partition, PartitionClause.Bound bound)
+      implements AlterAction {}
+
+  record DetachPartition(QualifiedName partition, boolean concurrently) implements AlterAction {}
+
+  /** {@code ALTER INDEX ... ATTACH PARTITION}. */
+  record AttachIndex(QualifiedName index) implements AlterAction {}
+
   record SetSequenceOptions(List<SequenceOption> options) implements AlterAction {}
 
   /** {@code ADD VALUE}: last if {@code neighbor} is null, otherwise before or after that label. */

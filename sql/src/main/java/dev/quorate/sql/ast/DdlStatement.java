@@ -47,7 +47,10 @@ public sealed interface DdlStatement extends Statement {
   }
 
   /** What follows the columns of a new table. */
-  record TableOptions(List<Option> storageOptions, @Nullable OnCommit onCommit) {}
+  record TableOptions(
+      List<Option> storageOptions,
+      @Nullable OnCommit onCommit,
+      PartitionClause.@Nullable Key partitionKey) {}
 
   enum LikeOption {
     COMMENTS,
@@ -72,7 +75,8 @@ public sealed interface DdlStatement extends Statement {
       List<ColumnDefinition> columns,
       List<Like> likes,
       List<TableConstraint> constraints,
-      TableOptions options)
+      TableOptions options,
+      PartitionClause.@Nullable Parent parent)
       implements DdlStatement {}
 
   record CreateTableAs(

@@ -10,7 +10,7 @@ public sealed interface FromItem {
   /** {@code AS name (columnNames)}. */
   record Alias(String name, List<String> columnNames) {}
 
-  /** A table, view, sequence or common table expression. {@code ONLY} has no effect. */
+  /** A table, view, sequence or common table expression. */
   record Relation(QualifiedName name, @Nullable Alias alias) implements FromItem {
     /** Returns the name by which the statement's columns refer to this relation. */
     public String getReferenceName() {

@@ -2,8 +2,21 @@ package dev.quorate.sql.ast;
 
 import org.jspecify.annotations.Nullable;
 
-/** The name of a relation, type, function or collation, with its schema if one was written. */
-public record QualifiedName(@Nullable String schema, String name, Position position) {
+/**
+ * The name of a relation, type, function or collation, with its schema if one was written.
+ *
+ * @param isOnly whether ONLY precedes the name of a table, which excludes its partitions
+ */
+public record QualifiedName(
+    @Nullable String schema, String name, Position position, boolean isOnly) {
+  public QualifiedName(@Nullable String schema, String name, Position position) {
+    this(schema, name, position, false);
+  }
+
+  public QualifiedName withOnly(boolean newIsOnly) {
+    return new QualifiedName(schema, name, position, newIsOnly);
+  }
+
   public static QualifiedName of(String name) {
     return new QualifiedName(null, name, Position.NONE);
   }

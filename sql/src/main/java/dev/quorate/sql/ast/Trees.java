@@ -22,9 +22,16 @@ public final class Trees {
       new ClassValue<>() {
         @Override
         protected Shape computeValue(Class<?> type) {
-          // No node declares a constructor other than its canonical one.
+          Class<?>[] componentTypes =
+              Arrays.stream(type.getRecordComponents())
+                  .map(RecordComponent::getType)
+                  .toArray(Class<?>[]::new);
           return new Shape(
-              type.getConstructors()[0],
+              Arrays.stream(type.getConstructors())
+                  .filter(
+                      constructor -> Arrays.equals(constructor.getParameterTypes(), componentTypes))
+                  .findFirst()
+                  .orElseThrow(),
               Arrays.stream(type.getRecordComponents())
                   .map(RecordComponent::getAccessor)
                   .toArray(Method[]::new));

@@ -32,6 +32,7 @@ import dev.quorate.sql.planner.RowLock;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.LockMode;
 import java.util.ArrayList;
@@ -130,6 +131,17 @@ public final class Binder {
   /** Allocates the slots of a table. The columns of the first table are at their positions. */
   public BoundTable bindTable(Table table, String referenceName) {
     return new BoundTable(table, referenceName, statement.slots);
+  }
+
+  /** Is {@link #bindTable} for a statement that reads or writes the rows of {@code reference}. */
+  public BoundTable bindTableWithPartitions(Table table, FromItem.Relation reference) {
+    return new BoundTable(
+        table,
+        reference.getReferenceName(),
+        statement.slots,
+        table.isPartitioned() && !reference.name().isOnly()
+            ? PartitionTree.of(statement.context.getCatalog(), table)
+            : null);
   }
 
   public Slot allocateSlot(DataType type, String name) {

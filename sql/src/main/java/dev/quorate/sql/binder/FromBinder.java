@@ -101,7 +101,7 @@ final class FromBinder {
     Result result =
         switch (relation) {
           case Table table -> {
-            BoundTable bound = new BoundTable(table, referenceName, statement.slots);
+            BoundTable bound = statement.binder.bindTableWithPartitions(table, item);
             yield new Result(
                 new LogicalNode.TableScan(bound), Source.ofTable(bound, scope.resolver));
           }
@@ -217,7 +217,8 @@ final class FromBinder {
     String name = ColumnNames.deriveName(item.calls().getFirst());
     boolean isScalar = rows.columns().size() == 1 && records == null;
     Source source =
-        new Source(name, null, rows.columns(), List.of(), Lockable.NONE, false, isScalar, null);
+        new Source(
+            name, null, rows.columns(), List.of(), Lockable.NONE, false, isScalar, null, null);
     return new Result(rows.node(), source.withAlias(item.alias()));
   }
 

@@ -18,6 +18,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -298,7 +299,11 @@ public final class Scope {
       recordUse(found);
     } else if (onlyRelation != null && name.equals("tableoid")) {
       recordRelationUse(onlyRelation.oid());
-      return BoundColumn.of(name, new Constant(Types.OID, (long) onlyRelation.oid()));
+      return BoundColumn.of(
+          name,
+          Objects.requireNonNullElse(
+              candidates.getFirst().partitionOid(),
+              new Constant(Types.OID, (long) onlyRelation.oid())));
     } else if (onlyRelation != null && name.equals("xmax")) {
       recordRelationUse(onlyRelation.oid());
       Slot xmax = statement.xmaxBySource.get(candidates.getFirst());

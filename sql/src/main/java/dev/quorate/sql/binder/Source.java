@@ -5,9 +5,11 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.executor.PartitionOid;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.table.PartitionTree;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isQualifiedOnly whether an enclosing join supplies the unqualified column names
  * @param isScalar whether the item is a function whose whole-row value is its only column
  * @param presence if not null, a slot that is null when an outer join found no row of the item
+ * @param partitionOid {@code tableoid}, if the item is a partitioned table
  */
 record Source(
     @Nullable String name,
@@ -31,9 +34,10 @@ record Source(
     Lockable lockable,
     boolean isQualifiedOnly,
     boolean isScalar,
-    @Nullable Slot presence) {
+    @Nullable Slot presence,
+    @Nullable Scalar partitionOid) {
   static Source of(@Nullable String name, List<BoundColumn> columns, Lockable lockable) {
-    return new Source(name, null, columns, List.of(), lockable, false, false, null);
+    return new Source(name, null, columns, List.of(), lockable, false, false, null, null);
   }
 
   /** Returns the source of {@code relation}, which has one value for each position. */
@@ -46,15 +50,29 @@ record Source(
         columns.add(new BoundColumn(column.name(), values.get(position), relation.oid(), position));
       }
     }
-    return new Source(name, relation, columns, columns, lockable, false, false, null);
+    return new Source(name, relation, columns, columns, lockable, false, false, null, null);
   }
 
   static Source ofTable(BoundTable table, NameResolver resolver) {
-    return ofRelation(
-        table.getName(),
-        table.getTable(),
-        table.getColumns(),
-        new Lockable(List.of(table), List.of(), null).withRelation(table.getTable(), resolver));
+    Source source =
+        ofRelation(
+            table.getName(),
+            table.getTable(),
+            table.getColumns(),
+            new Lockable(List.of(table), List.of(), null).withRelation(table.getTable(), resolver));
+    PartitionTree partitions = table.getPartitions();
+    return partitions == null
+        ? source
+        : new Source(
+            source.name,
+            source.relation,
+            source.columns,
+            source.columns,
+            source.lockable,
+            false,
+            false,
+            null,
+            new PartitionOid(partitions, table.getKeyAndValueSlots().getFirst()));
   }
 
   /** Returns the columns as the text of the view that has {@code reference} knows them. */
@@ -69,7 +87,15 @@ record Source(
             .map(column -> column.withName(names.get(column.position())))
             .toList();
     return new Source(
-        name, relation, visible, relationColumns, lockable, isQualifiedOnly, isScalar, presence);
+        name,
+        relation,
+        visible,
+        relationColumns,
+        lockable,
+        isQualifiedOnly,
+        isScalar,
+        presence,
+        partitionOid);
   }
 
   Source withAlias(FromItem.@Nullable Alias alias) {
@@ -86,7 +112,8 @@ record Source(
         lockable,
         isQualifiedOnly,
         isScalar,
-        presence);
+        presence,
+        partitionOid);
   }
 
   Source asJoinMember(boolean isNullable) {
@@ -98,7 +125,8 @@ record Source(
         isNullable ? lockable.asNullable() : lockable,
         true,
         isScalar,
-        presence);
+        presence,
+        partitionOid);
   }
 
   /** Keeps the slot of an inner outer join, which an enclosing one also sets to null. */
@@ -106,6 +134,14 @@ record Source(
     return presence != null
         ? this
         : new Source(
-            name, relation, columns, relationColumns, lockable, isQualifiedOnly, isScalar, slot);
+            name,
+            relation,
+            columns,
+            relationColumns,
+            lockable,
+            isQualifiedOnly,
+            isScalar,
+            slot,
+            partitionOid);
   }
 }

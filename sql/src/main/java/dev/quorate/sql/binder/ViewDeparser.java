@@ -183,7 +183,7 @@ public final class ViewDeparser {
     if (source == null || source.relation() == null) {
       return item;
     }
-    QualifiedName name = getPresentName(source.relation());
+    QualifiedName name = getPresentName(source.relation()).withOnly(item.name().isOnly());
     List<String> presentNames = source.relationColumns().stream().map(BoundColumn::name).toList();
     List<String> aliases =
         new ArrayList<>(source.columns().stream().map(BoundColumn::name).toList());

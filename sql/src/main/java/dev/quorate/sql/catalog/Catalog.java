@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -296,6 +297,54 @@ public final class Catalog {
   /** Returns the foreign keys that reference the table {@code tableOid}. */
   public List<Referrer> getReferrers(int tableOid) {
     return List.copyOf(maps.referrersByTable.getOrDefault(tableOid, TreePMap.empty()).values());
+  }
+
+  /**
+   * Returns the foreign keys that reference {@code table}, or a table of which it is a partition.
+   */
+  public List<Referrer> getReferrersOfRows(Table table) {
+    return listAncestry(table).stream()
+        .flatMap(owner -> getReferrers(owner.oid()).stream())
+        .toList();
+  }
+
+  /** Returns the direct partitions of {@code table}. */
+  public List<Table> getPartitions(Table table) {
+    return List.copyOf(
+        maps.partitionsByParent.getOrDefault(table.oid(), TreePMap.empty()).values());
+  }
+
+  /**
+   * Returns {@code object}, an index or constraint of {@code table}, and all that implement it in
+   * partitions.
+   */
+  public <T extends CatalogObject> List<T> listInheritors(Class<T> kind, Table table, T object) {
+    List<T> objects = new ArrayList<>(List.of(object));
+    for (Table partition : getPartitions(table)) {
+      T inheritor = partition.findInheritor(kind, object);
+      if (inheritor != null) {
+        objects.addAll(listInheritors(kind, partition, inheritor));
+      }
+    }
+    return objects;
+  }
+
+  public @Nullable Table findParent(Table table) {
+    return table.partition() == null ? null : find(Table.class, table.partition().parentOid());
+  }
+
+  /** Returns {@code table}, its parent, and so on up to the root. */
+  public List<Table> listAncestry(Table table) {
+    return Stream.iterate(table, Objects::nonNull, this::findParent).toList();
+  }
+
+  /** Returns {@code table} and its partitions at every level, each after its parent. */
+  public List<Table> listSubtree(Table table) {
+    List<Table> tables = new ArrayList<>(List.of(table));
+    for (int index = 0; index < tables.size(); index++) {
+      tables.addAll(getPartitions(tables.get(index)));
+    }
+    return tables;
   }
 
   /** Returns whether any table of the schema {@code schemaOid} has a constraint {@code name}. */

@@ -43,6 +43,7 @@ final class CatalogMaps {
   PMap<Integer, PMap<Integer, Catalog.Referrer>> referrersByTable = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Sequence>> sequencesByTable = HashTreePMap.empty();
 
+  PMap<Integer, PMap<Integer, Table>> partitionsByParent = HashTreePMap.empty();
   RecordDigests digests = RecordDigests.EMPTY;
 
   CatalogMaps copy() {
@@ -59,6 +60,7 @@ final class CatalogMaps {
     copy.usersByType = usersByType;
     copy.referrersByTable = referrersByTable;
     copy.sequencesByTable = sequencesByTable;
+    copy.partitionsByParent = partitionsByParent;
     return copy;
   }
 
@@ -100,6 +102,11 @@ final class CatalogMaps {
       }
       case Table table -> {
         table.indexes().forEach(index -> index(index, adds));
+        if (table.partition() != null) {
+          partitionsByParent =
+              updateGroup(
+                  partitionsByParent, table.partition().parentOid(), table.oid(), table, adds);
+        }
         for (Constraint constraint : table.constraints()) {
           NameKey name = new NameKey(Constraint.class, table.schemaOid(), constraint.name());
           constraintsByName =

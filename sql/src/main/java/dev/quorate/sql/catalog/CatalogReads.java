@@ -6,6 +6,7 @@ import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,18 @@ public final class CatalogReads {
     record(transaction, getNameId(ROW_PROPERTIES, name), ROLE_NAMES_ID);
   }
 
+  /**
+   * Records reliance on the absence of further partitions of the table {@code parentOid}. A read
+   * that existing partitions cover needs only their OIDs, so adding a partition leaves it valid.
+   */
+  public static void recordMissingPartition(Transaction transaction, int parentOid) {
+    record(transaction, getPartitionSetId(parentOid));
+  }
+
+  private static long getPartitionSetId(int parentOid) {
+    return getNameId("pg_inherits", Integer.toString(parentOid));
+  }
+
   private static long getRelationRowId(String schemaName, String name) {
     return getNameId(RELATION_ROW_PREFIX + schemaName, name);
   }
@@ -97,6 +110,11 @@ public final class CatalogReads {
       markIfRenamed(transaction, before, after, oid);
       markRows(transaction, before, after, oldObject);
       markRows(transaction, after, before, newObject);
+      if (newObject instanceof Table table
+          && table.partition() != null
+          && !(oldObject instanceof Table old && old.partition() != null)) {
+        transaction.markAltered(getPartitionSetId(table.partition().parentOid()));
+      }
       if (oldObject instanceof Role
           && newObject != null
           && !oldObject.name().equals(newObject.name())) {
@@ -140,6 +158,8 @@ public final class CatalogReads {
     }
     if (object instanceof Table table) {
       shownObjects.addAll(table.indexes());
+      // A partition sets relhassubclass of its parent.
+      Optional.ofNullable(catalog.findParent(table)).ifPresent(shownObjects::add);
       // A foreign key sets relhastriggers of the table that it references.
       for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
         Table referenced = catalog.find(Table.class, key.referencedTableOid());

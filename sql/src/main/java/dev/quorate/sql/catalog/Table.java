@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param storageId the prefix of its keys; TRUNCATE and a rewrite replace it
  * @param indexes every index, the primary key's included
  * @param estimatedRowCount what the last ANALYZE found, or -1
+ * @param partitionKey null unless the table is partitioned. Its own storage then stays empty
+ * @param partition null unless the table is a partition
  */
 public record Table(
     int oid,
@@ -24,19 +27,26 @@ public record Table(
     List<Column> columns,
     List<Index> indexes,
     List<Constraint> constraints,
-    long estimatedRowCount)
+    long estimatedRowCount,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition)
     implements Relation {
 
   /** Returns a table that has no storage and is in no catalog. */
   public static Table createTransient(int oid, int schemaOid, String name, List<Column> columns) {
-    return new Table(oid, schemaOid, name, Acl.PUBLIC_READ, 0, columns, List.of(), List.of(), -1);
+    return new Table(
+        oid, schemaOid, name, Acl.PUBLIC_READ, 0, columns, List.of(), List.of(), -1, null, null);
   }
 
   @Override
   public List<DataType> listUsedTypes() {
     return Stream.concat(
-            columns.stream(), indexes.stream().flatMap(index -> index.columns().stream()))
-        .map(Column::type)
+            columns.stream().map(Column::type),
+            Stream.concat(
+                    indexes.stream().map(Index::keys),
+                    Stream.ofNullable(partitionKey).map(PartitionKey::keys))
+                .flatMap(List::stream)
+                .map(Index.Key::type))
         .toList();
   }
 
@@ -88,17 +98,39 @@ public record Table(
         columns,
         indexes,
         constraints,
-        estimatedRowCount);
+        estimatedRowCount,
+        partitionKey,
+        partition);
   }
 
   public Table withAcl(Acl newAcl) {
     return new Table(
-        oid, schemaOid, name, newAcl, storageId, columns, indexes, constraints, estimatedRowCount);
+        oid,
+        schemaOid,
+        name,
+        newAcl,
+        storageId,
+        columns,
+        indexes,
+        constraints,
+        estimatedRowCount,
+        partitionKey,
+        partition);
   }
 
   public Table withStorageId(int newStorageId) {
     return new Table(
-        oid, schemaOid, name, acl, newStorageId, columns, indexes, constraints, estimatedRowCount);
+        oid,
+        schemaOid,
+        name,
+        acl,
+        newStorageId,
+        columns,
+        indexes,
+        constraints,
+        estimatedRowCount,
+        partitionKey,
+        partition);
   }
 
   public Table withColumns(List<Column> newColumns) {
@@ -111,7 +143,9 @@ public record Table(
         List.copyOf(newColumns),
         indexes,
         constraints,
-        estimatedRowCount);
+        estimatedRowCount,
+        partitionKey,
+        partition);
   }
 
   public Table withIndexes(List<Index> newIndexes) {
@@ -124,7 +158,9 @@ public record Table(
         columns,
         List.copyOf(newIndexes),
         constraints,
-        estimatedRowCount);
+        estimatedRowCount,
+        partitionKey,
+        partition);
   }
 
   public Table withConstraints(List<Constraint> newConstraints) {
@@ -137,11 +173,24 @@ public record Table(
         columns,
         indexes,
         List.copyOf(newConstraints),
-        estimatedRowCount);
+        estimatedRowCount,
+        partitionKey,
+        partition);
   }
 
   public Table withEstimatedRowCount(long rowCount) {
-    return new Table(oid, schemaOid, name, acl, storageId, columns, indexes, constraints, rowCount);
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        columns,
+        indexes,
+        constraints,
+        rowCount,
+        partitionKey,
+        partition);
   }
 
   /** Returns the PRIMARY KEY or UNIQUE constraint that {@code index} enforces. */
@@ -183,5 +232,38 @@ public record Table(
     objects.forEach(existing -> byOid.put(existing.oid(), existing));
     byOid.put(object.oid(), object);
     return List.copyOf(byOid.values());
+  }
+
+  public boolean isPartitioned() {
+    return partitionKey != null;
+  }
+
+  public Table withPartitioning(@Nullable PartitionKey newKey, @Nullable Partition newPartition) {
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        columns,
+        indexes,
+        constraints,
+        estimatedRowCount,
+        newKey,
+        newPartition);
+  }
+
+  /** Returns the OID of the parent's index or constraint that {@code object} implements, or 0. */
+  public int findInheritedOid(CatalogObject object) {
+    return partition == null ? 0 : partition.inheritedOids().getOrDefault(object.oid(), 0);
+  }
+
+  /** Returns the index or constraint of this partition that implements {@code parentObject}. */
+  public <T extends CatalogObject> @Nullable T findInheritor(Class<T> kind, T parentObject) {
+    return Stream.concat(indexes.stream(), constraints.stream())
+        .filter(object -> findInheritedOid(object) == parentObject.oid())
+        .map(kind::cast)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * position for life: a dropped one is ignored, and one added after a row was written reads as its
  * missing value.
  */
-public final class RowCodec {
+public sealed class RowCodec permits ReorderedRowCodec {
   /** The routine in the error for a row whose enum label the column's type does not have. */
   public static final String UNKNOWN_LABEL_ROUTINE = "findLabel";
 
@@ -36,6 +36,10 @@ public final class RowCodec {
     this.types = types.clone();
     this.missingValues = Arrays.copyOf(missingValues, types.length);
     this.allPositions = IntStream.range(0, types.length).toArray();
+  }
+
+  RowCodec(RowCodec other) {
+    this(other.types, other.missingValues);
   }
 
   /** Creates a codec for rows that all have every column. */

@@ -109,7 +109,11 @@ public final class CopyFromPlan implements StatementPlan {
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
     context.requireWritable("COPY FROM");
     context.requireBlocking();
-    context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
+    // A lock that is first taken after a schema change would need a rerun, which COPY cannot do.
+    context
+        .getCatalog()
+        .listSubtree(table)
+        .forEach(member -> context.getTransaction().lockTable(member.oid(), TableLockMode.WRITE));
     Destination destination = new Destination(context);
     context.getTransaction().forbidRerun();
     boolean isBinary = options.format == CopyOptions.Format.BINARY;

@@ -279,7 +279,7 @@ final class ColumnDefinitions {
     return type;
   }
 
-  private static SqlException createDuplicateError(String name) {
+  static SqlException createDuplicateError(String name) {
     return new SqlException(
         SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
   }

@@ -45,6 +45,16 @@ final class ConstraintDdl {
     if (constraint instanceof TableConstraint.Key key && key.primary()) {
       requireNoPrimaryKey(table);
     }
+    if (constraint instanceof TableConstraint.Check check
+        && constraint.name() != null
+        && table.findConstraint(constraint.name()) instanceof Constraint.Check inherited
+        && table.findInheritedOid(inherited) != 0
+        && inherited.expression().equals(normalizeCheck(context, table, check))) {
+      context.addNotice(
+          SqlState.SUCCESSFUL_COMPLETION,
+          "merging constraint \"" + inherited.name() + "\" with inherited definition");
+      return;
+    }
     if (constraint.name() != null) {
       // A key first creates an index of that name.
       if (constraint instanceof TableConstraint.Key key && key.existingIndex() == null) {
@@ -67,11 +77,15 @@ final class ConstraintDdl {
     }
   }
 
+  private static String normalizeCheck(
+      DdlContext context, Table table, TableConstraint.Check definition) {
+    return SqlPrinter.print(
+        StoredExpressions.normalize(
+            context, table, definition.condition(), TableExpressions::compileCondition));
+  }
+
   private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
-    String text =
-        SqlPrinter.print(
-            StoredExpressions.normalize(
-                context, table, definition.condition(), TableExpressions::compileCondition));
+    String text = normalizeCheck(context, table, definition);
     List<Integer> columns = StoredExpressions.findColumns(table, text);
     String name =
         chooseName(
@@ -83,7 +97,7 @@ final class ConstraintDdl {
         definition.notValid());
   }
 
-  private static void addAndValidate(
+  static void addAndValidate(
       DdlContext context, Table table, Constraint constraint, boolean isNotValid) {
     context.editor.put(table.withConstraint(constraint));
     if (!isNotValid || context.isKnownEmpty(table)) {
@@ -109,17 +123,25 @@ final class ConstraintDdl {
         && table.indexes().stream().anyMatch(other -> isRedundant(index, other))) {
       return;
     }
+    if (definition.existingIndex() == null || definition.primary()) {
+      buildKey(context, table, index);
+    } else {
+      context.editor.put(addUnique(context, table, index).withIndex(index));
+    }
+  }
+
+  /** Stores {@code table} with {@code index} and its constraint, and builds the index. */
+  static void buildKey(DdlContext context, Table table, Index index) {
+    PartitionInheritance.checkUniqueIndex(table, index);
     Table changed = addUnique(context, table, index);
-    if (definition.primary()) {
+    if (index.isPrimary()) {
       for (Index.Key key : index.keys()) {
         int position = key.position();
         changed = changed.withColumn(position, changed.columns().get(position).withNotNull(true));
       }
       StorageBuilder.changePrimaryKey(context, table, changed.withIndex(index));
-    } else if (definition.existingIndex() == null) {
-      StorageBuilder.buildIndex(context, changed, index);
     } else {
-      context.editor.put(changed.withIndex(index));
+      StorageBuilder.buildIndex(context, changed, index);
     }
   }
 
@@ -250,7 +272,7 @@ final class ConstraintDdl {
     resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
     TemporaryDdl.checkForeignKey(context, table, parent);
     // Writers usually insert a parent before its children, so the other order would deadlock.
-    context.lockTable(parent.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
+    context.lockSubtree(parent, TableLockMode.SHARE_ROW_EXCLUSIVE);
     context.lockTable(table.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
     String role = "referenced in foreign key constraint";
     List<Integer> columns =
@@ -327,7 +349,7 @@ final class ConstraintDdl {
   private static Index findReferencedIndex(Table parent, List<Integer> columns) {
     if (columns.isEmpty()) {
       Index primaryKey = parent.findPrimaryKey();
-      if (primaryKey == null) {
+      if (primaryKey == null || !primaryKey.valid()) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT,
             "there is no primary key for referenced table \"" + parent.name() + "\"");
@@ -370,7 +392,7 @@ final class ConstraintDdl {
     return position;
   }
 
-  private static String chooseName(
+  static String chooseName(
       DdlContext context,
       Table table,
       @Nullable String givenName,

@@ -25,6 +25,7 @@ import dev.quorate.sql.runtime.Notice;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The state of one schema-changing statement. Its lookups see its own changes. */
@@ -136,6 +137,13 @@ final class DdlContext {
     if (!isTemporaryOnly) {
       transaction.lockTable(oid, mode);
     }
+  }
+
+  /** Locks {@code table} and its partitions at every level, and returns them. */
+  List<Table> lockSubtree(Table table, TableLockMode mode) {
+    List<Table> tables = getCatalog().listSubtree(table);
+    tables.forEach(member -> lockTable(member.oid(), mode));
+    return tables;
   }
 
   void requireCreateOnSchemaOf(CatalogObject object, Role role) {

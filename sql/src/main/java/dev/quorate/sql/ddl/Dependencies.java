@@ -21,6 +21,7 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -77,6 +78,9 @@ final class Dependencies {
       return owned;
     }
     boolean isColumn = item.part() == Part.COLUMN;
+    catalog
+        .getPartitions(table)
+        .forEach(partition -> addInheritedItems(table, item, partition, owned));
     for (Sequence sequence : catalog.getOwnedSequences(table.oid())) {
       if (item.part() == Part.WHOLE
           || (isColumn
@@ -105,6 +109,29 @@ final class Dependencies {
           .forEach(owned::add);
     }
     return owned;
+  }
+
+  /**
+   * Adds to {@code items} what corresponds to {@code item} of {@code parent} in {@code partition}.
+   */
+  private static void addInheritedItems(
+      Table parent, Item item, Table partition, List<Item> items) {
+    switch (item.part()) {
+      case WHOLE -> items.add(Item.of(partition));
+      case COLUMN ->
+          items.add(
+              Item.ofColumn(
+                  partition, partition.resolveColumn(parent.columns().get(item.partId()).name())));
+      case INDEX, CONSTRAINT ->
+          Objects.requireNonNull(partition.partition())
+              .inheritedOids()
+              .forEach((oid, parentOid) -> {
+                if (parentOid == item.partId()) {
+                  items.add(new Item(partition.oid(), item.part(), oid));
+                }
+              });
+      default -> {}
+    }
   }
 
   /** Returns what needs {@code item}, and so is dropped with it only by CASCADE. */
@@ -145,7 +172,15 @@ final class Dependencies {
           .map(Item::of)
           .forEach(dependents::add);
     }
-    for (Catalog.Referrer referrer : catalog.getReferrers(item.oid())) {
+    if (item.part() == Part.COLUMN
+        && object instanceof Table table
+        && PartitionDdl.isKeyColumn(table, item.partId())) {
+      dependents.add(Item.of(table));
+    }
+    for (Catalog.Referrer referrer :
+        object instanceof Table table
+            ? catalog.getReferrersOfRows(table)
+            : List.<Catalog.Referrer>of()) {
       if (item.part() == Part.WHOLE
           || (item.part() == Part.INDEX
               && item.partId() == referrer.foreignKey().referencedIndexOid())) {
@@ -244,6 +279,11 @@ final class Dependencies {
                   column.generation() == Column.Generation.STORED ? Part.COLUMN : Part.DEFAULT,
                   position));
         }
+      }
+      if (table.partitionKey() != null
+          && table.partitionKey().getExpressions().stream()
+              .anyMatch(text -> isNaming(text, Parser::parseExpression, object))) {
+        users.add(Item.of(table));
       }
       for (Constraint constraint : table.constraints()) {
         if (constraint instanceof Constraint.Check check

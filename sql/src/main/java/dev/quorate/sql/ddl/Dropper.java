@@ -108,6 +108,16 @@ final class Dropper {
               + index.name()
               + " on table "
               + context.getTable(index.tableOid()).name();
+    } else if (object instanceof Index index
+        && context.getTable(index.tableOid()).findInheritedOid(index) != 0) {
+      description =
+          "index "
+              + index.name()
+              + " because index "
+              + context
+                  .getCatalog()
+                  .get(Index.class, context.getTable(index.tableOid()).findInheritedOid(index))
+                  .name();
     } else if (object instanceof Sequence sequence
         && sequence.owner() != null
         && sequence.owner().identity()) {
@@ -218,7 +228,10 @@ final class Dropper {
    */
   private void lockReferencedTables(Table table) {
     for (Constraint.ForeignKey key : table.getConstraints(Constraint.ForeignKey.class)) {
-      if (isDroppedWhole(table.oid()) || items.contains(Item.ofConstraint(table, key))) {
+      // The parent keeps the key of a dropped partition, and a stale plan notices the partition's
+      // lock.
+      if ((isDroppedWhole(table.oid()) && table.findInheritedOid(key) == 0)
+          || items.contains(Item.ofConstraint(table, key))) {
         context.lockTable(key.referencedTableOid(), TableLockMode.ROW_ACCESS_EXCLUSIVE);
       }
     }

@@ -33,6 +33,7 @@ final class IndexDdl {
     Index index = define(context, table, statement);
     if (index != null) {
       StorageBuilder.buildIndex(context, table, index);
+      PartitionInheritance.propagateAdditions(context, table, statement.table().isOnly());
     }
   }
 
@@ -41,9 +42,17 @@ final class IndexDdl {
     CatalogObject target =
         Objects.requireNonNull(
             ObjectLookup.findOwned(context, statement.kind(), statement.name(), false));
-    List<Index> indexes = target instanceof Table table ? table.indexes() : List.of((Index) target);
+    List<Index> indexes =
+        (target instanceof Table table
+            ? context.getCatalog().listSubtree(table).stream()
+                .flatMap(member -> member.indexes().stream())
+                .toList()
+            : context
+                .getCatalog()
+                .listInheritors(
+                    Index.class, context.getTable(((Index) target).tableOid()), (Index) target));
     for (Index index : indexes) {
-      if (!index.isPrimary()) {
+      if (!index.isPrimary() && !context.getTable(index.tableOid()).isPartitioned()) {
         context.lockTable(index.tableOid(), TableLockMode.EXCLUSIVE);
         StorageBuilder.rebuildIndex(context, index.withValid(true));
       }
@@ -80,6 +89,9 @@ final class IndexDdl {
   /** Returns the index that {@code statement} describes, or null if IF NOT EXISTS skips it. */
   static @Nullable Index define(
       DdlContext context, Table table, DdlStatement.CreateIndex statement) {
+    if (statement.concurrently() && table.isPartitioned()) {
+      throw SqlException.unsupported("CREATE INDEX CONCURRENTLY on a partitioned table");
+    }
     context.requireCreateOnSchemaOf(table, context.getCurrentRole());
     // A hash index serves equality alone, so an ordered one does all that it does.
     if (!statement.method().equals("btree") && !statement.method().equals("hash")) {
@@ -108,6 +120,52 @@ final class IndexDdl {
     Index.Kind kind =
         statement.unique() ? getUniqueKind(statement.nullsNotDistinct()) : Index.Kind.NON_UNIQUE;
     return createRecord(context, table, name, kind, keys, statement.includedColumns(), predicate);
+  }
+
+  /**
+   * Returns an index like {@code original} of {@code source} for {@code table}, which has columns
+   * of the same names.
+   */
+  static Index defineCopy(DdlContext context, Table source, Index original, Table table) {
+    original.getExpressions().forEach(text -> TableCopy.requireNoWholeRow(source, text));
+    if (original.isPrimary()) {
+      ConstraintDdl.requireNoPrimaryKey(table);
+    }
+    List<Index.Key> keys = mapKeys(original, source, table);
+    List<String> included =
+        original.includedColumns().stream()
+            .map(position -> source.columns().get(position).name())
+            .toList();
+    List<String> nameParts = new ArrayList<>(keys.stream().map(Index.Key::name).toList());
+    nameParts.addAll(included);
+    String name =
+        GeneratedNames.chooseRelationName(
+            context.getCatalog(),
+            table,
+            original.isPrimary() ? List.of() : nameParts,
+            original.isPrimary()
+                ? "pkey"
+                : source.findConstraintOf(original) == null ? "idx" : "key");
+    return createRecord(context, table, name, original.kind(), keys, included, original.predicate())
+        .withDeferral(original.deferral());
+  }
+
+  static List<Index.Key> mapKeys(Index index, Table source, Table table) {
+    return index.keys().stream()
+        .map(key -> {
+          if (key.expression() != null) {
+            return key;
+          }
+          String name = source.columns().get(key.position()).name();
+          return new Index.Key(
+              table.resolveColumn(name),
+              null,
+              name,
+              key.type(),
+              key.descending(),
+              key.nullsFirst());
+        })
+        .toList();
   }
 
   static Index createRecord(
@@ -155,7 +213,7 @@ final class IndexDdl {
     }
   }
 
-  private static Index.Key defineKey(DdlContext context, Table table, SortKey key) {
+  static Index.Key defineKey(DdlContext context, Table table, SortKey key) {
     Expr expression =
         StoredExpressions.normalize(
             context, table, key.expression(), TableExpressions::compileIndexKey);

@@ -20,8 +20,10 @@ import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** ANALYZE, VACUUM and LOCK TABLE. */
@@ -42,8 +44,21 @@ public final class Maintenance {
         TemporaryDdl.areTemporary(context, names)
             ? store.startEditingTemporaryObjects(context.getTransaction(), context.getSession())
             : store.startEditing(context.getTransaction(), context.getSession());
-    for (Table table : resolveOwnedTables(context.withCatalog(editor.getCatalog()), names)) {
-      editor.put(table.withEstimatedRowCount(estimateRowCount(context.getTransaction(), table)));
+    Catalog catalog = editor.getCatalog();
+    Map<Integer, Long> rowCountsByOid = new HashMap<>();
+    for (Table named : resolveOwnedTables(context.withCatalog(catalog), names)) {
+      for (Table table : catalog.listSubtree(named).reversed()) {
+        if (!rowCountsByOid.containsKey(table.oid())) {
+          long rowCount =
+              table.isPartitioned()
+                  ? catalog.getPartitions(table).stream()
+                      .mapToLong(partition -> rowCountsByOid.getOrDefault(partition.oid(), 0L))
+                      .sum()
+                  : estimateRowCount(context.getTransaction(), table);
+          rowCountsByOid.put(table.oid(), rowCount);
+          editor.put(table.withEstimatedRowCount(rowCount));
+        }
+      }
     }
     editor.publish();
     return CommandResult.of("ANALYZE");
@@ -74,7 +89,8 @@ public final class Maintenance {
           resolver.resolveRelation(name) instanceof ViewDefinition view
               ? view
               : resolver.resolveTable(name);
-      lockRecursively(context, statement, relation, context.getCurrentRole(), new HashSet<>());
+      lockRecursively(
+          context, statement, relation, name.isOnly(), context.getCurrentRole(), new HashSet<>());
     }
     return CommandResult.of("LOCK TABLE");
   }
@@ -84,6 +100,7 @@ public final class Maintenance {
       ExecutionContext context,
       UtilityStatement.LockTables statement,
       Relation relation,
+      boolean isOnly,
       Role role,
       Set<Integer> visitedOids) {
     Catalog catalog = context.getCatalog();
@@ -94,12 +111,17 @@ public final class Maintenance {
       resolver.requireTablePrivilege(relation, privileges.getFirst());
     }
     lockRelation(context, statement, relation.oid());
+    if (relation instanceof Table table && !isOnly) {
+      catalog.listSubtree(table).stream()
+          .skip(1)
+          .forEach(partition -> lockRelation(context, statement, partition.oid()));
+    }
     if (relation instanceof ViewDefinition view && visitedOids.add(view.oid())) {
       Role owner = catalog.get(Role.class, view.acl().ownerOid());
       for (ViewDefinition.Reference reference : view.references()) {
         Relation used = catalog.get(Relation.class, reference.oid());
         if (used instanceof Table || used instanceof ViewDefinition) {
-          lockRecursively(context, statement, used, owner, visitedOids);
+          lockRecursively(context, statement, used, false, owner, visitedOids);
         }
       }
     }

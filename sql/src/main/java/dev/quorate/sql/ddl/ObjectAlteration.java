@@ -51,6 +51,9 @@ final class ObjectAlteration {
     boolean hasChangedTypes = false;
     for (AlterAction action : TableAlteration.sortActions(statement.actions())) {
       CatalogObject object = context.getCatalog().get(CatalogObject.class, target.oid());
+      if (object instanceof Table table) {
+        PartitionAlteration.checkAction(context, table, action, statement.name().isOnly());
+      }
       lockObject(context, object, TableAlteration.chooseLockMode(action));
       switch (action) {
         case AlterAction.AddColumn _,
@@ -59,9 +62,14 @@ final class ObjectAlteration {
             AlterAction.SetColumnType _
             when object instanceof CompositeType type ->
             CompositeDdl.alter(context, type, action);
+        case AlterAction.AttachIndex attach when object instanceof Index index ->
+            PartitionInheritance.attachIndex(context, index, attach);
         case AlterAction.SetColumnType _ when target instanceof Table original -> {
           if (!hasChangedTypes) {
-            ColumnTypeChange.apply(context, original, typeChanges);
+            typeChanges.forEach(change ->
+                PartitionAlteration.checkAction(
+                    context, original, change, statement.name().isOnly()));
+            PartitionAlteration.changeColumnTypes(context, original, typeChanges);
             hasChangedTypes = true;
           }
         }
@@ -102,6 +110,9 @@ final class ObjectAlteration {
             throw createWrongKindError(object);
           }
           TableAlteration.apply(context, table, action);
+          if (table.isPartitioned()) {
+            PartitionAlteration.propagateAction(context, table, action, statement.name().isOnly());
+          }
         }
       }
     }

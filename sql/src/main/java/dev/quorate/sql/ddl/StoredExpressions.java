@@ -8,6 +8,8 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.PartitionKey;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -109,7 +111,9 @@ final class StoredExpressions {
                   table.columns().stream().map(Column::expression).filter(Objects::nonNull),
                   table.getConstraints(Constraint.Check.class).stream()
                       .map(Constraint.Check::expression),
-                  table.indexes().stream().flatMap(index -> index.getExpressions().stream()))
+                  table.indexes().stream().flatMap(index -> index.getExpressions().stream()),
+                  Stream.ofNullable(table.partitionKey())
+                      .flatMap(key -> key.getExpressions().stream()))
               .flatMap(Function.identity())
               .toList();
       default -> List.of();
@@ -161,20 +165,27 @@ final class StoredExpressions {
             ? check.withExpression(
                 SqlPrinter.print(rewriter.apply(Parser.parseExpression(check.expression()))))
             : constraint);
+    PartitionKey key = table.partitionKey();
     return table
+        .withPartitioning(
+            key == null
+                ? null
+                : new PartitionKey(key.strategy(), rewriteKeys(key.keys(), rewriter)),
+            table.partition())
         .withColumns(columns)
         .withConstraints(constraints)
         .withIndexes(
             table.indexes().stream()
                 .map(index ->
                     index.withDefinition(
-                        index.keys().stream()
-                            .map(key ->
-                                key.withSource(
-                                    rewrite(key.expression(), rewriter), key.name(), key.type()))
-                            .toList(),
-                        rewrite(index.predicate(), rewriter)))
+                        rewriteKeys(index.keys(), rewriter), rewrite(index.predicate(), rewriter)))
                 .toList());
+  }
+
+  private static List<Index.Key> rewriteKeys(List<Index.Key> keys, UnaryOperator<Expr> rewriter) {
+    return keys.stream()
+        .map(key -> key.withSource(rewrite(key.expression(), rewriter), key.name(), key.type()))
+        .toList();
   }
 
   private static @Nullable String rewrite(@Nullable String text, UnaryOperator<Expr> rewriter) {

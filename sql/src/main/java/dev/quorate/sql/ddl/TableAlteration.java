@@ -68,6 +68,10 @@ final class TableAlteration {
       case AlterAction.AddConstraint add -> ConstraintDdl.add(context, table, add.constraint());
       case AlterAction.DropConstraint drop -> dropConstraint(context, table, drop);
       case AlterAction.RenameConstraint rename -> renameConstraint(context, table, rename);
+      case AlterAction.AttachPartition attach ->
+          PartitionDdl.attachPartition(context, table, attach);
+      case AlterAction.DetachPartition detach ->
+          PartitionDdl.detachPartition(context, table, detach);
       case AlterAction.ValidateConstraint validate ->
           ConstraintValidation.validate(context, table, resolveConstraint(table, validate.name()));
       default -> throw ObjectAlteration.createWrongKindError(table);
@@ -77,7 +81,10 @@ final class TableAlteration {
   /** Only {@link TableLockMode#EXCLUSIVE} fails the open transactions that have read the table. */
   static TableLockMode chooseLockMode(AlterAction action) {
     return switch (action) {
-      case AlterAction.ValidateConstraint _, AlterAction.SetStorageOptions _ ->
+      case AlterAction.ValidateConstraint _,
+          AlterAction.SetStorageOptions _,
+          AlterAction.AttachPartition _,
+          AlterAction.DetachPartition _ ->
           TableLockMode.SHARE_UPDATE_EXCLUSIVE;
       case AlterAction.Tune tune when !tune.isExclusive() -> TableLockMode.SHARE_UPDATE_EXCLUSIVE;
       // These take their stronger locks themselves, a foreign key's parent first.
@@ -105,17 +112,29 @@ final class TableAlteration {
       context.skipOrThrow(action.ifNotExists(), createDuplicateColumnError(table, name));
       return;
     }
-    // Text from before cluster version 3 can have a star, or a row that the new name would hide.
-    Table pinned =
-        StoredExpressions.rewriteAll(
-            table, expression -> RowReferences.renameTable(table, expression, table.name()));
-    int position = table.columns().size();
-    Table changed =
+    fillNewColumn(
+        context,
+        table,
         ColumnDefinitions.addValueSource(
             context,
-            ColumnDefinitions.append(context, pinned, action.column()),
-            position,
-            action.column());
+            ColumnDefinitions.append(context, pinRowReferences(table), action.column()),
+            table.columns().size(),
+            action.column()));
+    ConstraintDdl.addAll(context, table.oid(), action.column().constraints());
+  }
+
+  /** Text from before cluster version 3 can have a star, or a row that a new column would hide. */
+  static Table pinRowReferences(Table table) {
+    return StoredExpressions.rewriteAll(
+        table, expression -> RowReferences.renameTable(table, expression, table.name()));
+  }
+
+  /**
+   * Stores {@code changed}, which is {@code table} with one more column, and gives the rows its
+   * value.
+   */
+  static void fillNewColumn(DdlContext context, Table table, Table changed) {
+    int position = table.columns().size();
     Column column = changed.columns().get(position);
     Scalar value =
         column.generation() == Generation.STORED
@@ -143,16 +162,17 @@ final class TableAlteration {
     } else {
       Object constant = value.evaluate(new Object[0], execution);
       if (constant != null) {
-        changed =
+        context.editor.put(
             changed.withColumn(
                 position,
-                column.withMissingValue(TableLayout.encodeMissingValue(column.type(), constant)));
-      } else if (column.notNull()) {
+                column.withMissingValue(TableLayout.encodeMissingValue(column.type(), constant))));
+        return;
+      }
+      if (column.notNull()) {
         StorageBuilder.validateNotNull(context, changed, position);
       }
       context.editor.put(changed);
     }
-    ConstraintDdl.addAll(context, table.oid(), action.column().constraints());
   }
 
   static void dropColumn(DdlContext context, Relation table, AlterAction.DropColumn action) {

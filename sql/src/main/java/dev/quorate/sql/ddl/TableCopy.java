@@ -15,7 +15,6 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -98,7 +97,7 @@ final class TableCopy {
   }
 
   private void copyCheck(Table table, Constraint.Check check) {
-    requireNoWholeRow(check.expression());
+    requireNoWholeRow((Table) source, check.expression());
     ConstraintDdl.checkNewName(table, check.name());
     int oid = context.editor.allocateId();
     context.editor.put(
@@ -112,42 +111,16 @@ final class TableCopy {
     copyComment(check.oid(), 0, oid, 0);
   }
 
-  private void requireNoWholeRow(String text) {
-    if (RowReferences.usesWholeRow((Table) source, Parser.parseExpression(text))) {
+  static void requireNoWholeRow(Table source, String text) {
+    if (RowReferences.usesWholeRow(source, Parser.parseExpression(text))) {
       throw SqlException.unsupported("copying an expression with a whole-row reference");
     }
   }
 
   private void copyIndex(Table table, Table sourceTable, Index original) {
-    original.getExpressions().forEach(this::requireNoWholeRow);
-    if (original.isPrimary()) {
-      ConstraintDdl.requireNoPrimaryKey(table);
-    }
-    List<Index.Key> keys =
-        original.keys().stream()
-            .map(key ->
-                new Index.Key(
-                    key.expression() == null ? mapPosition(table, key.position()) : key.position(),
-                    key.expression(),
-                    key.expression() == null ? getColumnName(key.position()) : key.name(),
-                    key.type(),
-                    key.descending(),
-                    key.nullsFirst()))
-            .toList();
-    List<String> included = original.includedColumns().stream().map(this::getColumnName).toList();
-    List<String> nameParts = new ArrayList<>(keys.stream().map(Index.Key::name).toList());
-    nameParts.addAll(included);
+    Index index = IndexDdl.defineCopy(context, sourceTable, original, table);
     Constraint constraint = sourceTable.findConstraintOf(original);
-    String name =
-        GeneratedNames.chooseRelationName(
-            context.getCatalog(),
-            table,
-            original.isPrimary() ? List.of() : nameParts,
-            original.isPrimary() ? "pkey" : constraint == null ? "idx" : "key");
-    Index index =
-        IndexDdl.createRecord(
-                context, table, name, original.kind(), keys, included, original.predicate())
-            .withDeferral(original.deferral());
+    PartitionInheritance.checkUniqueIndex(table, index);
     Table changed = table.withIndex(index);
     context.editor.put(
         constraint == null ? changed : ConstraintDdl.addUnique(context, changed, index));

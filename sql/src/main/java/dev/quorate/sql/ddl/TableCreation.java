@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.PartitionClause;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.binder.Binder;
@@ -40,6 +41,23 @@ final class TableCreation {
       return;
     }
     context.markEmpty(table.oid());
+    if (statement.parent() == null) {
+      defineColumns(context, table, statement, copies);
+    } else {
+      PartitionDdl.createPartition(context, table, statement, statement.parent());
+    }
+    List<TableConstraint> constraints = new ArrayList<>();
+    statement.columns().forEach(column -> constraints.addAll(column.constraints()));
+    constraints.addAll(statement.constraints());
+    ConstraintDdl.addAll(context, table.oid(), constraints);
+  }
+
+  private static void defineColumns(
+      DdlContext context,
+      Table emptyTable,
+      DdlStatement.CreateTable statement,
+      List<TableCopy> copies) {
+    Table table = emptyTable;
     List<ColumnDefinition> columns = statement.columns();
     int copyIndex = 0;
     for (int index = 0; index <= columns.size(); index++) {
@@ -52,24 +70,22 @@ final class TableCreation {
       }
     }
     context.editor.put(table);
-    List<TableConstraint> constraints = new ArrayList<>();
     for (ColumnDefinition column : columns) {
       table =
           ColumnDefinitions.addValueSource(
               context, table, table.resolveColumn(column.name()), column);
-      constraints.addAll(column.constraints());
     }
-    constraints.addAll(statement.constraints());
     for (int position = 0; position < table.columns().size(); position++) {
       if (table.columns().get(position).generation() == Column.Generation.STORED) {
         ColumnDefinitions.compileGenerated(context, table, position);
       }
     }
-    context.editor.put(table);
+    PartitionClause.Key partitionKey = statement.options().partitionKey();
+    context.editor.put(
+        partitionKey == null ? table : PartitionDdl.defineKey(context, table, partitionKey));
     for (TableCopy copy : copies) {
       copy.copyProperties(table.oid());
     }
-    ConstraintDdl.addAll(context, table.oid(), constraints);
   }
 
   static CommandResult createAs(
@@ -135,6 +151,8 @@ final class TableCreation {
         List.of(),
         List.of(),
         List.of(),
-        -1);
+        -1,
+        null,
+        null);
   }
 }

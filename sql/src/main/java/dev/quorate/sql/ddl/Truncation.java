@@ -1,6 +1,7 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
@@ -10,7 +11,10 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** TRUNCATE, which gives tables new storage and so takes constant time. */
 final class Truncation {
@@ -19,15 +23,28 @@ final class Truncation {
   static void truncate(DdlContext context, DdlStatement.Truncate statement) {
     NameResolver resolver = context.createResolver();
     Catalog catalog = context.getCatalog();
-    List<Table> tables =
-        new ArrayList<>(
-            statement.tables().stream().map(resolver::resolveTable).distinct().toList());
+    List<Table> tables = new ArrayList<>();
+    Set<Integer> oids = new HashSet<>();
+    Consumer<Table> adder =
+        named -> {
+          resolver.requireTablePrivilege(named, Privilege.TRUNCATE);
+          catalog.listSubtree(named).stream()
+              .filter(table -> oids.add(table.oid()))
+              .forEachOrdered(tables::add);
+        };
+    for (QualifiedName name : statement.tables()) {
+      Table table = resolver.resolveTable(name);
+      if (name.isOnly() && table.isPartitioned()) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
+      }
+      adder.accept(table);
+    }
     for (int index = 0; index < tables.size(); index++) {
       Table table = tables.get(index);
-      resolver.requireTablePrivilege(table, Privilege.TRUNCATE);
-      for (Catalog.Referrer referrer : catalog.getReferrers(table.oid())) {
+      for (Catalog.Referrer referrer : catalog.getReferrersOfRows(table)) {
         Table child = referrer.table();
-        if (tables.stream().noneMatch(listed -> listed.oid() == child.oid())) {
+        if (!oids.contains(child.oid())) {
           if (!statement.cascade()) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -44,7 +61,7 @@ final class Truncation {
           context.addNotice(
               SqlState.SUCCESSFUL_COMPLETION,
               "truncate cascades to table \"" + child.name() + "\"");
-          tables.add(child);
+          adder.accept(child);
         }
       }
     }

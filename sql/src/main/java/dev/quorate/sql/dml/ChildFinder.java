@@ -137,9 +137,13 @@ final class ChildFinder {
         });
   }
 
-  private void resetCache() {
+  void clearCache() {
     cache.clear();
     cacheBytes = 0;
+  }
+
+  private void resetCache() {
+    clearCache();
     for (Reference reference : expectedReferences) {
       if (!tryReserveCache()) {
         return;

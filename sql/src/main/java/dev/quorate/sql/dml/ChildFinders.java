@@ -25,6 +25,10 @@ final class ChildFinders implements AutoCloseable {
     findersByConstraint.values().forEach(finder -> finder.recordWrite(table, key, value, result));
   }
 
+  void clearCaches() {
+    findersByConstraint.values().forEach(ChildFinder::clearCache);
+  }
+
   @Override
   public void close() {
     findersByConstraint.values().forEach(ChildFinder::close);

@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.ColumnMap;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
@@ -18,8 +19,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arbiters the unique indexes whose conflicts it handles
  * @param update null for DO NOTHING
+ * @param columns maps the positions of the statement's table to those of the partition that has
+ *     {@code layout}
+ * @param leaves null unless the table is partitioned
  */
-record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable Update update) {
+record ConflictHandler(
+    TableLayout layout,
+    List<IndexWriter> arbiters,
+    @Nullable Update update,
+    ColumnMap columns,
+    @Nullable Leaves leaves) {
+  /** The handlers that do the work for a partitioned table. */
+  record Leaves(PartitionRouter router, LeafPlans<ConflictHandler> handlers) {}
+
   private static final byte[] NO_LOCATOR = {};
 
   /**
@@ -43,7 +55,47 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
     UPDATED
   }
 
-  Resolution resolve(ExecutionContext context, Object[] row, Object[] frame) {
+  /**
+   * If {@code hasTarget} is false, every unique index of a partition is an arbiter, as are those of
+   * its parent.
+   */
+  static ConflictHandler create(
+      TableExpressions expressions,
+      List<IndexWriter> arbiters,
+      boolean hasTarget,
+      @Nullable Update update) {
+    Leaves leaves =
+        !expressions.getTable().isPartitioned()
+            ? null
+            : new Leaves(
+                new PartitionRouter(expressions),
+                new LeafPlans<>((leafExpressions, leaf) ->
+                    new ConflictHandler(
+                        new TableLayout(leaf.getTable()),
+                        hasTarget
+                            ? arbiters.stream()
+                                .map(arbiter ->
+                                    new IndexWriter(
+                                        leafExpressions,
+                                        leaf.getInheritedIndex(arbiter.getIndex())))
+                                .toList()
+                            : InsertPlanner.requireImmediate(
+                                InsertPlanner.listUniqueIndexes(leafExpressions)),
+                        update,
+                        leaf.getColumns(),
+                        null)));
+    return new ConflictHandler(
+        new TableLayout(expressions.getTable()), arbiters, update, ColumnMap.IDENTITY, leaves);
+  }
+
+  Resolution resolve(ExecutionContext context, Object[] proposedRow, Object[] frame) {
+    if (leaves != null) {
+      return leaves
+          .handlers
+          .getPlan(context, leaves.router.lockLeaf(context, proposedRow))
+          .resolve(context, proposedRow, frame);
+    }
+    Object[] row = columns.toPartitionRow(proposedRow);
     while (true) {
       byte[] key = findConflict(context, row);
       if (key == null) {
@@ -57,12 +109,16 @@ record ConflictHandler(TableLayout layout, List<IndexWriter> arbiters, @Nullable
       if (value != null) {
         Object[] existingRow = layout.getRowCodec().decode(value);
         if (hasSameKey(context, existingRow, row)) {
-          System.arraycopy(existingRow, 0, frame, update.firstSlot(), row.length);
-          System.arraycopy(row, 0, frame, update.firstExcludedSlot(), row.length);
+          System.arraycopy(
+              columns.toParentRow(existingRow), 0, frame, update.firstSlot(), proposedRow.length);
+          frame[update.firstSlot() + proposedRow.length] = key;
+          System.arraycopy(proposedRow, 0, frame, update.firstExcludedSlot(), proposedRow.length);
           if (update.condition() != null && !update.condition().test(frame, context)) {
             return Resolution.SKIPPED;
           }
-          return update.updater().tryUpdate(context, key, value, frame, update.firstSlot())
+          return update
+                  .updater()
+                  .tryUpdateOnConflict(context, key, value, frame, update.firstSlot())
               ? Resolution.UPDATED
               : Resolution.SKIPPED;
         }

@@ -77,7 +77,10 @@ public final class DeferredChecks implements SessionState.Resource {
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
         }
-        modes = modes.withMode(constraint.oid(), statement.deferred());
+        for (Constraint inheritor :
+            context.getCatalog().listInheritors(Constraint.class, named.table(), constraint)) {
+          modes = modes.withMode(inheritor.oid(), statement.deferred());
+        }
       }
     }
     session.setSessionSettings(session.getSessionSettings().withConstraintModes(modes));

@@ -97,7 +97,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
             binder.removesParents()
                 ? ForeignKeyEffects.findActionEffects(context, table)
                 : PlanEffects.NONE);
-    return binder.bindTable(table, target.getReferenceName());
+    return binder.bindTableWithPartitions(table, target);
   }
 
   /** Returns {@code plan}, after checking SELECT if the statement names a column of its target. */

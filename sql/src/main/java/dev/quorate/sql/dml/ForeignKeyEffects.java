@@ -23,7 +23,9 @@ final class ForeignKeyEffects {
   /** Returns the effects of the defaults and checks that removing a key of {@code root} can run. */
   static PlanEffects findActionEffects(ExecutionContext context, Table root) {
     PlanEffects effects = PlanEffects.NONE;
-    Set<Integer> visitedOids = new HashSet<>(List.of(root.oid()));
+    Set<Integer> visitedOids = new HashSet<>();
+    context.getCatalog().listAncestry(root).forEach(table -> visitedOids.add(table.oid()));
+    context.getCatalog().listSubtree(root).forEach(table -> visitedOids.add(table.oid()));
     Queue<Integer> parentOids = new ArrayDeque<>(visitedOids);
     while (!parentOids.isEmpty()) {
       for (Catalog.Referrer referrer : context.getCatalog().getReferrers(parentOids.remove())) {

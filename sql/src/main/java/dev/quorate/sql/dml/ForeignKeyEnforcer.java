@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Constraint.Action;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.DeferredChecks.ChildRow;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
@@ -20,6 +21,8 @@ import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.ColumnMap;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
@@ -93,8 +96,24 @@ final class ForeignKeyEnforcer {
   private final Map<Boolean, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
   private volatile @Nullable RowDeleter childDeleter;
 
+  /** Maps the referenced table to its partition whose rows {@link #checkReferencedRow} gets. */
+  private final ColumnMap writtenColumns;
+
   ForeignKeyEnforcer(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
+    this(catalog, child, constraint, ColumnMap.IDENTITY);
+  }
+
+  ForeignKeyEnforcer(
+      Catalog catalog, Table child, Constraint.ForeignKey constraint, ColumnMap writtenColumns) {
+    this.writtenColumns = writtenColumns;
     mapping = new ForeignKeyMapping(catalog, child, constraint);
+  }
+
+  /** Returns the referenced columns of the rows that {@link #checkReferencedRow} gets. */
+  List<Integer> getReferencedPositions() {
+    return mapping.constraint.referencedColumns().stream()
+        .map(writtenColumns::toPartitionPosition)
+        .toList();
   }
 
   void checkReferencingRow(ExecutionContext context, StoredRow child) {
@@ -144,8 +163,10 @@ final class ForeignKeyEnforcer {
     }
   }
 
-  /** Handles an update of a parent row, or its deletion if {@code newRow} is null. */
-  void checkReferencedRow(ExecutionContext context, Object[] oldRow, Object @Nullable [] newRow) {
+  /** Handles an update of a parent row, or its deletion if {@code after} is null. */
+  void checkReferencedRow(ExecutionContext context, Object[] before, Object @Nullable [] after) {
+    Object[] oldRow = writtenColumns.toParentRow(before);
+    Object[] newRow = after == null ? null : writtenColumns.toParentRow(after);
     Reference reference = mapping.fromParentRow(oldRow);
     if (reference == null
         || !context.getSecurity().enforcesForeignKeys()
@@ -275,6 +296,11 @@ final class ForeignKeyEnforcer {
     // removed next.
     context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
     StoredRow result = updater.update(context, childKey, childValue, frame);
+    if (KeySpace.getId(result.key()) != mapping.child.storageId()) {
+      // The row has moved to another partition, so it has another reference.
+      finders.clearCaches();
+      return;
+    }
     finders.recordWrite(mapping.child, childKey, childValue, result);
     if (mapping.isSameReference(removal.reference(), mapping.fromChildRow(context, result.row()))) {
       // A default, a rounded value or a generated one can equal the key that was removed.
@@ -308,18 +334,18 @@ final class ForeignKeyEnforcer {
   /** Returns whether the parent has {@code reference}, which no one can then remove. */
   private boolean lockParent(ExecutionContext context, Reference reference) {
     Transaction transaction = context.getTransaction();
-    transaction.lockTable(mapping.parent.oid(), TableLockMode.WRITE);
+    TableLayout layout = mapping.lockParentStorage(transaction, reference);
     if (mapping.referencesRowKey) {
       return lockKey(transaction, reference.key()) != null;
     }
     // The row is locked before its index entry, in the order of the parent's writers.
     byte[] expectedLocator = transaction.getWithoutValidation(reference.key());
     if (expectedLocator != null) {
-      lockKey(transaction, mapping.parentLayout.toRowKey(expectedLocator));
+      lockKey(transaction, layout.toRowKey(expectedLocator));
     }
     byte[] locator = lockKey(transaction, reference.key());
     if (locator != null && !Arrays.equals(locator, expectedLocator)) {
-      lockKey(transaction, mapping.parentLayout.toRowKey(locator));
+      lockKey(transaction, layout.toRowKey(locator));
     }
     return locator != null;
   }
@@ -341,14 +367,17 @@ final class ForeignKeyEnforcer {
   private RowUpdater createChildUpdater(
       ExecutionContext context, Action action, boolean isDeletion) {
     List<Integer> listedPositions = isDeletion ? mapping.constraint.onDeleteColumns() : null;
-    TableExpressions expressions = new TableExpressions(context, mapping.child);
+    // The table that declares an inherited key can move the row to another of its partitions.
+    Table table = mapping.findDeclaringTable(context.getCatalog());
+    TableExpressions expressions = new TableExpressions(context, table);
     SortedMap<Integer, Scalar> assignments = new TreeMap<>();
     for (int index = 0; index < mapping.childPositions.length; index++) {
-      int position = mapping.childPositions[index];
-      if (listedPositions != null && !listedPositions.contains(position)) {
+      if (listedPositions != null && !listedPositions.contains(mapping.childPositions[index])) {
         continue;
       }
-      DataType type = mapping.child.columns().get(position).type();
+      int position =
+          table.resolveColumn(mapping.child.columns().get(mapping.childPositions[index]).name());
+      DataType type = table.columns().get(position).type();
       assignments.put(
           position,
           switch (action) {

@@ -1,23 +1,27 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.Cast;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Representation;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +66,13 @@ public final class ForeignKeyMapping {
   /** Whether a {@link Reference} is the key of the parent's row, and not of an index entry. */
   final boolean referencesRowKey;
 
+  /**
+   * Null unless the parent is partitioned. A {@link Reference} then has the key in its leaf's
+   * index.
+   */
+  private final @Nullable PartitionTree parentPartitions;
+
+  private final Index parentIndex;
   private final TableLayout childLayout;
   private final int[] ascendingChildPositions;
   private final KeyCodec parentCodec;
@@ -78,7 +89,8 @@ public final class ForeignKeyMapping {
     this.constraint = constraint;
     parent = catalog.get(Table.class, constraint.referencedTableOid());
     childLayout = new TableLayout(child);
-    Index parentIndex = parent.getIndex(constraint.referencedIndexOid());
+    parentPartitions = parent.isPartitioned() ? PartitionTree.of(catalog, parent) : null;
+    parentIndex = parent.getIndex(constraint.referencedIndexOid());
     parentLayout = new TableLayout(parent);
     referencesRowKey = parentIndex.isPrimary();
     parentCodec = TableLayout.createKeyCodec(parentIndex);
@@ -158,7 +170,70 @@ public final class ForeignKeyMapping {
         keyValues[index] = NO_DATE;
       }
     }
-    return new Reference(parentCodec.encode(keyValues), values);
+    byte[] key = parentCodec.encode(keyValues);
+    PartitionTree leaf =
+        parentPartitions != null && Arrays.equals(keyValues, values)
+            ? findParentLeaf(parentPartitions, values)
+            : null;
+    if (leaf != null) {
+      System.arraycopy(
+          KeySpace.DATA.getPrefix(leaf.getInheritedIndex(parentIndex).storageId()),
+          0,
+          key,
+          0,
+          KeySpace.PREFIX_LENGTH);
+    }
+    return new Reference(key, values);
+  }
+
+  /** Returns the child, or the partitioned table from which it inherits the constraint. */
+  Table findDeclaringTable(Catalog catalog) {
+    Table table = child;
+    int oid = constraint.oid();
+    while (table.partition() != null && table.partition().inheritedOids().containsKey(oid)) {
+      oid = table.partition().inheritedOids().get(oid);
+      table = catalog.get(Table.class, table.partition().parentOid());
+    }
+    return table;
+  }
+
+  /** A unique index has the partition keys of all levels as plain columns. */
+  private @Nullable PartitionTree findParentLeaf(PartitionTree root, Object[] values) {
+    Object[] row = new Object[parent.columns().size()];
+    for (int index = 0; index < values.length; index++) {
+      row[parentPositions[index]] = values[index];
+    }
+    PartitionTree node = root;
+    while (node != null && !node.isLeaf()) {
+      node =
+          node.findChild(
+              node.getMap().getKeyIndex().keys().stream()
+                  .map(node::toRootKey)
+                  .map(key -> row[key.position()])
+                  .toArray());
+    }
+    return node;
+  }
+
+  /**
+   * Keeps DDL off the table or partition that would store {@code reference}, and returns its
+   * layout.
+   */
+  TableLayout lockParentStorage(Transaction transaction, Reference reference) {
+    transaction.lockTable(parent.oid(), TableLockMode.WRITE);
+    if (parentPartitions == null) {
+      return parentLayout;
+    }
+    PartitionTree leaf = parentPartitions.findLeaf(reference.key());
+    if (leaf == null) {
+      parentPartitions
+          .streamNodes()
+          .filter(node -> !node.isLeaf())
+          .forEach(node -> CatalogReads.recordMissingPartition(transaction, node.getTable().oid()));
+      return parentLayout;
+    }
+    transaction.lockTable(leaf.getTable().oid(), TableLockMode.WRITE);
+    return leaf.getLayout();
   }
 
   /** Returns whether both exist and are equal. Unmatched timestamps all have the same key. */

@@ -85,9 +85,10 @@ record Insert(
         return resolution == ConflictHandler.Resolution.UPDATED;
       }
     }
-    inserter.insert(context, row);
+    byte[] key = inserter.insert(context, row);
     if (firstSlot >= 0) {
       System.arraycopy(row, 0, frame, firstSlot, row.length);
+      frame[firstSlot + row.length] = key;
     }
     setXmax(frame, 0);
     return true;

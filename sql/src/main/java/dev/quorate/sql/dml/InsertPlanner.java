@@ -31,7 +31,6 @@ import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.ArrayList;
@@ -310,11 +309,12 @@ final class InsertPlanner {
 
   private ConflictHandler planConflict(OnConflict clause, List<Scalar> returnedValues) {
     List<IndexWriter> arbiters = findArbiters(clause);
-    if (clause.constraintName() != null || !clause.indexKeys().isEmpty()) {
+    boolean hasTarget = clause.constraintName() != null || !clause.indexKeys().isEmpty();
+    if (hasTarget) {
       resolver.requirePrivilege(table, Privilege.SELECT);
     }
     if (clause.assignments().isEmpty()) {
-      return new ConflictHandler(new TableLayout(table), arbiters, null);
+      return ConflictHandler.create(expressions, arbiters, hasTarget, null);
     }
     resolver.requirePrivilege(table, Privilege.UPDATE);
     BoundTable excluded = binder.bindTable(table, "excluded");
@@ -330,9 +330,10 @@ final class InsertPlanner {
     binder.recordWrite(updater.removesParents());
     long revealedMask =
         condition == null && returnedValues.isEmpty() ? ColumnMasks.NONE : ColumnMasks.ALL;
-    return new ConflictHandler(
-        new TableLayout(table),
+    return ConflictHandler.create(
+        expressions,
         arbiters,
+        hasTarget,
         new ConflictHandler.Update(
             updater, condition, target.getFirstSlot(), excluded.getFirstSlot(), revealedMask));
   }
@@ -353,15 +354,13 @@ final class InsertPlanner {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
       }
-      return requireImmediate(
-          List.of(new IndexWriter(expressions, table.getIndex(unique.indexOid()))));
+      Index index = table.getIndex(unique.indexOid());
+      if (table.isPartitioned() && !index.valid()) {
+        throw createNoArbiterError();
+      }
+      return requireImmediate(List.of(new IndexWriter(expressions, index)));
     }
-    List<IndexWriter> candidates =
-        table.indexes().stream()
-            .filter(index -> index.kind() != Index.Kind.NON_UNIQUE)
-            .map(index -> new IndexWriter(expressions, index))
-            .filter(writer -> writer.getIndex().valid() || writer.getUntrusted() != null)
-            .toList();
+    List<IndexWriter> candidates = listUniqueIndexes(expressions);
     if (clause.indexKeys().isEmpty()) {
       if (!clause.assignments().isEmpty()) {
         throw new SqlException(
@@ -385,14 +384,26 @@ final class InsertPlanner {
                         predicate, Objects.requireNonNullElse(index.getPredicate(), Constant.TRUE)))
             .toList();
     if (arbiters.isEmpty()) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+      throw createNoArbiterError();
     }
     return requireImmediate(arbiters);
   }
 
-  private static List<IndexWriter> requireImmediate(List<IndexWriter> arbiters) {
+  private static SqlException createNoArbiterError() {
+    return new SqlException(
+        SqlState.INVALID_COLUMN_REFERENCE,
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+
+  static List<IndexWriter> listUniqueIndexes(TableExpressions expressions) {
+    return expressions.getTable().indexes().stream()
+        .filter(index -> index.kind() != Index.Kind.NON_UNIQUE)
+        .map(index -> new IndexWriter(expressions, index))
+        .filter(writer -> writer.getIndex().valid() || writer.getUntrusted() != null)
+        .toList();
+  }
+
+  static List<IndexWriter> requireImmediate(List<IndexWriter> arbiters) {
     if (arbiters.stream().anyMatch(arbiter -> arbiter.getIndex().deferral() != null)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -129,7 +129,7 @@ record Merge(
           if (transaction.isWrittenByStatement(currentKey)) {
             throw createSecondWriteError();
           }
-          return true;
+          return LockRows.isInSamePartition(transaction, key, currentKey);
         });
   }
 

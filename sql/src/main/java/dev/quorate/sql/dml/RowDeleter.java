@@ -5,7 +5,7 @@ import dev.quorate.transaction.ColumnMasks;
 import java.util.BitSet;
 
 /** Deletes locked rows of one table. */
-final class RowDeleter extends TableWriter {
+sealed class RowDeleter extends TableWriter permits PartitionedDeleter {
   private final int[] readPositions;
   private final long referencedMask;
 
@@ -14,7 +14,7 @@ final class RowDeleter extends TableWriter {
     readPositions = footprint.keyColumns().stream().toArray();
     BitSet referencedColumns = new BitSet();
     for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
-      foreignKey.mapping.constraint.referencedColumns().forEach(referencedColumns::set);
+      foreignKey.getReferencedPositions().forEach(referencedColumns::set);
     }
     referencedMask = ColumnMasks.of(referencedColumns);
   }

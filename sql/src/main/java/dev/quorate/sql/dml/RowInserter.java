@@ -2,9 +2,10 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.Objects;
 
 /** Inserts rows into one table. */
-public final class RowInserter extends TableWriter {
+public sealed class RowInserter extends TableWriter permits PartitionedInserter {
   private final RowRules rules;
 
   RowInserter(TableExpressions expressions, RowRules rules) {
@@ -27,8 +28,8 @@ public final class RowInserter extends TableWriter {
     prepareRow(context, rules, null, row);
   }
 
-  /** Writes a {@code row} that has been through {@link #prepare}. */
-  public void insert(ExecutionContext context, Object[] row) {
-    writeRow(context, null, row);
+  /** Writes a {@code row} that has been through {@link #prepare}, and returns its key. */
+  public byte[] insert(ExecutionContext context, Object[] row) {
+    return Objects.requireNonNull(writeRow(context, null, row)).key();
   }
 }

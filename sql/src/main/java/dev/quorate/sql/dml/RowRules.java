@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The generated columns, NOT NULL and CHECK constraints that a set of written columns affects. */
 final class RowRules {
@@ -26,6 +27,7 @@ final class RowRules {
   private final Generated[] generatedColumns;
   private final int[] notNullPositions;
   private final Check[] checks;
+  private final @Nullable PartitionConstraint partitionConstraint;
   private final BitSet changedColumns;
   private final BitSet readColumns = new BitSet();
   private final boolean hasOtherTimeZoneRules;
@@ -76,6 +78,15 @@ final class RowRules {
         condition.collectSlots(readColumns);
       }
     }
+    PartitionConstraint constraint =
+        table.partition() == null ? null : new PartitionConstraint(expressions);
+    partitionConstraint =
+        constraint != null && constraint.getColumns().intersects(changedColumns)
+            ? constraint
+            : null;
+    if (partitionConstraint != null) {
+      readColumns.or(partitionConstraint.getColumns());
+    }
     affected.sort(Comparator.comparing(Check::name));
     checks = affected.toArray(Check[]::new);
     hasOtherTimeZoneRules =
@@ -120,7 +131,7 @@ final class RowRules {
         return false;
       }
     }
-    return true;
+    return partitionConstraint == null || partitionConstraint.test(context, row);
   }
 
   /** Returns the error for a complete {@code row} that failed {@link #completeAndTest}. */
@@ -138,6 +149,9 @@ final class RowRules {
         return Violations.create(context, SqlState.NOT_NULL_VIOLATION, table, message, detail)
             .with(SqlException.Field.COLUMN, name);
       }
+    }
+    if (partitionConstraint != null && !partitionConstraint.test(context, row)) {
+      return partitionConstraint.createViolation(context, row);
     }
     // A volatile condition may hold this time; the last constraint is then named.
     int index = 0;

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 
 /** Assigns to a fixed set of columns of locked rows, and decodes only the columns that it needs. */
-final class RowUpdater extends TableWriter {
+sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
   private final int[] assignedPositions;
   private final Scalar[] assignedValues;
   private final RowRules rules;
@@ -83,6 +83,12 @@ final class RowUpdater extends TableWriter {
       }
     }
     return true;
+  }
+
+  /** Is {@link #tryUpdate} for ON CONFLICT, which cannot move a row to another partition. */
+  boolean tryUpdateOnConflict(
+      ExecutionContext context, byte[] key, byte[] value, Object[] frame, int firstSlot) {
+    return tryUpdate(context, key, value, frame, firstSlot);
   }
 
   /**

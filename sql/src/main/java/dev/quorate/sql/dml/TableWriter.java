@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
@@ -9,6 +10,7 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   }
 
   public static RowInserter forInsert(TableExpressions expressions) {
-    return new RowInserter(expressions, new RowRules(expressions));
+    return expressions.getTable().isPartitioned()
+        ? new PartitionedInserter(expressions)
+        : new RowInserter(expressions, new RowRules(expressions));
   }
 
   /**
@@ -64,24 +68,28 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       TableExpressions expressions, SortedMap<Integer, Scalar> assignments, int firstSlot) {
     BitSet assignedColumns = new BitSet();
     assignments.keySet().forEach(assignedColumns::set);
-    return new RowUpdater(
-        expressions, new RowRules(expressions, assignedColumns), assignments, firstSlot);
+    RowRules rules = new RowRules(expressions, assignedColumns);
+    return expressions.getTable().isPartitioned()
+        ? new PartitionedUpdater(expressions, rules, assignments, firstSlot)
+        : new RowUpdater(expressions, rules, assignments, firstSlot);
   }
 
   static RowDeleter forDelete(TableExpressions expressions) {
-    return new RowDeleter(expressions);
+    return expressions.getTable().isPartitioned()
+        ? new PartitionedDeleter(expressions)
+        : new RowDeleter(expressions);
   }
 
   /**
    * Returns whether a bulk load may replace {@link #writeRow} for prepared rows. A load builds the
    * rows and the indexes, and queues no event.
    */
-  public final boolean allowsBulkLoad() {
+  public boolean allowsBulkLoad() {
     return footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
   }
 
   /** Returns whether a key that a foreign key references can be removed. */
-  final boolean removesParents() {
+  boolean removesParents() {
     return footprint.incomingKeys().length > 0;
   }
 
@@ -135,6 +143,32 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       writeIndexEntries(context, before, after);
     }
     queueEvents(context, before, after, isRewrite);
+    return after;
+  }
+
+  /**
+   * Deletes {@code before} from this partition, and stores {@code targetRow} with {@code target}. A
+   * foreign key that references one of {@code targetAncestry} sees an update.
+   *
+   * @param newRow is {@code targetRow} with the positions of this partition
+   */
+  final StoredRow moveRow(
+      ExecutionContext context,
+      StoredRow before,
+      TableWriter target,
+      Object[] targetRow,
+      Object[] newRow,
+      List<Table> targetAncestry) {
+    context.getTransaction().deleteForMove(before.key());
+    StoredRow after = target.storeNewRow(context, targetRow);
+    writeIndexEntries(context, before, null);
+    target.writeIndexEntries(context, null, after);
+    for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
+      boolean staysInTable =
+          targetAncestry.stream().anyMatch(table -> table.oid() == foreignKey.mapping.parent.oid());
+      foreignKey.checkReferencedRow(context, before.row(), staysInTable ? newRow : null);
+    }
+    target.queueEvents(context, null, after, false);
     return after;
   }
 

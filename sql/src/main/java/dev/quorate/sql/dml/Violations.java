@@ -45,7 +45,11 @@ public final class Violations {
 
   static String describeKey(
       ExecutionContext context, List<String> names, List<DataType> types, Object[] values) {
-    StringJoiner text = new StringJoiner(", ", "Key (" + String.join(", ", names) + ")=(", ")");
+    return "Key (" + String.join(", ", names) + ")=(" + formatValues(context, types, values) + ")";
+  }
+
+  static String formatValues(ExecutionContext context, List<DataType> types, Object[] values) {
+    StringJoiner text = new StringJoiner(", ");
     for (int index = 0; index < values.length; index++) {
       text.add(
           values[index] == null ? "null" : types.get(index).formatText(values[index], context));

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.table.ColumnMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -69,11 +70,19 @@ record WriteFootprint(
 
     List<ForeignKeyEnforcer> incomingKeys = new ArrayList<>();
     if (operation != Operation.INSERT) {
-      for (Catalog.Referrer referrer : catalog.getReferrers(table.oid())) {
+      for (Catalog.Referrer referrer : catalog.getReferrersOfRows(table)) {
         Constraint.ForeignKey key = referrer.foreignKey();
-        if (key.referencedColumns().stream().anyMatch(changedColumns::get)) {
-          incomingKeys.add(new ForeignKeyEnforcer(catalog, referrer.table(), key));
-          key.referencedColumns().forEach(keyColumns::set);
+        ColumnMap columns =
+            key.referencedTableOid() == table.oid()
+                ? ColumnMap.IDENTITY
+                : ColumnMap.of(catalog.get(Table.class, key.referencedTableOid()), table);
+        // The partitions of a referencing table have its rows, and each has a copy of its key.
+        if (!referrer.table().isPartitioned()
+            && key.referencedColumns().stream()
+                .map(columns::toPartitionPosition)
+                .anyMatch(changedColumns::get)) {
+          incomingKeys.add(new ForeignKeyEnforcer(catalog, referrer.table(), key, columns));
+          incomingKeys.getLast().getReferencedPositions().forEach(keyColumns::set);
         }
       }
     }

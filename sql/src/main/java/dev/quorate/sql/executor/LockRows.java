@@ -1,10 +1,12 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.TableLockMode;
@@ -56,7 +58,7 @@ public record LockRows(
     public boolean testRow(
         byte[] key, byte[] value, byte[] scannedValue, Object[] frame, QueryContext context) {
       reader.loadRow(key, value, frame);
-      RowCodec codec = reader.layout().getRowCodec();
+      RowCodec codec = reader.layout().getRowCodec(key);
       if (fixedPositions.length > 0
           && !codec.hasIdenticalColumns(
               codec.decode(value), codec.decode(scannedValue), fixedPositions)) {
@@ -103,6 +105,7 @@ public record LockRows(
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
+    lockPartition(key, transaction);
     // The old key of a moved row may be another row's by now.
     boolean mayBeAvailable =
         transaction.followsMove(key)
@@ -121,6 +124,7 @@ public record LockRows(
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
+    lockPartition(key, transaction);
     frame[recheck.scannedValueSlot] = null;
     LockedRow row =
         transaction.lockRow(
@@ -129,13 +133,35 @@ public record LockRows(
             lock.mode,
             lock.revealedMask,
             currentKey ->
-                !transaction.isWrittenByStatement(currentKey) && tryLock(currentKey, transaction));
+                isInSamePartition(transaction, key, currentKey)
+                    && !transaction.isWrittenByStatement(currentKey)
+                    && tryLock(currentKey, transaction));
     if (row == null) {
       return false;
     }
     reader.loadRow(row.key(), row.value(), frame);
     return Arrays.equals(row.value(), scannedValue)
         || recheck.testRow(row.key(), row.value(), scannedValue, frame, context);
+  }
+
+  private void lockPartition(byte[] key, Transaction transaction) {
+    PartitionTree partitions = reader.layout().getPartitions();
+    if (partitions != null) {
+      transaction.lockTable(partitions.getLeaf(key).getTable().oid(), TableLockMode.WRITE);
+    }
+  }
+
+  /**
+   * Returns false, and reruns the statement, if another transaction has moved the row that was
+   * scanned as {@code scannedKey} to another partition. The plan may not know that one.
+   */
+  public static boolean isInSamePartition(
+      Transaction transaction, byte[] scannedKey, byte[] currentKey) {
+    if (KeySpace.getId(scannedKey) != KeySpace.getId(currentKey)) {
+      transaction.requestRerun();
+      return false;
+    }
+    return true;
   }
 
   private boolean tryLock(byte[] key, Transaction transaction) {

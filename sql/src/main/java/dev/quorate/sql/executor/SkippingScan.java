@@ -5,6 +5,8 @@ import dev.quorate.sql.expression.DetachedContext;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.table.PartitionTree;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.RowPredicate;
@@ -53,14 +55,16 @@ public final class SkippingScan implements RowPredicate {
     SkippingScan scan =
         new SkippingScan(plan, context.getParameters(), context.retainCondition(plan.filter()));
     TableReader reader = plan.reader();
-    context
-        .getTransaction()
-        .recordSkippingScan(
-            reader.layout().getStartKey(),
-            reader.layout().getEndKey(),
-            mode,
-            reader.columnMask(),
-            scan);
+    PartitionTree partitions = reader.layout().getPartitions();
+    for (TableLayout layout :
+        partitions == null
+            ? List.of(reader.layout())
+            : partitions.listLeaves().stream().map(PartitionTree::getLayout).toList()) {
+      context
+          .getTransaction()
+          .recordSkippingScan(
+              layout.getStartKey(), layout.getEndKey(), mode, reader.columnMask(), scan);
+    }
     return scan;
   }
 

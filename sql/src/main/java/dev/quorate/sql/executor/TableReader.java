@@ -71,7 +71,7 @@ public record TableReader(
   void loadValue(byte[] value, Object[] frame) {
     frame[keySlot + 1] = value;
     if (positions.length > 0) {
-      layout.getRowCodec().decodeColumns(value, positions, frame, firstSlot);
+      layout.getRowCodec((byte[]) frame[keySlot]).decodeColumns(value, positions, frame, firstSlot);
     }
   }
 }

@@ -19,10 +19,8 @@ final class AlterParser {
       Set.of(
           "add",
           "alter",
-          "attach",
           "cluster",
           "depends",
-          "detach",
           "disable",
           "drop",
           "enable",
@@ -70,6 +68,10 @@ final class AlterParser {
       actions = List.of(parseRename(tokens, kind));
     } else if (tokens.accept("set", "schema")) {
       actions = List.of(new AlterAction.SetSchema(tokens.parseName()));
+    } else if (kind == ObjectKind.INDEX && tokens.accept("attach", "partition")) {
+      actions = List.of(new AlterAction.AttachIndex(tokens.parseQualifiedName()));
+    } else if (kind == ObjectKind.TABLE && (tokens.isAt("attach") || tokens.isAt("detach"))) {
+      actions = List.of(PartitionParser.parseAction(tokens));
     } else if (kind == ObjectKind.TABLE) {
       actions = tokens.parseList(() -> parseTableAction(tokens));
     } else if (kind == ObjectKind.TYPE && tokens.peek(1).is("attribute")) {

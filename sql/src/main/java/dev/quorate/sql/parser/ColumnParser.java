@@ -33,8 +33,21 @@ final class ColumnParser {
   }
 
   static ColumnDefinition parseTypeAndClauses(TokenStream tokens, String name, Position position) {
+    return parseClauses(tokens, name, TypeParser.parseType(tokens), position);
+  }
+
+  /** Parses the options of a column of {@code PARTITION OF}, whose type is {@code unknown}. */
+  static ColumnDefinition parseOptions(TokenStream tokens) {
+    Position position = tokens.getPosition();
+    String name = tokens.parseName();
+    tokens.accept("with", "options");
+    return parseClauses(
+        tokens, name, new TypeName(QualifiedName.of("unknown"), List.of(), false), position);
+  }
+
+  private static ColumnDefinition parseClauses(
+      TokenStream tokens, String name, TypeName type, Position position) {
     ColumnParser column = new ColumnParser(tokens, name);
-    TypeName type = TypeParser.parseType(tokens);
     tokens.refuse("compression", "column compression");
     while (tokens.isAt(Token.Kind.WORD)) {
       column.parseClause();

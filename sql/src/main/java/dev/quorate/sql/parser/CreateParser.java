@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.DdlStatement.OnCommit;
 import dev.quorate.sql.ast.DdlStatement.Persistence;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Option;
+import dev.quorate.sql.ast.PartitionClause;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
@@ -140,13 +141,16 @@ final class CreateParser {
   private static DdlStatement parseTable(TokenStream tokens, Persistence persistence) {
     boolean ifNotExists = parseIfNotExists(tokens);
     QualifiedName name = tokens.parseQualifiedName();
-    tokens.refuse("partition", "table partitioning");
+    QualifiedName parent = tokens.accept("partition", "of") ? tokens.parseQualifiedName() : null;
     tokens.refuse("of", "a typed table");
     boolean hasDefinitions =
-        tokens.isAt("(")
-            && !(tokens.peek(1).isName() && (tokens.peek(2).is(",") || tokens.peek(2).is(")")));
+        parent != null
+            || (tokens.isAt("(")
+                && !(tokens.peek(1).isName()
+                    && (tokens.peek(2).is(",") || tokens.peek(2).is(")"))));
     if (!hasDefinitions) {
       List<String> columnNames = tokens.parseOptionalNameList();
+      tokens.require(!tokens.isAt("partition"));
       OnCommit onCommit = parseTableOptions(tokens).onCommit();
       tokens.expect("as");
       tokens.refuse("execute", "CREATE TABLE AS EXECUTE");
@@ -158,19 +162,25 @@ final class CreateParser {
     List<ColumnDefinition> columns = new ArrayList<>();
     List<DdlStatement.Like> likes = new ArrayList<>();
     List<TableConstraint> constraints = new ArrayList<>();
-    tokens.expect("(");
-    if (!tokens.isAt(")")) {
+    if (tokens.accept("(") && !tokens.accept(")")) {
       do {
-        if (tokens.accept("like")) {
+        if (parent == null && tokens.accept("like")) {
           likes.add(parseLike(tokens, columns.size()));
         } else if (ConstraintParser.isAtTableConstraint(tokens)) {
           constraints.add(ConstraintParser.parseTableConstraint(tokens));
         } else {
-          columns.add(ColumnParser.parseColumn(tokens));
+          columns.add(
+              parent == null
+                  ? ColumnParser.parseColumn(tokens)
+                  : ColumnParser.parseOptions(tokens));
         }
       } while (tokens.accept(","));
+      tokens.expect(")");
     }
-    tokens.expect(")");
+    PartitionClause.Parent partition =
+        parent == null
+            ? null
+            : new PartitionClause.Parent(parent, PartitionParser.parseBound(tokens));
     return new DdlStatement.CreateTable(
         name,
         ifNotExists,
@@ -178,7 +188,8 @@ final class CreateParser {
         List.copyOf(columns),
         List.copyOf(likes),
         List.copyOf(constraints),
-        parseTableOptions(tokens));
+        parseTableOptions(tokens),
+        partition);
   }
 
   private static DdlStatement.Like parseLike(TokenStream tokens, int precedingColumnCount) {
@@ -197,7 +208,7 @@ final class CreateParser {
 
   private static DdlStatement.TableOptions parseTableOptions(TokenStream tokens) {
     tokens.refuse("inherits", "table inheritance");
-    tokens.refuse("partition", "table partitioning");
+    PartitionClause.Key partitionKey = PartitionParser.parseKey(tokens);
     if (tokens.accept("using") && !tokens.parseName().equals("heap")) {
       throw tokens.createUnsupportedError("a table access method");
     }
@@ -209,7 +220,7 @@ final class CreateParser {
     OnCommit onCommit =
         tokens.accept("on", "commit") ? tokens.expectKeywords(OnCommit.values()) : null;
     parseTablespace(tokens);
-    return new DdlStatement.TableOptions(options, onCommit);
+    return new DdlStatement.TableOptions(options, onCommit, partitionKey);
   }
 
   private static DdlStatement parseIndex(TokenStream tokens, boolean unique) {

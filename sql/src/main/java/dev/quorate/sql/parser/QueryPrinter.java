@@ -170,7 +170,8 @@ final class QueryPrinter {
   private static void printFromItem(SqlWriter out, FromItem item) {
     List<TypeName> columnTypes = List.of();
     switch (item) {
-      case FromItem.Relation relation -> out.write(Identifiers.quote(relation.name()));
+      case FromItem.Relation relation ->
+          out.write((relation.name().isOnly() ? "ONLY " : "") + Identifiers.quote(relation.name()));
       case FromItem.Subquery subquery ->
           printSubquery(out, subquery.lateral() ? "LATERAL " : "", subquery.query());
       case FromItem.Functions functions -> {

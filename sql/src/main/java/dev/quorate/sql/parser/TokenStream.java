@@ -207,10 +207,11 @@ final class TokenStream {
     return Identifiers.toQualifiedName(parseDottedNames(), position);
   }
 
-  /** Parses a table name, ignoring the inheritance markers {@code ONLY} and {@code *}. */
+  /** Parses a table name with an optional {@code ONLY}, or a {@code *}, which is the default. */
   QualifiedName parseTableName() {
     if (accept("only")) {
-      return isAt("(") ? parseParenthesized(this::parseQualifiedName) : parseQualifiedName();
+      return (isAt("(") ? parseParenthesized(this::parseQualifiedName) : parseQualifiedName())
+          .withOnly(true);
     }
     QualifiedName name = parseQualifiedName();
     accept("*");

@@ -9,6 +9,7 @@ import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,6 +40,7 @@ final class AccessPlanner {
   private final QueryContext context;
   private final Planner.IndexBinder indexBinder;
   private final Map<BoundTable, List<BoundIndex>> indexesByTable = new HashMap<>();
+  private final Map<List<Object>, BoundTable> partitionsByParentAndNode = new HashMap<>();
   private final SizeEstimator sizes;
   private final Map<Scalar, Double> measuredSelectivities = new HashMap<>();
   private final Set<BoundTable> unvalidatedTables = new HashSet<>();
@@ -72,6 +74,14 @@ final class AccessPlanner {
   }
 
   Plan planScan(BoundTable table, PlanRequirements request) {
+    PartitionTree partitions = table.getPartitions();
+    if (partitions != null && !partitions.isLeaf()) {
+      Plan plan =
+          new PartitionPlanner(planner, context, table, partitions, indexBinder)
+              .plan(request, partition -> planScan(getPartition(table, partition), request));
+      hasScans |= !plan.isSingleRow();
+      return plan;
+    }
     List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
     request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
     List<IndexMatch> matches = matchIndexes(table, conjuncts);
@@ -113,6 +123,16 @@ final class AccessPlanner {
       }
     }
     return appendPlans(bestUnion.stream().map(this::planPath).toList());
+  }
+
+  private BoundTable getPartition(BoundTable parent, PartitionTree node) {
+    BoundTable partition =
+        partitionsByParentAndNode.computeIfAbsent(
+            List.of(parent, node), _ -> new BoundTable(parent, node));
+    if (unvalidatedTables.contains(parent)) {
+      unvalidatedTables.add(partition);
+    }
+    return partition;
   }
 
   /** For a custom plan, measures each range, and from that the conjuncts that bound it. */

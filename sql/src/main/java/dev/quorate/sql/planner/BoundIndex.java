@@ -10,6 +10,7 @@ import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.table.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,18 @@ record BoundIndex(
   boolean mayFormatFloats() {
     return Stream.concat(OrderKey.getValues(keys).stream(), predicate.stream())
         .anyMatch(Scalars::mayFormatFloats);
+  }
+
+  /**
+   * Returns the partition key of {@code table} as an index, so that pruning derives bounds as a
+   * scan does.
+   */
+  static BoundIndex bindPartitionKey(
+      BoundTable table, PartitionTree node, Planner.IndexBinder binder) {
+    Index stored = node.getMap().getKeyIndex();
+    Index index = stored.withDefinition(stored.keys().stream().map(node::toRootKey).toList(), null);
+    List<OrderKey> keys = bindKeys(index, table, binder);
+    return new BoundIndex(index, TableLayout.createKeyCodec(index), keys, keys, List.of());
   }
 
   private static List<OrderKey> bindKeys(

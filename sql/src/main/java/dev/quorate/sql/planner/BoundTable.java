@@ -6,6 +6,7 @@ import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
@@ -18,11 +19,22 @@ import org.jspecify.annotations.Nullable;
 public final class BoundTable {
   private final Table table;
   private final String name;
-  private final List<Slot> slots = new ArrayList<>();
+  private final List<Slot> slots;
+
+  /** Null unless the reference reads the partitions of a table. */
+  private final @Nullable PartitionTree partitions;
+
   private @Nullable TableLayout layout;
 
   public BoundTable(Table table, String name, SlotAllocator allocator) {
+    this(table, name, allocator, null);
+  }
+
+  public BoundTable(
+      Table table, String name, SlotAllocator allocator, @Nullable PartitionTree partitions) {
     this.table = table;
+    this.partitions = partitions;
+    slots = new ArrayList<>();
     this.name = name;
     for (Column column : table.columns()) {
       slots.add(allocator.allocate(column.type(), column.name()));
@@ -30,6 +42,19 @@ public final class BoundTable {
     slots.add(allocator.allocate(Types.BYTEA, "row key"));
     slots.add(allocator.allocate(Types.BYTEA, "row value"));
     allocator.countTable();
+  }
+
+  /** Creates the reference to {@code partition} that writes the slots of {@code parent}. */
+  BoundTable(BoundTable parent, PartitionTree partition) {
+    table = partition.getTableWithRootColumns();
+    name = parent.name.equals(parent.table.name()) ? table.name() : parent.name;
+    slots = parent.slots;
+    partitions = partition;
+  }
+
+  /** Returns the node of a partitioned table or of one of its partitions, or else null. */
+  public @Nullable PartitionTree getPartitions() {
+    return partitions;
   }
 
   public Table getTable() {
@@ -76,12 +101,18 @@ public final class BoundTable {
   }
 
   long getColumnMask(BitSet slotIndexes) {
-    return ColumnMasks.of(slotIndexes.get(getFirstSlot(), getKeySlot()));
+    long mask = ColumnMasks.of(slotIndexes.get(getFirstSlot(), getKeySlot()));
+    // Writers mark the positions of the partition.
+    return mask != ColumnMasks.NONE
+            && partitions != null
+            && partitions.streamNodes().anyMatch(node -> !node.getColumns().isIdentity())
+        ? ColumnMasks.ALL
+        : mask;
   }
 
   TableLayout getLayout() {
     if (layout == null) {
-      layout = new TableLayout(table);
+      layout = partitions == null ? new TableLayout(table) : partitions.getLayout();
     }
     return layout;
   }

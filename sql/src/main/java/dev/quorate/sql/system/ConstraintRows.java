@@ -68,6 +68,11 @@ final class ConstraintRows {
             .set("conname", constraint.name())
             .set("connamespace", table.schemaOid())
             .set(isDomain ? "contypid" : "conrelid", table.oid())
+            .set(
+                "conparentid",
+                constraint instanceof Constraint.Check ? 0 : table.findInheritedOid(constraint))
+            .set("conislocal", table.findInheritedOid(constraint) == 0)
+            .set("coninhcount", table.findInheritedOid(constraint) == 0 ? 0 : 1)
             .set("condeferrable", table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE)
             .set("condeferred", table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED)
             .set("connoinherit", !(constraint instanceof Constraint.Check));

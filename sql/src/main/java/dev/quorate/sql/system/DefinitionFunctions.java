@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,6 @@ final class DefinitionFunctions {
   private static final List<String> ABSENT_OBJECT_PRINTERS =
       List.of(
           "pg_get_triggerdef(oid, bool = false) text",
-          "pg_get_partkeydef(oid) text",
-          "pg_get_partition_constraintdef(oid) text",
           "pg_get_statisticsobjdef(oid) text",
           "pg_get_statisticsobjdef_columns(oid) text",
           "pg_get_functiondef(oid) text",
@@ -50,7 +49,10 @@ final class DefinitionFunctions {
     functions.defineAcceptingNulls("format_type(oid, int4) text", DefinitionFunctions::formatType);
     functions.define(
         "pg_get_expr(pg_node_tree, oid, bool = false) text",
-        call -> createPrinter(call, 2).printExpression(call.getText(0)));
+        call ->
+            call.getText(0).matches(Pattern.quote(PartitionPrinter.BOUND_PREFIX) + "\\d{1,10}")
+                ? new PartitionPrinter(call.context()).printBound(call.getText(0))
+                : createPrinter(call, 2).printExpression(call.getText(0)));
     functions.define("pg_get_indexdef(oid) text", call -> printIndex(call, 0, false));
     functions.define(
         "pg_get_indexdef(oid, int4, bool) text",

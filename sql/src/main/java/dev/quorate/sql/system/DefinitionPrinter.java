@@ -65,7 +65,7 @@ final class DefinitionPrinter {
     String predicate = index.predicate();
     return (index.kind() == Index.Kind.NON_UNIQUE ? "CREATE INDEX " : "CREATE UNIQUE INDEX ")
         + Identifiers.quote(index.name())
-        + " ON "
+        + (table.isPartitioned() ? " ON ONLY " : " ON ")
         + (pretty
             ? SystemObjectNames.formatRelation(context, table)
             : SystemObjectNames.formatQualifiedRelation(catalog, table))
@@ -198,7 +198,7 @@ final class DefinitionPrinter {
     };
   }
 
-  private String printKey(Table table, Index.Key key) {
+  String printKey(Table table, Index.Key key) {
     String expression = key.expression();
     if (expression == null) {
       return printColumn(table, key.position());

@@ -117,6 +117,9 @@ final class DependencyRows {
     }
     if (relation instanceof Table table) {
       writeIndexesAndConstraints(table);
+      if (table.partition() != null) {
+        addDependency(PG_CLASS, table.oid(), AUTOMATIC, PG_CLASS, table.partition().parentOid());
+      }
     } else if (relation instanceof ViewDefinition view) {
       writeView(view);
     } else if (relation instanceof Sequence sequence && sequence.owner() != null) {

@@ -18,7 +18,6 @@ import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.SequenceState;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -106,10 +105,7 @@ final class InformationFunctions {
     functions.defineTable(
         "pg_available_extensions() (name name, default_version text, comment text)",
         _ -> List.of());
-    functions
-        .getBuilder()
-        .define("pg_partition_ancestors(regclass) relid regclass")
-        .asSetReturning((_, _) -> Collections.emptyIterator());
+
     functions.defineTable(
         "pg_get_keywords() (word text, catcode char, barelabel bool)", _ -> listKeywords());
     functions.defineTable(

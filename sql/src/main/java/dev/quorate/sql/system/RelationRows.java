@@ -66,7 +66,7 @@ final class RelationRows {
         // relhastriggers.
         boolean hasForeignKeys =
             !table.getConstraints(Constraint.ForeignKey.class).isEmpty()
-                || !catalog.getReferrers(table.oid()).isEmpty();
+                || !catalog.getReferrersOfRows(table).isEmpty();
         rows.set("relfilenode", table.storageId())
             .set("reltuples", (double) (float) table.estimatedRowCount())
             .set("relrowsecurity", acl.rowSecurity().contains(Acl.RowSecurity.ENABLED))
@@ -76,18 +76,22 @@ final class RelationRows {
             .set("relhastriggers", hasForeignKeys)
             .set("relchecks", table.getConstraints(Constraint.Check.class).size());
       }
+      PartitionRows.addClassColumns(catalog, relation, rows);
     }
   }
 
   static void writeAttributes(Catalog catalog, CatalogRowBuilder rows) {
     for (Relation relation : listRelations(catalog)) {
       int number = 0;
+      boolean isPartition = relation instanceof Table table && table.partition() != null;
       for (Column column : listColumns(catalog, relation)) {
         DataType type = column.type();
         rows.addRow()
             .set("attrelid", relation.oid())
             .set("attnum", ++number)
             .set("attisdropped", column.dropped())
+            .set("attislocal", !isPartition)
+            .set("attinhcount", isPartition ? 1 : 0)
             .set(
                 "attname",
                 column.dropped() ? "........pg.dropped." + number + "........" : column.name())

@@ -37,6 +37,8 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_sequence", RelationRows::writeSequences),
           Map.entry("pg_rewrite", RelationRows::writeViewRules),
           Map.entry("pg_index", ConstraintRows::writeIndexes),
+          Map.entry("pg_inherits", PartitionRows::writeInheritance),
+          Map.entry("pg_partitioned_table", PartitionRows::writePartitionedTables),
           Map.entry("pg_constraint", ConstraintRows::writeConstraints),
           Map.entry("pg_description", Descriptions::writeDescriptions),
           Map.entry("pg_shdescription", Descriptions::writeSharedDescriptions),
@@ -60,6 +62,7 @@ public final class SystemCatalogs implements Extension {
     CatalogFunctions functions = new CatalogFunctions(builder);
     InformationFunctions.defineFunctions(functions);
     SizeFunctions.defineFunctions(functions);
+    PartitionRows.defineFunctions(functions);
     DefinitionFunctions.defineFunctions(functions);
     PrivilegeFunctions.defineFunctions(functions);
     Descriptions.defineFunctions(functions);

@@ -6,11 +6,14 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.codec.KeyColumn;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.codec.ReorderedRowCodec;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The codecs of one version of a table. It is immutable; a plan creates it once. */
 public final class TableLayout {
@@ -19,7 +22,31 @@ public final class TableLayout {
   private final KeyCodec keyCodec;
   private final RowCodec rowCodec;
 
+  /** Null unless this is the layout of a partitioned table, whose rows are those of its leaves. */
+  private final @Nullable PartitionTree partitions;
+
   public TableLayout(Table table) {
+    this(table, createRowCodec(table), null);
+  }
+
+  TableLayout(PartitionTree root) {
+    this(root.getTable(), createRowCodec(root.getTable()), root);
+  }
+
+  /** Creates the layout that decodes the rows of {@code partition} as those of {@code root}. */
+  TableLayout(Table partition, TableLayout root, ColumnMap columns) {
+    this(
+        partition,
+        columns.isIdentity()
+            ? createRowCodec(partition)
+            : new ReorderedRowCodec(
+                root.rowCodec, createRowCodec(partition), columns::toPartitionPosition),
+        null);
+  }
+
+  private TableLayout(Table table, RowCodec rowCodec, @Nullable PartitionTree partitions) {
+    this.rowCodec = rowCodec;
+    this.partitions = partitions;
     prefix = KeySpace.DATA.getPrefix(table.storageId());
     endKey = KeySpace.DATA.getPrefix(table.storageId() + 1);
     Index primaryKey = table.findPrimaryKey();
@@ -27,6 +54,9 @@ public final class TableLayout {
         primaryKey == null
             ? new KeyCodec(prefix, List.of(KeyColumn.createAscending(Types.INT8)))
             : createKeyCodec(primaryKey);
+  }
+
+  private static RowCodec createRowCodec(Table table) {
     List<Column> columns = table.columns();
     DataType[] types = new DataType[columns.size()];
     Object[] missingValues = new Object[columns.size()];
@@ -40,7 +70,7 @@ public final class TableLayout {
         }
       }
     }
-    rowCodec = new RowCodec(types, missingValues);
+    return new RowCodec(types, missingValues);
   }
 
   /**
@@ -67,6 +97,17 @@ public final class TableLayout {
 
   public RowCodec getRowCodec() {
     return rowCodec;
+  }
+
+  /** Returns the codec of the row with {@code key}, which only a partitioned table needs. */
+  public RowCodec getRowCodec(byte @Nullable [] key) {
+    return partitions == null
+        ? rowCodec
+        : partitions.getLeaf(Objects.requireNonNull(key)).getLayout().rowCodec;
+  }
+
+  public @Nullable PartitionTree getPartitions() {
+    return partitions;
   }
 
   /** Returns the inclusive start of the table's rows. */

@@ -188,3 +188,12 @@ CREATE TABLE pg_init_privs (
   objoid oid, classoid oid, objsubid int4 DEFAULT 0, privtype "char" DEFAULT 'i',
   initprivs aclitem[]
 ) WITH (oid = 3394);
+
+CREATE TABLE pg_inherits (
+  inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
+) WITH (oid = 2611);
+
+CREATE TABLE pg_partitioned_table (
+  partrelid oid, partstrat "char", partnatts int2, partdefid oid, partattrs int2vector,
+  partclass oidvector, partcollation oidvector, partexprs pg_node_tree
+) WITH (oid = 3350);

@@ -21,7 +21,7 @@ SELECT n.nspname AS schemaname, c.relname AS tablename,
   c.relhasindex AS hasindexes, c.relhasrules AS hasrules, c.relhastriggers AS hastriggers,
   c.relrowsecurity AS rowsecurity
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind = 'r';
+WHERE c.relkind IN ('r', 'p');
 
 CREATE VIEW pg_views AS
 SELECT n.nspname AS schemaname, c.relname AS viewname,
@@ -55,7 +55,7 @@ SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, NULL::int8 AS seq_sca
   NULL::int8 AS n_tup_ins, NULL::int8 AS n_tup_upd, NULL::int8 AS n_tup_del,
   NULL::int8 AS n_tup_hot_upd, nullif(c.reltuples, -1)::int8 AS n_live_tup, NULL::int8 AS n_dead_tup
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind = 'r';
+WHERE c.relkind IN ('r', 'p');
 
 CREATE VIEW pg_stat_user_tables AS
 SELECT relid, schemaname, relname, seq_scan, seq_tup_read, idx_scan, idx_tup_fetch, n_tup_ins,

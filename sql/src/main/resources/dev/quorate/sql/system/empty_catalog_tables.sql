@@ -54,10 +54,6 @@ CREATE TABLE pg_foreign_table (
   ftrelid oid, ftserver oid, ftoptions text[]
 ) WITH (oid = 3118);
 
-CREATE TABLE pg_inherits (
-  inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool
-) WITH (oid = 2611);
-
 CREATE TABLE pg_largeobject (
   loid oid, pageno int4, data bytea
 ) WITH (oid = 2613);
@@ -84,11 +80,6 @@ CREATE TABLE pg_opfamily (
 CREATE TABLE pg_parameter_acl (
   oid oid, parname text, paracl aclitem[]
 ) WITH (oid = 6243);
-
-CREATE TABLE pg_partitioned_table (
-  partrelid oid, partstrat "char", partnatts int2, partdefid oid, partattrs int2vector,
-  partclass oidvector, partcollation oidvector, partexprs pg_node_tree
-) WITH (oid = 3350);
 
 CREATE TABLE pg_policies (
   schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text,

@@ -17,17 +17,17 @@ CREATE VIEW information_schema._pg_accessible_tables AS
 SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
   c.relname AS table_name, c.oid, c.relkind, c.relpersistence, c.relowner, c.relacl
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind IN ('r', 'v')
+WHERE c.relkind IN ('r', 'p', 'v')
   AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER');
 
 CREATE VIEW information_schema.tables AS
 SELECT table_catalog, table_schema, table_name,
-  CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE'
+  CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind IN ('r', 'p') THEN 'BASE TABLE'
     ELSE 'VIEW' END::varchar AS table_type,
   NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
   NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
   NULL::name AS user_defined_type_name,
-  CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
+  CASE WHEN relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
   'NO'::varchar AS is_typed, NULL::varchar AS commit_action
 FROM information_schema._pg_accessible_tables;
 
@@ -85,7 +85,7 @@ SELECT r.table_catalog, r.table_schema, r.table_name, a.attname AS column_name,
   CASE WHEN a.attgenerated = '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar AS is_generated,
   CASE WHEN a.attgenerated <> '' THEN pg_get_expr(d.adbin, d.adrelid) END::varchar
     AS generation_expression,
-  CASE r.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
+  CASE WHEN r.relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM information_schema._pg_accessible_tables r
   JOIN pg_attribute a ON a.attrelid = r.oid
   LEFT JOIN (pg_type dom JOIN pg_namespace dn ON dn.oid = dom.typnamespace)
@@ -123,7 +123,7 @@ SELECT r.table_catalog, r.table_schema, r.table_name,
 FROM information_schema._pg_accessible_tables r
   JOIN pg_class c ON c.oid = r.oid
   JOIN pg_attribute a ON a.attrelid = r.oid
-WHERE a.attnotnull AND r.relkind = 'r';
+WHERE a.attnotnull AND r.relkind IN ('r', 'p');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT k.table_catalog AS constraint_catalog, k.table_schema AS constraint_schema,

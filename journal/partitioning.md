@@ -1,0 +1,32 @@
+# Each partition is an ordinary table, and its parent is one with empty storage
+
+- Area: SQL
+- Decision: Readers see every leaf with the root's column positions, writers use each leaf's own writer, and pruning reuses index bounds
+- Measured: Two scripts of 190 statements match PostgreSQL 15, hash placement included
+
+## Problem
+
+At the main job's rate, 2 TB is eight days of rows, and the only way to remove a day was a DELETE that no transaction could hold.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| The parent | A new kind of relation | Rejected: each schema change and catalog view would need a second case |
+| | A table whose storage stays empty | Chosen. Index builds, validation and rewrites run on it and find no rows. `ONLY` is a scan of that storage |
+| Columns at other positions | Rewrite a table when it is attached | Rejected: views, comments and foreign keys store positions, and `SELECT *` would change |
+| | Give each leaf its own slots, and project | Rejected: locks and rechecks assume one run of slots for each table |
+| | A codec that decodes into the root's positions | Chosen. The usual leaf has the same positions and costs nothing. Another is validated on all columns |
+| Pruning | Compare values with bounds | Rejected: a second copy of the rules for lists, ranges, nulls and pairs of types |
+| | Treat the key as an index, and intersect its spans with encoded bounds | Chosen. Whatever bounds an index scan also prunes |
+| Validation | Record the parent, and mark it in each change | Rejected: the daily change would fail every open writer |
+| | Record each leaf that is read, and the parent only if the bounds leave a gap | Chosen |
+| Hash | Any good hash | Rejected: `pg_dump` loads each leaf by itself, so the hash must be PostgreSQL's |
+
+## Details
+
+- A null in a later column of a range key sorts inside an interval, but its row is in the default partition. Only a whole key rules that one out.
+- Bounds are stored in the row encoding. Text would break when an enum label is renamed.
+- A writer is compiled for a leaf when a row first reaches it, so a plan over many partitions compiles few.
+- A statement that follows a moved row may not have its new partition in its plan, so it is rerun.
+- A new partition of a referencing table locks the referenced one. Otherwise a deletion with an older plan would miss the new partition's rows.

@@ -1,0 +1,45 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.PartitionTree;
+import dev.quorate.transaction.TableLockMode;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+
+/**
+ * One part of a plan for each leaf of a partitioned table. Each is compiled when a row first needs
+ * it.
+ */
+final class LeafPlans<T> {
+  private final Map<PartitionTree, T> plansByLeaf = new ConcurrentHashMap<>();
+  private final BiFunction<TableExpressions, PartitionTree, T> compiler;
+
+  LeafPlans(BiFunction<TableExpressions, PartitionTree, T> compiler) {
+    this.compiler = compiler;
+  }
+
+  T getPlan(ExecutionContext context, PartitionTree leaf) {
+    T plan = plansByLeaf.get(leaf);
+    if (plan == null) {
+      // Not computeIfAbsent: compiling can be abandoned, and must not block another event loop.
+      plan = compiler.apply(new TableExpressions(context, leaf.getTable()), leaf);
+      plansByLeaf.put(leaf, plan);
+    }
+    return plan;
+  }
+
+  /** Returns the leaf of {@code root} that has the row with {@code key}, locked for writing. */
+  static PartitionTree lockLeaf(ExecutionContext context, PartitionTree root, byte[] key) {
+    PartitionTree leaf = root.getLeaf(key);
+    context.getTransaction().lockTable(leaf.getTable().oid(), TableLockMode.WRITE);
+    return leaf;
+  }
+
+  /** Returns whether a foreign key references a table of the tree {@code root}, or one above it. */
+  static boolean hasReferrers(Catalog catalog, PartitionTree root) {
+    return root.streamNodes()
+        .anyMatch(node -> !catalog.getReferrersOfRows(node.getTable()).isEmpty());
+  }
+}

@@ -1,0 +1,28 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.PartitionTree;
+
+/** Deletes each row with the deleter of its leaf. */
+final class PartitionedDeleter extends RowDeleter {
+  private final PartitionTree root;
+  private final boolean hasReferrers;
+  private final LeafPlans<RowDeleter> deleters =
+      new LeafPlans<>((expressions, _) -> forDelete(expressions));
+
+  PartitionedDeleter(TableExpressions expressions) {
+    super(expressions);
+    root = PartitionTree.of(expressions.getCatalog(), expressions.getTable());
+    hasReferrers = LeafPlans.hasReferrers(expressions.getCatalog(), root);
+  }
+
+  @Override
+  boolean removesParents() {
+    return hasReferrers;
+  }
+
+  @Override
+  void delete(ExecutionContext context, byte[] key, byte[] value) {
+    deleters.getPlan(context, LeafPlans.lockLeaf(context, root, key)).delete(context, key, value);
+  }
+}

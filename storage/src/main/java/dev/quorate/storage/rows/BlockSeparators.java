@@ -22,14 +22,14 @@ import org.rocksdb.WriteOptions;
  * itself, so it changes no result. See journal/bugs/coordinator-exceeds-memory-in-the-mix.md.
  */
 final class BlockSeparators {
-  /** RocksDB then ends a block before an entry that does not fit, if it is over 4% full. */
-  static final int BLOCK_SIZE_DEVIATION_PERCENT = 96;
+  /** RocksDB then ends a block before an entry that does not fit, if it is over a quarter full. */
+  static final int BLOCK_SIZE_DEVIATION_PERCENT = 75;
 
-  /** Over 4% of a block. */
-  private static final int PADDING_BYTES = 680;
+  /** Over a quarter of a block. */
+  private static final int PADDING_BYTES = 4_120;
 
   /** A separator row's key is a table prefix and a run of 0x00 or 0xFF, as no SQL key is. */
-  static final int ROW_KEY_BYTES = 720;
+  static final int ROW_KEY_BYTES = PADDING_BYTES + 40;
 
   /** The separator row of a deleted range is permanent, so small tables get none. */
   private static final int MIN_SEPARATED_DELETION_COUNT = 10_000;

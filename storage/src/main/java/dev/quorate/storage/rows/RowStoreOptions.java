@@ -25,7 +25,7 @@ final class RowStoreOptions implements AutoCloseable {
 
   /**
    * The size of an index partition. RocksDB gives a filter partition only the percentage of it that
-   * {@link BlockSeparators#BLOCK_SIZE_DEVIATION_PERCENT} leaves, which is about 1,000 keys.
+   * {@link BlockSeparators#BLOCK_SIZE_DEVIATION_PERCENT} leaves, which is about 6,500 keys.
    */
   private static final int METADATA_BLOCK_BYTES = 32 << 10;
 

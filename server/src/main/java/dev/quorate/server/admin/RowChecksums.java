@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 final class RowChecksums implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RowChecksums.class);
+
+  /** In bytes of files, so that 2 TB take 17 hours however well the rows compress. */
   private static final long BACKGROUND_BYTES_PER_SECOND = 32 << 20;
 
   private static final class Scan {
@@ -63,24 +65,28 @@ final class RowChecksums implements AutoCloseable {
 
   private void runScan(Scan scan, RowSnapshot rows) {
     RateLimiter limiter = new RateLimiter(BACKGROUND_BYTES_PER_SECOND);
+    AtomicLong pacedBytes = new AtomicLong();
     FreeSpaceGuard guard = new FreeSpaceGuard(directory::getUsableBytes);
     try (rows) {
       long checksum =
-          rows.computeChecksum(rowBytes -> {
-            if (scan.cancelled) {
-              throw new CancellationException();
-            }
-            long totalBytes = scan.scannedBytes.addAndGet(rowBytes);
-            try {
-              guard.checkSpace(totalBytes);
-            } catch (IOException e) {
-              LOGGER.warn("abandoning the checksum at LSN {}: {}", scan.lsn, e.getMessage());
-              scan.cancelled = true;
-            }
-            if (!scan.urgent) {
-              limiter.awaitTotal(totalBytes);
-            }
-          });
+          rows.computeChecksum(
+              rowBytes -> {
+                if (scan.cancelled) {
+                  throw new CancellationException();
+                }
+                long totalBytes = scan.scannedBytes.addAndGet(rowBytes);
+                try {
+                  guard.checkSpace(totalBytes);
+                } catch (IOException e) {
+                  LOGGER.warn("abandoning the checksum at LSN {}: {}", scan.lsn, e.getMessage());
+                  scan.cancelled = true;
+                }
+              },
+              fileBytes -> {
+                if (!scan.urgent) {
+                  limiter.awaitTotal(pacedBytes.addAndGet(fileBytes));
+                }
+              });
       scan.checksum = "%016x".formatted(checksum);
     } catch (CancellationException e) {
       scan.checksum = null;

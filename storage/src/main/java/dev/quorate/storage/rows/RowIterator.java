@@ -59,7 +59,7 @@ public final class RowIterator implements AutoCloseable {
   private StoredSnapshot base;
 
   private RunCursor buffered;
-  private StoredIterator stored;
+  private StoredCursor stored;
   private Position position = Position.BEFORE_FIRST;
 
   /** The key that {@link #stored} is on, or null at its end or if the key has not been copied. */
@@ -235,7 +235,8 @@ public final class RowIterator implements AutoCloseable {
   private void openCursors(RowSnapshot.Layers layers, byte[] start, byte[] end) {
     base = layers.base();
     buffered = new RunCursor(layers.runs(), start, end, reverse);
-    stored = snapshot.createStoredIterator(base, start, end, reverse, policy, fillCache);
+    stored =
+        snapshot.createStoredCursor(base, new KeyRange(start, end), reverse, policy, fillCache);
     storedKeyConsumed = true;
   }
 

@@ -3,7 +3,9 @@ package dev.quorate.storage.rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -175,10 +177,21 @@ public final class RowSnapshot extends ReferenceCounted {
     return new RowIterator(this, from, to, reverse, policy, fillCache);
   }
 
-  StoredIterator createStoredIterator(
+  StoredCursor createStoredCursor(
       StoredSnapshot base,
-      byte[] from,
-      byte[] to,
+      RowBatch.KeyRange range,
+      boolean reverse,
+      DiskPolicy policy,
+      boolean fillCache) {
+    return store.iteratorCount.get() < store.maxIteratorCount
+        ? createStoredIterator(base, range, reverse, policy, fillCache)
+        : new ChunkedCursor(
+            range, reverse, rest -> createStoredIterator(base, rest, reverse, policy, fillCache));
+  }
+
+  private StoredIterator createStoredIterator(
+      StoredSnapshot base,
+      RowBatch.KeyRange range,
       boolean reverse,
       DiskPolicy policy,
       boolean fillCache) {
@@ -186,7 +199,12 @@ public final class RowSnapshot extends ReferenceCounted {
     if (!fillCache) {
       readOptions.setFillCache(false);
     }
-    return new StoredIterator(this, rocksDb, readOptions, policy, from, to, reverse);
+    return new StoredIterator(
+        this, rocksDb, readOptions, policy, range.from(), range.to(), reverse);
+  }
+
+  AtomicInteger getIteratorCount() {
+    return store.iteratorCount;
   }
 
   void recordSeek(byte[] from, DiskPolicy policy, boolean isHit) {
@@ -240,17 +258,23 @@ public final class RowSnapshot extends ReferenceCounted {
     }
   }
 
+  public long computeChecksum(IntConsumer onProgress) {
+    return computeChecksum(onProgress, _ -> {});
+  }
+
   /**
    * Returns an order-dependent checksum of every key and value. It bypasses the block cache, so it
    * does not evict the working set.
    *
-   * @param onProgress called after each row with its size in bytes; it may sleep, or throw to stop
+   * @param onProgress called after each row with its size in bytes; it may throw to stop
+   * @param onFilesRead called after each few megabytes of rows, with their estimated size in files
+   *     and no iterator open; it may sleep
    */
-  public long computeChecksum(IntConsumer onProgress) {
-
+  public long computeChecksum(IntConsumer onProgress, LongConsumer onFilesRead) {
     CRC32C crc = new CRC32C();
     long checksum = 0;
     for (byte[] from = FIRST_KEY; from != null; ) {
+      byte[] start = from;
       try (RowIterator rows = iterate(from, KEY_LIMIT, false, DiskPolicy.ALWAYS, false)) {
         from = null;
         for (long readBytes = 0; from == null && rows.next(); ) {
@@ -264,6 +288,9 @@ public final class RowSnapshot extends ReferenceCounted {
           readBytes += (long) key.length + value.length;
           from = readBytes < MAX_BYTES_PER_ITERATOR ? null : Keys.getSuccessor(key);
         }
+      }
+      if (from != null) {
+        onFilesRead.accept(estimateUsage(start, from).fileBytes());
       }
     }
     return checksum;

@@ -3,6 +3,7 @@ package dev.quorate.storage.rows;
 import dev.quorate.storage.log.DurableFiles;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -26,12 +27,20 @@ public final class RowStore extends ReferenceCounted {
   private static final long MIN_BUFFER_BYTES = 1 << 20;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
 
+  /** An iterator keeps open a file of each level, and every file of level 0. */
+  private static final int FILES_PER_ITERATOR = 16;
+
   final EmptyRanges emptyRanges;
   final MaxKeyCache maxKeyCache;
   final WideRows wideRows;
   final WritePipeline pipeline;
   final HitRates lookupHitRates = new HitRates();
   final HitRates seekHitRates = new HitRates();
+
+  /** The open {@link StoredIterator}s. From the maximum on, a scan gets a {@link ChunkedCursor}. */
+  final AtomicInteger iteratorCount = new AtomicInteger();
+
+  final int maxIteratorCount;
 
   private final ReadMonitor readMonitor = new ReadMonitor();
   private final BlockSeparators separators = new BlockSeparators();
@@ -59,6 +68,7 @@ public final class RowStore extends ReferenceCounted {
     maxKeyCache = new MaxKeyCache(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
     wideRows = new WideRows(rocksDb, cacheBytes);
+    maxIteratorCount = options.get().maxOpenFiles() / FILES_PER_ITERATOR;
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;

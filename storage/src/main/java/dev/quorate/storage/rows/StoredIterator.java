@@ -11,7 +11,7 @@ import org.rocksdb.Slice;
  * A scan of one key range in RocksDB. Both bounds are given to RocksDB, so that it never crosses
  * the tombstones outside the range. Reading it while it is not on a row would crash the process.
  */
-final class StoredIterator implements AutoCloseable {
+final class StoredIterator implements StoredCursor {
   private static final int COPY_BUFFER_BYTES = 256;
 
   private final RowSnapshot snapshot;
@@ -51,10 +51,11 @@ final class StoredIterator implements AutoCloseable {
     iterator =
         rocksDb.newIterator(
             readOptions.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound));
+    snapshot.getIteratorCount().incrementAndGet();
   }
 
-  /** Moves to the next row, or to the first on the first call; returns false at the end. */
-  boolean next() {
+  @Override
+  public boolean next() {
     while (moveIterator()) {
       keyLength = iterator.key(keyBuffer);
       if (keyLength != BlockSeparators.ROW_KEY_BYTES
@@ -101,21 +102,27 @@ final class StoredIterator implements AutoCloseable {
     }
   }
 
-  byte[] getKey() {
+  @Override
+  public byte[] getKey() {
     return keyLength <= keyBuffer.length ? Arrays.copyOf(keyBuffer, keyLength) : iterator.key();
   }
 
-  int getValueLength() {
+  @Override
+  public int getValueLength() {
     return iterator.value(valueBuffer);
   }
 
-  byte[] getValue() {
+  @Override
+  public byte[] getValue() {
     int length = iterator.value(valueBuffer);
     return length <= valueBuffer.length ? Arrays.copyOf(valueBuffer, length) : iterator.value();
   }
 
   @Override
   public void close() {
+    if (iterator.isOwningHandle()) {
+      snapshot.getIteratorCount().decrementAndGet();
+    }
     iterator.close();
     readOptions.close();
     lowerBound.close();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,19 @@ class LongScanTest {
         assertThat(actual).isEqualTo(expected);
         assertThat(rowCount).hasValue(ROW_COUNT);
       }
+    }
+  }
+
+  @Test
+  void checksumReportsTheSizeOfItsRowsInFiles(@TempDir Path directory) {
+    try (RowStore store = RowStore.open(directory, 256 << 20)) {
+      writeTableFile(store, 4 << 20);
+      long fileBytes = directory.toFile().listFiles((_, name) -> name.endsWith(".sst"))[0].length();
+      AtomicLong reportedBytes = new AtomicLong();
+      try (RowSnapshot rows = store.createSnapshot()) {
+        rows.computeChecksum(_ -> {}, reportedBytes::addAndGet);
+      }
+      assertThat(reportedBytes.get()).isBetween(fileBytes / 2, fileBytes).isLessThan(1L << 20);
     }
   }
 

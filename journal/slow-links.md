@@ -44,7 +44,28 @@ resignation, a coordinator that had handed over became a suspect. The late resig
 The mode first kept the other modes' window of 3 KB, which is about one round trip of its workload. It also admitted a third and
 fourth faulty node into one outage. Three successive coordinators cost 1.1 s each at 150 ms, which no choice of waits fits into 3 s.
 
-Those seeds were used for tuning. Of 3,000 fresh ones, 93000564 exceeds 3 s at commit 8e9bdbc0, which is open.
+Those seeds were used for tuning. Of 20,000 fresh ones, 10 exceeded 3 s.
+
+## Split votes
+
+Nine of those ten had split votes, up to four in a row. Deference separates the candidates only if they rank each other alike, and a faulty node that some of them
+hear shifts their waits by exactly one step. With three healthy nodes every split costs a term, or about 600 ms. No choice of waits prevents that, so a split is now resolved within its term.
+
+| Option | Why not, or why |
+|---|---|
+| The loser of a split defers in the next term | The first split still costs a term, and one seed had only that |
+| The worse candidate moves only its own vote | If the third node voted for it, nobody wins. Below cluster version 4 this is what happens |
+| It also releases its voters, with one message | Chosen. A vote is counted only by its candidate, in memory, so a candidate that has discarded its election makes those votes void |
+| That message also relays the rival's request, to save 50 ms | Unsafe: the rival may have restarted with a shorter log, and the vote would be addressed to its new incarnation |
+
+| Step | Failed seeds |
+|---|---|
+| Before | 10 of 20,000, and 9 of the first 12,000 |
+| Withdrawal, from cluster version 4 | 3 of those 12,000 |
+| Withdrawal at any version, and the next two changes | 0 of 20,000 |
+
+- A coordinator that had resigned with the best log was the only node that could win, since two voters were unproven. The others refused it for 550 ms, and it then deferred to them for 675 ms. Unproven voters no longer count as a rival's possible supporters.
+- The rule that a split makes no candidate a suspect compared with the term after the split, so it failed whenever a vote request ended the wait.
 
 ## Packet loss
 

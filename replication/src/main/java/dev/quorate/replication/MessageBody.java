@@ -7,7 +7,13 @@ public sealed interface MessageBody {
   /** Returns the cluster version from which every node can decode this type. */
   default int getMinClusterVersion() {
     return switch (this) {
-      case CommandLineReport _, Ping _, PingReply _, HealthReport _, SwitchoverNotice _ -> 4;
+      case CommandLineReport _,
+          Ping _,
+          PingReply _,
+          HealthReport _,
+          SwitchoverNotice _,
+          Withdrawal _ ->
+          4;
       case AbortRequest _ -> 3;
       default -> 1;
     };
@@ -31,6 +37,9 @@ public sealed interface MessageBody {
    * @param undecided the transactions whose decision the voter does not know to be committed
    */
   record Vote(Ballot ballot, List<TransactionEntry> undecided) implements MessageBody {}
+
+  /** The sender will never count its votes of this term, so its voters may vote again. */
+  record Withdrawal() implements MessageBody {}
 
   /**
    * Ships the events that follow {@code previous}; with none, probes the follower's log.

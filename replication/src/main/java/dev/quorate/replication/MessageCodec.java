@@ -24,6 +24,7 @@ import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.MessageBody.VoteRequest;
+import dev.quorate.replication.MessageBody.Withdrawal;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -61,7 +62,8 @@ public final class MessageCodec {
     PING,
     PING_REPLY,
     HEALTH_REPORT,
-    SWITCHOVER_NOTICE
+    SWITCHOVER_NOTICE,
+    WITHDRAWAL
   }
 
   private static final Type[] TYPES = Type.values();
@@ -171,6 +173,7 @@ public final class MessageCodec {
       case HealthReport body -> putType(out, Type.HEALTH_REPORT).putHealth(body.health());
       case SwitchoverNotice body ->
           putType(out, Type.SWITCHOVER_NOTICE).putByte(body.reason().ordinal());
+      case Withdrawal _ -> putType(out, Type.WITHDRAWAL);
     }
   }
 
@@ -222,6 +225,7 @@ public final class MessageCodec {
       case PING_REPLY -> new PingReply(in.getNonNegativeLong());
       case HEALTH_REPORT -> new HealthReport(in.getHealth());
       case SWITCHOVER_NOTICE -> new SwitchoverNotice(in.getEnum(SwitchoverReason.values()));
+      case WITHDRAWAL -> new Withdrawal();
     };
   }
 

@@ -55,6 +55,7 @@ class CodecTest {
           new MessageBody.RecoveryRequest(),
           new MessageBody.RecoveryReply(BALLOT, CONFIGURATION),
           new MessageBody.StaleNotice(),
+          new MessageBody.Withdrawal(),
           new MessageBody.HealthReport(
               new NodeHealth(
                   new Placement("east", "a", 7), 30, 5, 8_500, true, false, true, List.of(1, 4))),

@@ -32,7 +32,8 @@ final class Candidate implements ReplicaRole {
   }
 
   /** A provisional response is inferred from the peer's own request, until its reply arrives. */
-  private record Response(Rank rank, long receivedMillis, boolean isProvisional) {}
+  private record Response(
+      Rank rank, boolean isProven, long receivedMillis, boolean isProvisional) {}
 
   /** An election in the current term; {@code voteVersion} is the metadata with the own vote. */
   private record Election(Electorate electorate, Map<Integer, Vote> votes, long voteVersion) {}
@@ -122,13 +123,13 @@ final class Candidate implements ReplicaRole {
             && response != null
             && response.rank().readiness() == Readiness.INELIGIBLE) {
           Rank rank = createRank(Readiness.READY, request.logEnd(), senderId);
-          responses.put(senderId, new Response(rank, node.nowMillis, true));
+          responses.put(senderId, new Response(rank, response.isProven(), node.nowMillis, true));
           node.send(senderId, new PreVoteRequest(node.log.getEnd()));
         }
       }
       case PreVoteReply reply when node.isAddressedToThisIncarnation(message) -> {
         Rank rank = createRank(reply.readiness(), reply.ballot().logEnd(), senderId);
-        responses.put(senderId, new Response(rank, node.nowMillis, false));
+        responses.put(senderId, new Response(rank, reply.ballot().proven(), node.nowMillis, false));
         if (reply.granted()) {
           preVoters.add(message, reply.ballot());
         } else {
@@ -230,21 +231,48 @@ final class Candidate implements ReplicaRole {
             || node.nowMillis - noQuorumMillis < betterCount * stepMillis);
   }
 
-  /** Returns true if {@code candidateId} has just failed, and the others have yet to try. */
-  boolean prefersOthersTo(int candidateId) {
-    return node.failover.isSuspected(candidateId)
-        && isWithin(node.settings.electionTimeoutMillis() / 2, 2);
+  /**
+   * Returns true if this node has yet to win its election, and a rival in it is better. The order
+   * has only what both know, so that they never both withdraw.
+   */
+  boolean shouldWithdrawFor(int rivalId, LogPosition rivalLogEnd) {
+    int logOrder = rivalLogEnd.compareTo(node.log.getEnd());
+    return election != null
+        && node.state.isProven()
+        && !election.electorate().isQuorum()
+        && !node.failover.isSuspected(rivalId)
+        && (logOrder > 0 || (logOrder == 0 && rivalId < node.nodeId));
   }
 
-  /** Returns false if so many voters are known to have a better log that no majority remains. */
+  /**
+   * Returns true if {@code candidateId} has just failed, and another that could win has yet to try.
+   */
+  boolean prefersOthersTo(int candidateId) {
+    return node.failover.isSuspected(candidateId)
+        && isWithin(node.settings.electionTimeoutMillis() / 2, 2)
+        && (canWin(node.log.getEnd())
+            || responses.values().stream()
+                .map(Response::rank)
+                .anyMatch(rank -> rank.nodeId() != candidateId && canWin(rank.logEnd())));
+  }
+
+  /** Returns false if the known logs and proofs leave neither a majority nor unanimity. */
   private boolean canWin(LogPosition logEnd) {
-    return node.getConfiguration()
-        .hasMajority(id -> {
-          Response response = responses.get(id);
-          return id == node.nodeId
-              ? node.log.getEnd().compareTo(logEnd) <= 0
-              : response == null || response.rank().logEnd().compareTo(logEnd) <= 0;
-        });
+    Configuration configuration = node.getConfiguration();
+    return configuration.hasMajority(id -> maySupport(id, logEnd) && mayBeProven(id))
+        || configuration.countVoters(id -> !maySupport(id, logEnd)) == 0;
+  }
+
+  private boolean maySupport(int voterId, LogPosition logEnd) {
+    Response response = responses.get(voterId);
+    return voterId == node.nodeId
+        ? node.log.getEnd().compareTo(logEnd) <= 0
+        : response == null || response.rank().logEnd().compareTo(logEnd) <= 0;
+  }
+
+  private boolean mayBeProven(int voterId) {
+    Response response = responses.get(voterId);
+    return voterId == node.nodeId ? node.state.isProven() : response == null || response.isProven();
   }
 
   /** Votes for this node in a new term; the requests go out while that vote is being written. */

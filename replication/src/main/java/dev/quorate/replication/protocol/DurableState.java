@@ -6,6 +6,7 @@ import dev.quorate.replication.HighWaterMark;
 import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerEvidence;
 import dev.quorate.replication.PeerMessage;
@@ -189,6 +190,12 @@ final class DurableState {
     update(
         new Metadata(
             getClusterId(), getTerm(), candidateId, getIncarnations(), isBootstrapVoter()));
+  }
+
+  /** Permits another vote in this term. No candidate may be able to count the previous one. */
+  void clearVote() {
+    heldMessages.removeIf(held -> held.message().body() instanceof MessageBody.Vote);
+    setVote(Member.NO_NODE);
   }
 
   void setIncarnations(IncarnationVector incarnations) {

@@ -25,6 +25,8 @@ final class FailoverHistory {
   /** A write does not clear this: it shows that some session is served, not that all are. */
   private final Map<Integer, Long> failureMillisByCoordinator = new HashMap<>();
 
+  private final Map<Integer, Long> withdrawalTermsByNode = new HashMap<>();
+
   private long lastWriteMillis;
   private long contestedTerm;
 
@@ -37,11 +39,11 @@ final class FailoverHistory {
     this.node = node;
   }
 
-  /** Records that this node has stopped supporting {@code nodeId}. */
-  void onSupportEnded(int nodeId, boolean wasCoordinator) {
+  /** Records that this node has stopped supporting {@code nodeId}, which it did in {@code term}. */
+  void onSupportEnded(int nodeId, long term, boolean wasCoordinator) {
     // A split vote is no candidate's fault. If each voter suspected its own candidate, they would
     // rank the nodes differently and split again.
-    if (wasCoordinator || contestedTerm != node.state.getTerm()) {
+    if (wasCoordinator || (contestedTerm != term && !hasWithdrawn(nodeId, term))) {
       failureMillisByNode.put(nodeId, node.nowMillis);
     }
     if (wasCoordinator) {
@@ -60,6 +62,16 @@ final class FailoverHistory {
   /** Records that the current term has more than one candidate. */
   void onRivalCandidate() {
     contestedTerm = node.state.getTerm();
+  }
+
+  /** Records that a candidate of the current term has withdrawn, which ends a contest. */
+  void onWithdrawal(int candidateId) {
+    withdrawalTermsByNode.put(candidateId, node.state.getTerm());
+    contestedTerm = 0;
+  }
+
+  boolean hasWithdrawn(int candidateId, long term) {
+    return withdrawalTermsByNode.getOrDefault(candidateId, -1L) == term;
   }
 
   void onTermStarted() {

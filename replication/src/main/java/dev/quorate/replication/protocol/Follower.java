@@ -27,6 +27,7 @@ final class Follower implements ReplicaRole {
   /** The coordinator, or the candidate that received this node's vote, or none. */
   private final int supportedId;
 
+  private final long term;
   private final String timeoutReason;
   private final ReadProber readProber;
   private long deadlineMillis;
@@ -52,6 +53,7 @@ final class Follower implements ReplicaRole {
     this.coordinatorId = coordinatorId;
     this.supportedId = supportedId;
     this.timeoutReason = timeoutReason;
+    term = node.state.getTerm();
     readProber = new ReadProber(node, coordinatorId);
     deadlineMillis = node.drawElectionDeadline();
   }
@@ -112,7 +114,7 @@ final class Follower implements ReplicaRole {
   @Override
   public void exit() {
     if (isEngaged() && !handedOver) {
-      node.failover.onSupportEnded(supportedId, coordinatorId != Member.NO_NODE);
+      node.failover.onSupportEnded(supportedId, term, coordinatorId != Member.NO_NODE);
     }
   }
 

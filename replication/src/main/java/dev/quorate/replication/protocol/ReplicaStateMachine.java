@@ -26,6 +26,7 @@ import dev.quorate.replication.MessageBody.StaleNotice;
 import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.VoteRequest;
+import dev.quorate.replication.MessageBody.Withdrawal;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Placement;
 import dev.quorate.replication.Replica;
@@ -222,6 +223,7 @@ public final class ReplicaStateMachine implements Replica {
     switch (message.body()) {
       case PreVoteRequest request -> voter.onPreVoteRequest(message.senderId(), request);
       case VoteRequest request -> voter.onVoteRequest(message.senderId(), request);
+      case Withdrawal _ -> voter.onWithdrawal(message.senderId());
       case Heartbeat heartbeat -> {
         node.heartbeats.onHeartbeat(message.senderId(), heartbeat.round());
         followCoordinator(message.senderId(), !node.heartbeats.isExpired());

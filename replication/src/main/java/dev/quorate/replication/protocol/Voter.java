@@ -7,6 +7,7 @@ import dev.quorate.replication.MessageBody.PreVoteRequest;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.MessageBody.VoteRequest;
+import dev.quorate.replication.MessageBody.Withdrawal;
 import dev.quorate.replication.TransactionEntry;
 import java.util.List;
 
@@ -43,7 +44,35 @@ final class Voter {
     node.send(candidateId, new PreVoteReply(granted, node.getBallot(), node.getReadiness()));
   }
 
+  /** The candidate's election has ended for good, so the vote for it can never be counted. */
+  void onWithdrawal(int candidateId) {
+    node.failover.onWithdrawal(candidateId);
+    if (node.state.getVotedFor() == candidateId) {
+      node.state.clearVote();
+    }
+  }
+
+  /**
+   * Ends a split vote within its term, in favor of the better candidate. Below cluster version 4
+   * the message is not sent, so only this node's own vote moves.
+   */
+  private void withdrawIfOutranked(int rivalId, LogPosition rivalLogEnd) {
+
+    if (node.getRole() instanceof Candidate candidate
+        && candidate.shouldWithdrawFor(rivalId, rivalLogEnd)) {
+      node.transitionTo(new Follower(node));
+      onWithdrawal(node.nodeId);
+      node.sendToVoters(node.getConfiguration(), new Withdrawal());
+      node.effects.logNotice(
+          "withdrawing from term %d in favor of node %d".formatted(node.state.getTerm(), rivalId));
+    }
+  }
+
   void onVoteRequest(int candidateId, VoteRequest request) {
+    if (node.failover.hasWithdrawn(candidateId, node.state.getTerm())) {
+      return;
+    }
+    withdrawIfOutranked(candidateId, request.logEnd());
     int votedFor = node.state.getVotedFor();
     if (votedFor != Member.NO_NODE && votedFor != candidateId) {
       node.failover.onRivalCandidate();

@@ -1,0 +1,115 @@
+package dev.quorate.replication.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.replication.MessageBody;
+import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
+import dev.quorate.replication.simulation.SimulatedNetwork.Topology;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Five nodes are 150 ms apart, and node 1 coordinates term 1. */
+class SplitVoteTest {
+  private final Scenario scenario = Scenario.start();
+
+  @BeforeEach
+  void delayLinks() {
+    scenario.network.setDelays(new Topology(5, 150)::getDelayMillis);
+    scenario.runFor(3_000);
+  }
+
+  @Test
+  void worseCandidateWithdrawsAndReleasesItsVoter() {
+    PeerMessage heartbeat = interceptHeartbeat();
+    scenario.getNode(1).cutPower();
+    scenario.getNode(5).cutPower();
+
+    startElection(3, heartbeat);
+    scenario.runFor(30);
+    startElection(2, heartbeat);
+
+    assertThat(scenario.waitForCoordinator(2, 3, 4)).isEqualTo(2);
+    assertThat(scenario.getStatus(2).term()).as(scenario.cluster::describe).isEqualTo(2);
+  }
+
+  @Test
+  void votesThatArriveAfterAWithdrawalElectNoSecondCoordinator() {
+    PeerMessage heartbeat = interceptHeartbeat();
+    scenario.getNode(1).cutPower();
+    List<Intercepted> votes =
+        scenario.network.intercept(
+            (to, message) -> to == 3 && message.body() instanceof MessageBody.Vote);
+
+    startElection(3, heartbeat);
+    scenario.runFor(30);
+    startElection(2, heartbeat);
+    scenario.waitUntil(() -> scenario.getProcess(2).isCoordinator());
+    assertThat(votes).map(vote -> vote.message().senderId()).contains(4, 5);
+    scenario.network.deliver(votes);
+
+    assertThat(scenario.waitForCoordinator(2, 3)).isEqualTo(2);
+    assertThat(scenario.getElectionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void withdrawalReleasesOnlyTheVotesForItsSender() {
+    PeerMessage heartbeat = interceptHeartbeat();
+    scenario.getNode(1).cutPower();
+    scenario.network.addCut((from, to, _) -> from == 2 && to == 3);
+    scenario.network.addCut((from, to, _) -> from == 3 && to == 2);
+    scenario.network.intercept(
+        (_, message) -> message.body() instanceof MessageBody.Heartbeat || message.isBulk());
+
+    startElection(2, heartbeat);
+    scenario.runFor(30);
+    startElection(3, heartbeat);
+    scenario.runFor(100);
+    PeerMessage withdrawal =
+        new PeerMessage(1, 2, heartbeat.incarnations(), new MessageBody.Withdrawal());
+    scenario.network.deliver(
+        List.of(new Intercepted(4, withdrawal), new Intercepted(5, withdrawal)));
+    scenario.network.addCut((from, _, _) -> from == 2);
+    scenario.runFor(200);
+
+    assertThat(scenario.getProcess(2).isCoordinator()).isTrue();
+    assertThat(scenario.getProcess(3).isCoordinator()).isFalse();
+  }
+
+  @Test
+  void onlyNodeThatCanWinIsNeitherRefusedNorDefers() {
+    scenario.blockEventsTo(2, 3, 4, 5);
+    for (int nodeId : List.of(4, 5)) {
+      scenario.getNode(nodeId).wipeDisk();
+      scenario.getNode(nodeId).start();
+    }
+    scenario.begin(1).write().commit();
+    scenario.waitUntil(() -> !scenario.getProcess(1).isCoordinator());
+    long startMillis = scenario.cluster.getNowMillis();
+    scenario.network.heal();
+
+    scenario.waitUntil(() -> scenario.getProcess(1).isCoordinator());
+
+    assertThat(scenario.cluster.getNowMillis() - startMillis)
+        .as(scenario.cluster::describe)
+        .isLessThan(900);
+  }
+
+  private PeerMessage interceptHeartbeat() {
+    List<Intercepted> heartbeats =
+        scenario.network.intercept((_, message) -> message.body() instanceof MessageBody.Heartbeat);
+    scenario.waitUntil(() -> !heartbeats.isEmpty());
+    scenario.network.stopIntercepting(heartbeats);
+    scenario.network.deliver(heartbeats);
+    return heartbeats.getFirst().message();
+  }
+
+  /** A successor that the coordinator names skips the pre-vote. */
+  private void startElection(int nodeId, PeerMessage heartbeat) {
+    PeerMessage resignation =
+        new PeerMessage(
+            1, heartbeat.term(), heartbeat.incarnations(), new MessageBody.Resignation(nodeId));
+    scenario.network.deliver(List.of(new Intercepted(nodeId, resignation)));
+  }
+}

@@ -188,7 +188,7 @@
           <version>3.6.1</version>
           <configuration>
             <!-- The routing simulator schedules virtual threads, which has no public API. -->
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx4g</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx4g -Xss16m</argLine>
             <forkCount>${unit.forkCount}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>

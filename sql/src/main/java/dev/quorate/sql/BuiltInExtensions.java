@@ -5,8 +5,10 @@ import dev.quorate.sql.builtin.IdempotencyKeys;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.builtin.SessionFunctions;
 import dev.quorate.sql.builtin.TransactionFunctions;
+import dev.quorate.sql.routine.SqlLanguage;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ObjectNames;
+import dev.quorate.sql.runtime.RoutineLanguage;
 import dev.quorate.sql.system.SystemCatalogs;
 import dev.quorate.sql.system.SystemObjectNames;
 import dev.quorate.sql.system.TemporaryStorageFunctions;
@@ -16,6 +18,8 @@ import java.util.List;
 /** The extensions that every engine has. */
 final class BuiltInExtensions {
   static final ObjectNames OBJECT_NAMES = new SystemObjectNames();
+
+  static final List<RoutineLanguage> LANGUAGES = List.of(new SqlLanguage());
 
   private BuiltInExtensions() {}
 

@@ -1,9 +1,14 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.ddl.DdlPlan;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.CommandResult;
@@ -19,6 +24,7 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the languages of routines the statements of an engine. */
@@ -91,6 +97,9 @@ final class EngineStatements implements NestedStatements {
 
     @Override
     public CommandResult execute(ExecutionContext caller, Object[] parameters, NestedSink sink) {
+      if (caller.isNonVolatileRoutine()) {
+        requireReadOnly();
+      }
       SessionState session = caller.getSession();
       boolean wasInTransactionBlock = session.isInTransactionBlock();
       // Other statements share the transaction, so checks are deferred and SET LOCAL applies.
@@ -112,6 +121,20 @@ final class EngineStatements implements NestedStatements {
       } finally {
         session.setInTransactionBlock(wasInTransactionBlock);
         applyLockTimeout(caller);
+      }
+    }
+
+    private void requireReadOnly() {
+      if (!statement.isQueryWithoutWrites()
+          || statement.getSyntacticEffects().contains(Effect.LOCKS_READ_ROWS)) {
+        String command =
+            switch (statement.getSyntaxTree()) {
+              case Query _ -> statement.isQueryWithoutWrites() ? "SELECT FOR UPDATE" : "SELECT";
+              case DdlStatement ddl -> DdlPlan.getCommand(ddl);
+              default -> statement.getText().split("\\W", 2)[0].toUpperCase(Locale.ROOT);
+            };
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, command + " is not allowed in a non-volatile function");
       }
     }
 

@@ -26,6 +26,7 @@ import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.RoutineCache;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.runtime.StatementPlan;
@@ -93,7 +94,8 @@ public final class SqlEngine {
             transactionFactory,
             context -> readNewestCatalog(context, readerFactory),
             new UnindexedRowScans(),
-            new EngineStatements(this, catalogStore));
+            new EngineStatements(this, catalogStore),
+            new RoutineCache(BuiltInExtensions.LANGUAGES));
     classifier = new StatementClassifier(environment.functions());
   }
 
@@ -318,14 +320,18 @@ public final class SqlEngine {
       SqlStatement statement, ExecutionContext caller, Object[] parameters, ResultSink sink) {
     Transaction transaction = caller.getTransaction();
     Set<Object> outerScans = StatementMemory.listCountedScans();
+    Supplier<CommandResult> attempt =
+        () -> {
+          Catalog catalog =
+              catalogStore.getCatalog(transaction, caller.getSession().getTemporaryObjects());
+          ExecutionContext context = caller.createNested(catalog, parameters);
+          context.setVariables(statement.getVariables());
+          return executeInContext(statement, context, sink);
+        };
     try {
-      return transaction.runNestedStatement(() -> {
-        Catalog catalog =
-            catalogStore.getCatalog(transaction, caller.getSession().getTemporaryObjects());
-        ExecutionContext context = caller.createNested(catalog, parameters);
-        context.setVariables(statement.getVariables());
-        return executeInContext(statement, context, sink);
-      });
+      return caller.isNonVolatileRoutine()
+          ? attempt.get()
+          : transaction.runNestedStatement(attempt);
     } finally {
       StatementMemory.forgetScannedRows(scan -> !outerScans.contains(scan));
     }

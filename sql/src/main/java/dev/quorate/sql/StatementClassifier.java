@@ -14,6 +14,7 @@ import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.runtime.RoutineInvoker;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -96,6 +97,8 @@ final class StatementClassifier {
           unretryableCallPattern.matcher(block.body()).find()
               ? PlanEffects.UNANALYZED
               : PlanEffects.UNANALYZED.subtract(PlanEffects.of(Effect.PREVENTS_RETRY));
+      case UtilityStatement.Call call ->
+          RoutineInvoker.VOLATILE_EFFECTS.union(findCallEffects(call));
       case UtilityStatement _ -> BULK_WRITE.union(findCallEffects(statement));
     };
   }

@@ -23,6 +23,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.routine.CallPlan;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.NestedStatement.InlineExpression;
@@ -82,7 +83,8 @@ final class StatementCompiler {
     PlanEffects directEffects =
         statement.getSyntacticEffects().union(binder.getEffectCollector().getDirectEffects());
     PlanEffects indirectEffects = binder.getEffectCollector().computeIndirectEffects();
-    boolean takesParameters = plan instanceof DataPlan || plan instanceof ExplainPlan;
+    boolean takesParameters =
+        plan instanceof DataPlan || plan instanceof ExplainPlan || plan instanceof CallPlan;
     // A thousand times as long as planning took, so that planning again costs at most 0.1%.
     long lifetimeMicros =
         Math.clamp(System.nanoTime() - startNanos, MIN_LIFETIME_MICROS, MAX_LIFETIME_MICROS);
@@ -171,6 +173,7 @@ final class StatementCompiler {
       }
       case DdlStatement ddl -> new DdlPlan(catalogs, ddl, List.of());
       case UtilityStatement.Do block -> BlockExecutor.createPlan(engine, block);
+      case UtilityStatement.Call call -> new CallPlan(binder, call);
       case UtilityStatement.Explain explain -> planExplain(explain, binder);
       case UtilityStatement.Analyze analyze ->
           (execution, _) -> Maintenance.analyze(execution, catalogs, analyze.tables());

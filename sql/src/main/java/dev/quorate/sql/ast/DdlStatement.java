@@ -29,8 +29,21 @@ public sealed interface DdlStatement extends Statement {
     DATABASE,
     COLUMN,
     CONSTRAINT,
-    /** Only all those of a schema can be named, in a grant. */
-    ROUTINE
+    FUNCTION,
+    PROCEDURE,
+    AGGREGATE,
+    /** A function, a procedure or an aggregate. */
+    ROUTINE;
+
+    public boolean isRoutine() {
+      return this == FUNCTION || this == PROCEDURE || this == AGGREGATE || this == ROUTINE;
+    }
+  }
+
+  /** A statement of a family that has its own file and executor. */
+  non-sealed interface Extended extends DdlStatement {
+    /** Returns the command tag. */
+    String getCommand();
   }
 
   enum Persistence {

@@ -188,6 +188,20 @@ public sealed interface Expr {
       @Nullable Window over,
       Position position)
       implements Expr {
+    public FunctionCall withName(QualifiedName newName) {
+      return new FunctionCall(
+          newName,
+          arguments,
+          star,
+          distinct,
+          variadic,
+          orderBy,
+          withinGroup,
+          filter,
+          over,
+          position);
+    }
+
     /** Returns a call with no aggregate or window clauses. */
     public static FunctionCall of(QualifiedName name, List<Expr> arguments) {
       return new FunctionCall(

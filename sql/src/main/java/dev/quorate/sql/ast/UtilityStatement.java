@@ -46,6 +46,9 @@ public sealed interface UtilityStatement extends Statement {
   /** {@code DO}; {@code body} is the text of a {@link BlockStatement.Block}. */
   record Do(String body) implements UtilityStatement {}
 
+  /** {@code CALL}. */
+  record Call(Expr.FunctionCall call) implements UtilityStatement {}
+
   /** {@code SET CONSTRAINTS}; an empty {@code constraints} means {@code ALL}. */
   record SetConstraints(List<QualifiedName> constraints, boolean deferred)
       implements UtilityStatement {}

@@ -8,6 +8,7 @@ import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -326,6 +327,40 @@ public final class Binder {
   /** Returns {@code expression} with its {@link NullIfCasts}; call it after binding only that. */
   public Expr addNullIfCasts(Expr expression) {
     return statement.nullIfCasts.addToTree(expression);
+  }
+
+  /** Returns {@code tree} with the stored names of the routines that it calls; bind it first. */
+  public <T> T qualifyRoutineCalls(T tree) {
+    return statement.calls.qualifyCalls(tree);
+  }
+
+  /** Returns the user-defined routine that {@code call} was bound to, if any. */
+  public @Nullable RoutineDefinition findRoutine(Expr.FunctionCall call) {
+    return statement.calls.findRoutine(call);
+  }
+
+  /** Binds the default of a routine's parameter of {@code type}. */
+  public void checkParameterDefault(Expr expression, DataType type) {
+    var _ = RoutineBinder.bindDefault(expression, type, createScope());
+  }
+
+  /** Binds the call of a CALL statement. Its value is a record of the outputs, if there are any. */
+  public Scalar bindProcedureCall(Expr.FunctionCall call) {
+    Scope scope = createScope().withClause(Clause.CALL_ARGUMENT);
+    statement.topLevelScope = scope;
+    try {
+      return Simplifier.simplify(
+          new FunctionBinder(scope, new ExpressionBinder(scope)).bindProcedureCall(call));
+    } catch (SqlException e) {
+      throw call.position().attachTo(e);
+    }
+  }
+
+  /**
+   * Returns the index of the declared parameter of each argument of {@code call}; bind it first.
+   */
+  public List<Integer> getArgumentPositions(Expr.FunctionCall call) {
+    return statement.calls.getArgumentPositions(call);
   }
 
   /** Returns the length of a frame for all that has been planned so far. */

@@ -20,6 +20,8 @@ public enum Clause {
   INDEX("index expressions"),
   GENERATED("column generation expressions"),
   TRANSFORM("transform expressions"),
+  CALL_ARGUMENT("CALL arguments"),
+  TRIGGER_CONDITION("trigger WHEN conditions"),
   EXECUTE_PARAMETER("EXECUTE parameters");
 
   private final String displayName;

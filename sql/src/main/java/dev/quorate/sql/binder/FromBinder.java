@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
@@ -210,12 +211,18 @@ final class FromBinder {
 
   private Result bindFunctions(FromItem.Functions item, Scope lateralScope) {
     Scope callScope = lateralScope.withClause(Clause.FROM_FUNCTION);
-    BoundQuery records = JsonRecords.tryBindFunction(item, callScope);
-    BoundQuery rows =
-        QueryBinder.materializeColumns(
-            records == null ? bindCalls(item, callScope) : records, scope);
+    BoundQuery records =
+        item.calls().getFirst() instanceof Expr.FunctionCall call
+                && !scope.resolver.findRoutines(call.name()).isEmpty()
+            ? null
+            : JsonRecords.tryBindFunction(item, callScope);
+    BoundQuery calls = records == null ? bindCalls(item, callScope) : records;
+    BoundQuery rows = QueryBinder.materializeColumns(calls, scope);
     String name = ColumnNames.deriveName(item.calls().getFirst());
-    boolean isScalar = rows.columns().size() == 1 && records == null;
+    boolean isScalar =
+        rows.columns().size() == 1
+            && records == null
+            && calls.columns().getFirst().value() instanceof Slot;
     Source source =
         new Source(
             name, null, rows.columns(), List.of(), Lockable.NONE, false, isScalar, null, null);
@@ -228,7 +235,7 @@ final class FromBinder {
     List<Slot> slots = new ArrayList<>();
     List<BoundColumn> columns = new ArrayList<>();
     for (Expr expr : item.calls()) {
-      FunctionBinder.FromCall bound = functions.bindFromCall(expr);
+      FunctionBinder.FromCall bound = functions.bindFromCall(expr, resolveDefinedColumns(item));
       SetCall call = bound.call();
       FromItem.Alias alias = item.calls().size() == 1 ? item.alias() : null;
       String defaultName = alias == null ? ColumnNames.deriveName(expr) : alias.name();
@@ -250,6 +257,24 @@ final class FromBinder {
     LogicalNode node =
         new LogicalNode.ProjectSet(LogicalNode.createSingleRow(), calls, slots, ordinality);
     return new BoundQuery(node, columns, Lockable.NONE);
+  }
+
+  private List<DataType.Field> resolveDefinedColumns(FromItem.Functions item) {
+    if (!item.columnTypes().isEmpty() && (item.calls().size() > 1 || item.withOrdinality())) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "a column definition list cannot be used with several functions or WITH ORDINALITY");
+    }
+    List<DataType.Field> fields = new ArrayList<>();
+    for (TypeName type : item.columnTypes()) {
+      String name = Objects.requireNonNull(item.alias()).columnNames().get(fields.size());
+      if (fields.stream().anyMatch(field -> field.name().equals(name))) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column name \"" + name + "\" specified more than once");
+      }
+      fields.add(new DataType.Field(name, scope.resolver.resolveType(type)));
+    }
+    return fields;
   }
 
   private Result bindJoin(FromItem.Join join, Scope lateralScope) {

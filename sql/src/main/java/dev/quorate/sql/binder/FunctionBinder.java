@@ -3,6 +3,9 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
+import dev.quorate.sql.binder.RoutineBinder.BoundCall;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.AggregateCall;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -74,54 +78,169 @@ final class FunctionBinder {
   }
 
   Scalar bindCall(Expr.FunctionCall call) {
-    List<Scalar> arguments = bindArguments(call);
-    Scalar special = tryBindSpecialForm(call, arguments);
+    List<RoutineDefinition> routines = scope.resolver.findRoutines(call.name());
+    List<Scalar> arguments = bindArguments(call, routines);
+    Scalar special = routines.isEmpty() ? tryBindSpecialForm(call, arguments) : null;
     if (special != null) {
       return special;
     }
-    ResolvedFunction function = resolveFunction(call, arguments);
-    Routine routine = Collations.createRoutine(function, arguments);
-    List<Scalar> coerced = coercions.coerceArguments(arguments, function);
-    if (function.isAggregate() && arguments.isEmpty() && !call.star()) {
+    BoundCall bound = resolveCall(call, routines, arguments, List.of());
+    Routine routine = bound.routine();
+    boolean isAggregate = routine.implementation() instanceof Implementation.Aggregate;
+    if (isAggregate && arguments.isEmpty() && !call.star()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          routine.name() + "(*) must be used to call a parameterless aggregate function");
+          call.name() + "(*) must be used to call a parameterless aggregate function");
     }
     Window window = call.over();
     if (window != null) {
-      return new WindowBinder(scope, expressions).bindCall(call, window, routine, coerced);
+      return new WindowBinder(scope, expressions)
+          .bindCall(call, window, routine, bound.arguments());
     }
-    if (function.isAggregate()) {
-      return bindAggregate(call, routine, coerced);
+    if (isAggregate) {
+      return bindAggregate(call, routine, bound.arguments());
     }
-    if (function.implementation() instanceof Implementation.Window) {
+    if (routine.implementation() instanceof Implementation.Window) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          "window function " + function.name() + " requires an OVER clause");
+          "window function " + routine.name() + " requires an OVER clause");
     }
     rejectAggregateClauses(call);
-    return function.isSetReturning()
-        ? registerSetCall(new SetCall(routine, coerced))
-        : Call.create(routine, coerced);
+    return routine.implementation() instanceof Implementation.SetReturning
+        ? registerSetCall(new SetCall(routine, bound.arguments()))
+        : Call.create(routine, bound.arguments());
   }
 
-  /** Binds an element of FROM, which may also be a scalar expression. */
-  FromCall bindFromCall(Expr expr) {
-    if (expr instanceof Expr.FunctionCall call
-        && call.over() == null
-        && statement.functions.hasFunction(
-            call.name().name(), FunctionDefinition.Kind.SET_RETURNING)) {
-      rejectAggregateClauses(call);
-      List<Scalar> arguments = bindArguments(call);
-      ResolvedFunction function = resolveFunction(call, arguments);
-      return new FromCall(
-          new SetCall(
-              Collations.createRoutine(function, arguments),
-              coercions.coerceArguments(arguments, function)),
-          function.resultName());
+  /**
+   * Binds an element of FROM, which may also be a scalar expression.
+   *
+   * @param definedColumns its column definition list, or nothing
+   */
+  FromCall bindFromCall(Expr expr, List<DataType.Field> definedColumns) {
+    if (expr instanceof Expr.FunctionCall call && call.over() == null) {
+      List<RoutineDefinition> routines = scope.resolver.findRoutines(call.name());
+      if (!routines.isEmpty()
+          || statement.functions.hasFunction(
+              call.name().name(), FunctionDefinition.Kind.SET_RETURNING)) {
+        try {
+          return bindTableFunction(call, routines, definedColumns);
+        } catch (SqlException e) {
+          throw call.position().attachTo(e);
+        }
+      }
+    }
+    Scalar value = coercions.resolveUnknown(expressions.bind(expr));
+    checkColumnDefinitions(value.type(), definedColumns);
+    return new FromCall(new SetCall(null, List.of(value)), "");
+  }
+
+  private FromCall bindTableFunction(
+      Expr.FunctionCall call,
+      List<RoutineDefinition> routines,
+      List<DataType.Field> definedColumns) {
+    rejectAggregateClauses(call);
+    BoundCall bound = resolveCall(call, routines, bindArguments(call, routines), definedColumns);
+    Routine routine = bound.routine();
+    if (routine.resultType().equals(Types.RECORD)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "a column definition list is required for functions returning \"record\"");
     }
     return new FromCall(
-        new SetCall(null, List.of(coercions.resolveUnknown(expressions.bind(expr)))), "");
+        switch (routine.implementation()) {
+          case Implementation.SetReturning _ -> new SetCall(routine, bound.arguments());
+          case Implementation.Aggregate _, Implementation.Window _ ->
+              throw new SqlException(
+                  SqlState.GROUPING_ERROR,
+                  "aggregate functions are not allowed in " + scope.clause);
+          default -> new SetCall(null, List.of(Call.create(routine, bound.arguments())));
+        },
+        bound.resultName());
+  }
+
+  private static void checkColumnDefinitions(DataType resultType, List<DataType.Field> columns) {
+    if (!columns.isEmpty() && !resultType.equals(Types.RECORD)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          resultType.getFields().isEmpty()
+              ? "a column definition list is only allowed for functions returning \"record\""
+              : "a column definition list is redundant for a function "
+                  + (resultType.is(Types.RECORD)
+                      ? "with OUT parameters"
+                      : "returning a named composite type"));
+    }
+  }
+
+  Scalar bindProcedureCall(Expr.FunctionCall call) {
+    rejectAggregateClauses(call);
+    List<RoutineDefinition> routines = scope.resolver.findRoutines(call.name());
+    List<Scalar> arguments = bindArguments(call, routines);
+    RoutineOverloads.Candidate chosen = selectRoutine(call, routines, arguments, true);
+    BoundCall bound =
+        new RoutineBinder(scope, Objects.requireNonNull(chosen)).bindCall(arguments, List.of());
+    return Call.create(bound.routine(), bound.arguments());
+  }
+
+  private BoundCall resolveCall(
+      Expr.FunctionCall call,
+      List<RoutineDefinition> routines,
+      List<Scalar> arguments,
+      List<DataType.Field> definedColumns) {
+    RoutineOverloads.Candidate chosen =
+        routines.isEmpty() ? null : selectRoutine(call, routines, arguments, false);
+    if (chosen != null) {
+      checkColumnDefinitions(
+          RoutineTypes.getResultType(scope.resolver.getCatalog(), chosen.routine()),
+          definedColumns);
+      return new RoutineBinder(scope, chosen).bindCall(arguments, definedColumns);
+    }
+    ResolvedFunction function = resolveFunction(call, arguments);
+    checkColumnDefinitions(function.resultType(), definedColumns);
+    return new BoundCall(
+        Collations.createRoutine(function, arguments),
+        coercions.coerceArguments(arguments, function),
+        function.resultName());
+  }
+
+  /** Returns null if the best overload is a built-in function. */
+  private RoutineOverloads.@Nullable Candidate selectRoutine(
+      Expr.FunctionCall call,
+      List<RoutineDefinition> routines,
+      List<Scalar> arguments,
+      boolean isProcedureCall) {
+    RoutineOverloads overloads =
+        new RoutineOverloads(
+            scope.resolver,
+            call,
+            Scalars.getTypes(arguments),
+            listArgumentNames(call),
+            isProcedureCall);
+    String schema = call.name().schema();
+    if (schema != null && routines.isEmpty()) {
+      scope.resolver.resolveSchema(schema);
+    }
+    scope.resolver.recordRoutineLookup(call.name(), null);
+    RoutineOverloads.Candidate chosen =
+        overloads.select(
+            routines,
+            schema == null && !call.variadic()
+                ? statement.functions.findOverloads(call.name().name())
+                : List.of());
+    if (isProcedureCall != (chosen != null && chosen.routine().isProcedure())) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              overloads.describeCall() + (isProcedureCall ? " is not" : " is") + " a procedure")
+          .with(
+              SqlException.Field.HINT,
+              isProcedureCall
+                  ? "To call a function, use SELECT."
+                  : "To call a procedure, use CALL.");
+    }
+    scope.resolver.recordRoutineLookup(call.name(), chosen == null ? null : chosen.routine());
+    if (!scope.resolver.isForStoredText()) {
+      statement.calls.recordCall(call, chosen);
+    }
+    return chosen;
   }
 
   /** An ordered-set aggregate takes the sorted value as its last argument. */
@@ -141,10 +260,13 @@ final class FunctionBinder {
     return arguments;
   }
 
-  private List<Scalar> bindArguments(Expr.FunctionCall call) {
+  /**
+   * One of {@code routines} takes an array after VARIADIC, and a built-in function its elements.
+   */
+  private List<Scalar> bindArguments(Expr.FunctionCall call, List<RoutineDefinition> routines) {
     List<Expr> arguments = listArguments(call);
     List<Expr> elements = List.of();
-    if (call.variadic()) {
+    if (call.variadic() && routines.isEmpty()) {
       if (!(arguments.removeLast() instanceof Expr.ArrayConstructor array)) {
         throw SqlException.unsupported("VARIADIC with an argument other than ARRAY[...]");
       }
@@ -195,22 +317,37 @@ final class FunctionBinder {
         && !schema.equals("pg_catalog")
         && !schema.equals("information_schema")
         && !name.equals(FunctionRegistry.EXTENSION_FUNCTION)) {
-      // No other schema has functions, so the qualified name fails with the usual error.
-      name = scope.resolver.resolveSchema(schema).name() + "." + name;
+      // No other schema has built-in functions, so the qualified name fails with the usual error.
+      name =
+          RoutineDefinition.findStoredOid(call.name()) != 0 && scope.resolver.isForStoredText()
+              ? call.name().toString()
+              : scope.resolver.resolveSchema(schema).name() + "." + name;
     }
+    if (statement.functions.findOverloads(name).isEmpty()) {
+      scope.resolver.recordRoutineLookup(call.name(), null);
+    }
+    ResolvedFunction function =
+        statement.functions.resolveFunction(
+            name, Scalars.getTypes(arguments), listArgumentNames(call));
+    statement.effects.addAll(function.effects());
+    return function;
+  }
+
+  private static List<String> listArgumentNames(Expr.FunctionCall call) {
     List<String> argumentNames = new ArrayList<>();
     for (Expr argument : call.arguments()) {
       if (argument instanceof Expr.NamedArgument named) {
+        if (argumentNames.contains(named.name())) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "argument name \"" + named.name() + "\" used more than once");
+        }
         argumentNames.add(named.name());
       } else if (!argumentNames.isEmpty()) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
       }
     }
-    ResolvedFunction function =
-        statement.functions.resolveFunction(name, Scalars.getTypes(arguments), argumentNames);
-    statement.effects.addAll(function.effects());
-    return function;
+    return argumentNames;
   }
 
   private static void rejectAggregateClauses(Expr.FunctionCall call) {

@@ -37,8 +37,12 @@ final class JsonRecords {
       return bindRows(
           call.name().name(), resolveRowType(item, scope), call.arguments().getFirst(), scope);
     }
-    throw SqlException.unsupported(
-        "a column definition list, other than for json_to_record(set) and jsonb_to_record(set),");
+    if (item.calls().getFirst() instanceof Expr.FunctionCall call
+        && call.name().name().contains("_record")) {
+      throw SqlException.unsupported(
+          "this form of " + call.name().name() + " with a column definition list");
+    }
+    return null;
   }
 
   private static DataType resolveRowType(FromItem.Functions item, Scope scope) {

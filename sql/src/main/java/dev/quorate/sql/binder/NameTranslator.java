@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.error.SqlException;
@@ -42,6 +43,8 @@ public final class NameTranslator {
             switch (node) {
               case TypeName type -> translateType(type);
               case Expr.Cast cast -> translateConstant(cast);
+              case Expr.FunctionCall call when RoutineDefinition.findStoredOid(call.name()) != 0 ->
+                  translateCall(call);
               case Expr.FunctionCall call
                   when call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION) ->
                   Expr.FunctionCall.of(QualifiedName.of(call.name().name()), call.arguments());
@@ -56,7 +59,41 @@ public final class NameTranslator {
     NameTranslator translator = new NameTranslator(context, context);
     Trees.findAll(tree, TypeName.class).forEach(translator::translateType);
     Trees.findAll(tree, Expr.Cast.class).forEach(translator::translateConstant);
+    for (Expr.FunctionCall call : Trees.findAll(tree, Expr.FunctionCall.class)) {
+      translator.namedOids.add(RoutineDefinition.findStoredOid(call.name()));
+    }
+    translator.namedOids.remove(0);
     return translator.namedOids;
+  }
+
+  /** A stored name holds in every catalog, so only a session needs another. */
+  private Expr translateCall(Expr.FunctionCall call) {
+    RoutineDefinition routine =
+        target
+            .getCatalog()
+            .find(RoutineDefinition.class, RoutineDefinition.findStoredOid(call.name()));
+    return routine == null || target.isForStoredExpressions()
+        ? call
+        : call.withName(getVisibleName(routine, target));
+  }
+
+  /** Returns the name of {@code routine}, with its schema unless the search path finds it. */
+  public static QualifiedName getVisibleName(RoutineDefinition routine, ExecutionContext context) {
+    List<Integer> typeOids = routine.listInputTypeOids();
+    boolean isVisible =
+        context.createResolver().findRoutines(QualifiedName.of(routine.name())).stream()
+                .filter(overload -> overload.listInputTypeOids().equals(typeOids))
+                .limit(1)
+                .anyMatch(overload -> overload.oid() == routine.oid())
+            && context.getEnvironment().functions().findOverloads(routine.name()).stream()
+                .noneMatch(builtIn ->
+                    builtIn.signature().getParameterTypes().stream()
+                        .map(DataType::getOid)
+                        .toList()
+                        .equals(typeOids));
+    return QualifiedName.of(
+        isVisible ? null : context.getCatalog().get(Schema.class, routine.schemaOid()).name(),
+        routine.name());
   }
 
   private TypeName translateType(TypeName typeName) {

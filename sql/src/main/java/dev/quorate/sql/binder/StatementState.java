@@ -41,6 +41,7 @@ final class StatementState {
   final Coercions coercions = new Coercions(this);
   final LiteralInputs literals;
   final NullIfCasts nullIfCasts = new NullIfCasts();
+  final ResolvedCalls calls = new ResolvedCalls();
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
 

@@ -49,6 +49,7 @@ public record Acl(
     return switch (object) {
       case Relation relation -> relation.acl();
       case Schema schema -> schema.acl();
+      case RoutineDefinition routine -> routine.acl();
       case DatabaseDefinition database -> database.acl();
       case DefaultPrivileges defaults -> defaults.acl();
       case UserType type -> ownedBy(type.ownerOid());

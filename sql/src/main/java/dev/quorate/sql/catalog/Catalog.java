@@ -7,6 +7,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -226,7 +227,10 @@ public final class Catalog {
 
   /** Returns the ACL of a new object of {@code ownerOid} in {@code schemaOid}. */
   public Acl createAcl(int ownerOid, int schemaOid, DefaultPrivileges.Target target) {
-    Acl acl = Acl.ownedBy(ownerOid);
+    Acl acl =
+        findDefaultPrivileges(ownerOid, DefaultPrivileges.ANY_SCHEMA, target) == null
+            ? DefaultPrivileges.createImplicitAcl(ownerOid, DefaultPrivileges.ANY_SCHEMA, target)
+            : Acl.ownedBy(ownerOid);
     for (int scope : new int[] {DefaultPrivileges.ANY_SCHEMA, schemaOid}) {
       DefaultPrivileges defaults = findDefaultPrivileges(ownerOid, scope, target);
       if (defaults != null) {
@@ -292,6 +296,14 @@ public final class Catalog {
         }
       }
     }
+  }
+
+  /** Returns the overloads of the routine {@code name} in the schema {@code schemaOid}. */
+  public Collection<RoutineDefinition> findRoutines(int schemaOid, String name) {
+    return maps.routinesByName
+        .getOrDefault(
+            new CatalogMaps.NameKey(RoutineDefinition.class, schemaOid, name), TreePMap.empty())
+        .values();
   }
 
   /** Returns the foreign keys that reference the table {@code tableOid}. */
@@ -408,7 +420,7 @@ public final class Catalog {
         switch (privilege) {
           case SELECT -> readsAll;
           case INSERT, UPDATE, DELETE -> writesAll;
-          case TRUNCATE, REFERENCES, TRIGGER, USAGE, CREATE -> false;
+          case TRUNCATE, REFERENCES, TRIGGER, EXECUTE, USAGE, CREATE -> false;
         };
     return predefined || grantees.stream().anyMatch(oid -> acl.isHeldBy(oid, privilege));
   }

@@ -58,7 +58,8 @@ final class CatalogCodec {
           SettingDefaults.class,
           TimeZoneData.class,
           CompositeType.class,
-          DomainType.class);
+          DomainType.class,
+          RoutineDefinition.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

@@ -44,6 +44,7 @@ final class CatalogMaps {
   PMap<Integer, PMap<Integer, Sequence>> sequencesByTable = HashTreePMap.empty();
 
   PMap<Integer, PMap<Integer, Table>> partitionsByParent = HashTreePMap.empty();
+  PMap<NameKey, PMap<Integer, RoutineDefinition>> routinesByName = HashTreePMap.empty();
   RecordDigests digests = RecordDigests.EMPTY;
 
   CatalogMaps copy() {
@@ -61,6 +62,7 @@ final class CatalogMaps {
     copy.referrersByTable = referrersByTable;
     copy.sequencesByTable = sequencesByTable;
     copy.partitionsByParent = partitionsByParent;
+    copy.routinesByName = routinesByName;
     return copy;
   }
 
@@ -122,6 +124,9 @@ final class CatalogMaps {
                   adds);
         }
       }
+      case RoutineDefinition routine ->
+          routinesByName =
+              updateGroup(routinesByName, getNameKey(routine), routine.oid(), routine, adds);
       case Sequence sequence when sequence.owner() != null ->
           sequencesByTable =
               updateGroup(
@@ -133,6 +138,8 @@ final class CatalogMaps {
   static NameKey getNameKey(CatalogObject object) {
     return switch (object) {
       case Relation relation -> new NameKey(Relation.class, relation.schemaOid(), relation.name());
+      case RoutineDefinition routine ->
+          new NameKey(RoutineDefinition.class, routine.schemaOid(), routine.name());
       case UserType type -> new NameKey(UserType.class, type.schemaOid(), type.name());
       default -> new NameKey(object.getClass(), GLOBAL_SCOPE, object.name());
     };

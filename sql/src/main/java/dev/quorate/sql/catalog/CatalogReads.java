@@ -125,7 +125,9 @@ public final class CatalogReads {
         transaction.markAltered(oid);
       } else if (oldObject instanceof EnumType oldType && newObject instanceof EnumType newType) {
         markEnumChange(transaction, before, oldType, newType);
-      } else if (oldObject instanceof DomainType || oldObject instanceof CompositeType) {
+      } else if (oldObject instanceof DomainType
+          || oldObject instanceof CompositeType
+          || oldObject instanceof RoutineDefinition) {
         transaction.markAltered(oid);
       } else if (newObject instanceof TimeZoneData data) {
         // A local transaction may have computed their entries or rows with the previous data.
@@ -218,6 +220,8 @@ public final class CatalogReads {
       schemaOid = relation.schemaOid();
     } else if (object instanceof UserType type) {
       schemaOid = type.schemaOid();
+    } else if (object instanceof RoutineDefinition routine) {
+      schemaOid = routine.schemaOid();
     } else {
       return null;
     }

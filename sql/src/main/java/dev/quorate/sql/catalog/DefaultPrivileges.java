@@ -1,5 +1,7 @@
 package dev.quorate.sql.catalog;
 
+import java.util.Set;
+
 /**
  * What the new objects of one kind that {@code acl}'s owner creates are granted.
  *
@@ -13,7 +15,22 @@ public record DefaultPrivileges(int oid, int schemaOid, Target target, Acl acl)
   public enum Target {
     TABLES,
     SEQUENCES,
-    SCHEMAS
+    SCHEMAS,
+    /** All routines. Without an entry for {@link #ANY_SCHEMA}, every role may execute them. */
+    FUNCTIONS
+  }
+
+  /** Returns the ACL that the absence of an entry stands for. */
+  public static Acl createImplicitAcl(int ownerOid, int schemaOid, Target target) {
+    Acl acl = Acl.ownedBy(ownerOid);
+    return target == Target.FUNCTIONS && schemaOid == ANY_SCHEMA
+        ? acl.grant(Acl.PUBLIC, Set.of(Privilege.EXECUTE))
+        : acl;
+  }
+
+  /** Returns whether this entry is equivalent to its absence. */
+  public boolean isImplicit() {
+    return acl.equals(createImplicitAcl(acl.ownerOid(), schemaOid, target));
   }
 
   static String createName(int ownerOid, int schemaOid, Target target) {

@@ -253,9 +253,41 @@ public final class NameResolver {
   }
 
   /**
+   * Returns the user-defined routines called {@code name}, in the order of the search path. In
+   * stored text, an unqualified name is that of a built-in function.
+   */
+  public List<RoutineDefinition> findRoutines(QualifiedName name) {
+    if (isForStoredText()) {
+      RoutineDefinition routine =
+          catalog.find(RoutineDefinition.class, RoutineDefinition.findStoredOid(name));
+      if (routine != null || name.schema() == null) {
+        return routine == null ? List.of() : List.of(routine);
+      }
+    }
+    List<RoutineDefinition> routines = new ArrayList<>(0);
+    if (!"pg_catalog".equals(name.schema())) {
+      getCandidateSchemas(name)
+          .forEach(schema -> routines.addAll(catalog.findRoutines(schema.oid(), name.name())));
+    }
+    return routines;
+  }
+
+  /** Records that a call of {@code name} resolved to {@code routine}, or to none. */
+  public void recordRoutineLookup(QualifiedName name, @Nullable RoutineDefinition routine) {
+    // An overload in any schema of the path could be a better match.
+    recordLookup(name, routine, 0);
+  }
+
+  /** Returns the index of the schema {@code schemaOid} in the search path, or -1. */
+  public int findPathIndex(int schemaOid) {
+    return getPathSchemas(true).stream().map(Schema::oid).toList().indexOf(schemaOid);
+  }
+
+  /**
    * Returns the object that defines the type {@code name}, which is not a built-in or array type.
    */
   public @Nullable SchemaObject findTypeDefinition(QualifiedName name) {
+
     for (Schema schema : getCandidateSchemas(name)) {
       SchemaObject definition = catalog.findTypeDefinition(schema.oid(), name.name());
       if (definition != null) {

@@ -1,6 +1,9 @@
 package dev.quorate.sql.catalog;
 
-/** The privileges on relations and schemas, in the order in which an {@code aclitem} lists them. */
+/**
+ * The privileges on relations, routines and schemas, in the order in which an {@code aclitem} lists
+ * them.
+ */
 public enum Privilege {
   INSERT('a'),
   SELECT('r'),
@@ -9,6 +12,7 @@ public enum Privilege {
   TRUNCATE('D'),
   REFERENCES('x'),
   TRIGGER('t'),
+  EXECUTE('X'),
   USAGE('U'),
   CREATE('C');
 

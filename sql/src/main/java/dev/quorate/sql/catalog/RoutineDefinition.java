@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.function.Volatility;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public record RoutineDefinition(
     Body body,
     Attributes attributes)
     implements CatalogObject {
+
+  public static final float DEFAULT_COST = 100;
+  public static final float DEFAULT_ROW_COUNT = 1000;
 
   /** pg_proc.prokind. */
   public enum Kind {
@@ -60,10 +64,11 @@ public record RoutineDefinition(
   /**
    * The code of a routine.
    *
-   * @param isStandard whether {@code source} is stored text from RETURN or BEGIN ATOMIC, whose
-   *     names were resolved at creation
+   * @param isStandard whether {@code source} is RETURN or BEGIN ATOMIC. It then qualifies the name
+   *     of every object that is not built in.
+   * @param usedOids the objects that a standard body names
    */
-  public record Body(String language, String source, boolean isStandard) {}
+  public record Body(String language, String source, boolean isStandard, List<Integer> usedOids) {}
 
   /**
    * What ALTER FUNCTION can change.
@@ -80,6 +85,110 @@ public record RoutineDefinition(
       float cost,
       float rowCount,
       Map<String, String> settings) {}
+
+  /**
+   * Stored text qualifies a call with this prefix and the routine's OID in place of a schema, so
+   * that neither a rename nor a new overload changes its meaning. No schema can have such a name.
+   */
+  private static final String STORED_QUALIFIER_PREFIX = "pg_routine_";
+
+  /** Returns the OID that {@code name} has in stored text, or 0 if it is an ordinary name. */
+  public static int findStoredOid(QualifiedName name) {
+    String schema = name.schema();
+    return schema != null && schema.matches(STORED_QUALIFIER_PREFIX + "[0-9]{1,10}")
+        ? (int) Long.parseLong(schema.substring(STORED_QUALIFIER_PREFIX.length()))
+        : 0;
+  }
+
+  /** Returns false if {@code storedText} calls no user-defined routine. */
+  public static boolean mayBeCalledBy(String storedText) {
+    return storedText.contains(STORED_QUALIFIER_PREFIX);
+  }
+
+  /** Returns the qualifier of this routine's calls in stored text. */
+  public String getStoredQualifier() {
+    return STORED_QUALIFIER_PREFIX + oid;
+  }
+
+  /** Returns the word for this routine in messages. */
+  public String getKindName() {
+    return isProcedure() ? "procedure" : "function";
+  }
+
+  /** Returns pg_proc.proargtypes, which identifies an overload. */
+  public List<Integer> listInputTypeOids() {
+    return listInputs().stream().map(Parameter::typeOid).toList();
+  }
+
+  public RoutineDefinition withName(int newSchemaOid, String newName) {
+    return new RoutineDefinition(
+        oid,
+        newSchemaOid,
+        newName,
+        acl,
+        kind,
+        parameters,
+        resultTypeOid,
+        returnsSet,
+        body,
+        attributes);
+  }
+
+  public RoutineDefinition withOid(int newOid) {
+    return new RoutineDefinition(
+        newOid,
+        schemaOid,
+        name,
+        acl,
+        kind,
+        parameters,
+        resultTypeOid,
+        returnsSet,
+        body,
+        attributes);
+  }
+
+  public RoutineDefinition withAcl(Acl newAcl) {
+    return new RoutineDefinition(
+        oid,
+        schemaOid,
+        name,
+        newAcl,
+        kind,
+        parameters,
+        resultTypeOid,
+        returnsSet,
+        body,
+        attributes);
+  }
+
+  public RoutineDefinition withAttributes(Attributes newAttributes) {
+    return new RoutineDefinition(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        kind,
+        parameters,
+        resultTypeOid,
+        returnsSet,
+        body,
+        newAttributes);
+  }
+
+  public RoutineDefinition withCode(List<Parameter> newParameters, Body newBody) {
+    return new RoutineDefinition(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        kind,
+        List.copyOf(newParameters),
+        resultTypeOid,
+        returnsSet,
+        newBody,
+        attributes);
+  }
 
   public boolean isProcedure() {
     return kind == Kind.PROCEDURE;

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns column definitions into columns, for CREATE TABLE and ADD COLUMN. */
 final class ColumnDefinitions {
-  private static final int MAX_COLUMN_COUNT = 1600;
+  static final int MAX_COLUMN_COUNT = 1600;
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
 
@@ -263,7 +263,7 @@ final class ColumnDefinitions {
         context
             .createExpressions(table)
             .compileDerivedValue(Parser.parseExpression(text), column, Clause.GENERATED);
-    if (!Scalars.isImmutable(value)) {
+    if (!Scalars.isDeclaredImmutable(value)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }

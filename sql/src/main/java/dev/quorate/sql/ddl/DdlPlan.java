@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogReads;
@@ -102,9 +103,12 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
+      case DdlStatement.Extended extended ->
+          RoutineDdl.execute(context, (RoutineStatement) extended);
       case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
       case DdlStatement.CreateDomain create -> DomainDdl.create(context, create);
       case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
+
       case DdlStatement.BuiltInExtensionCommand _ ->
           execution.requireSuperuser("create or comment on an extension");
       case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
@@ -127,6 +131,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     }
     RowTypeChanges.checkUsers(context);
     DefinitionCheck.checkChanges(context);
+    StandardBodies.checkChanges(context);
     TemporaryDependencies.checkRenames(context);
     if (context.editor.hasTemporaryChanges()) {
       TemporaryDependencies.updateClaims(context.createExecutionContext());
@@ -144,6 +149,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
   private boolean isLimitedBySize() {
     return !(statement instanceof DdlStatement.Truncate
         || statement instanceof DdlStatement.AlterRole
+        || (statement instanceof RoutineStatement.Grant onRoutines && onRoutines.grant().revoke())
         || (statement instanceof DdlStatement.Grant grant && grant.revoke()));
   }
 
@@ -173,7 +179,13 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
   }
 
   private String getCommand() {
+    return getCommand(statement);
+  }
+
+  /** Returns the command tag of {@code statement}. */
+  public static String getCommand(DdlStatement statement) {
     return switch (statement) {
+      case DdlStatement.Extended extended -> extended.getCommand();
       case DdlStatement.CreateTable _ -> "CREATE TABLE";
       case DdlStatement.CreateTableAs _ -> "CREATE TABLE AS";
       case DdlStatement.CreateIndex _ -> "CREATE INDEX";

@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -19,11 +20,14 @@ import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.RoutineInvoker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What depends on what in one catalog. It is derived on demand, so it is never out of date. */
 final class Dependencies {
@@ -60,6 +64,7 @@ final class Dependencies {
 
   private final Catalog catalog;
   private final ExecutionContext context;
+  private @Nullable Map<Integer, List<RoutineDefinition>> routinesByUsedOid;
 
   Dependencies(ExecutionContext context) {
     this.context = context;
@@ -148,6 +153,12 @@ final class Dependencies {
     }
     if (item.part() == Part.WHOLE) {
       dependents.addAll(findUsers(object));
+      if (routinesByUsedOid == null) {
+        routinesByUsedOid = RoutineDependencies.indexDependents(context);
+      }
+      routinesByUsedOid
+          .getOrDefault(item.oid(), List.of())
+          .forEach(routine -> dependents.add(Item.of(routine)));
     }
     if (object instanceof Table table) {
       table.indexes().stream()
@@ -202,6 +213,9 @@ final class Dependencies {
   /** Returns {@code item} as error messages name it. */
   String describe(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
+    if (object instanceof RoutineDefinition routine) {
+      return "function " + RoutineInvoker.formatSignature(routine, context);
+    }
     if (object instanceof CompositeType type && item.part() == Part.COLUMN) {
       return "column "
           + type.columns().get(item.partId()).name()
@@ -314,7 +328,9 @@ final class Dependencies {
   }
 
   private boolean isNaming(String text, Function<String, Object> parser, CatalogObject object) {
-    if (!StoredExpressions.mayName(text, object.name())) {
+    String name =
+        object instanceof RoutineDefinition routine ? routine.getStoredQualifier() : object.name();
+    if (!StoredExpressions.mayName(text, name)) {
       return false;
     }
     Set<Integer> oids =

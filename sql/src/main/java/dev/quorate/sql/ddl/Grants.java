@@ -6,12 +6,14 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.UserType;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** GRANT and REVOKE of privileges, which only an object's owner may do. */
 final class Grants {
@@ -34,8 +37,8 @@ final class Grants {
 
   static void apply(DdlContext context, DdlStatement.Grant statement) {
     List<Integer> granteeOids = resolveGrantees(context, statement);
-    if (statement.kind() == ObjectKind.ROUTINE) {
-      checkRoutineGrant(context, statement);
+    if (statement.kind().isRoutine()) {
+      applyToRoutines(context, statement, listRoutinesInSchemas(context, statement));
       return;
     }
     for (CatalogObject target : resolveTargets(context, statement)) {
@@ -81,9 +84,10 @@ final class Grants {
     if (schemaOids.contains(Catalog.TEMPORARY_SCHEMA_OID)) {
       throw SqlException.unsupported("a default privilege in the temporary schema");
     }
-    if (grant.kind() == ObjectKind.ROUTINE) {
-      checkRoutineGrant(context, grant);
-      return;
+    if (grant.kind().isRoutine()) {
+      context
+          .getCatalog()
+          .requireClusterVersion(ClusterVersion.V4, "a default privilege on functions");
     }
     if (grant.kind() == ObjectKind.TYPE) {
       // Every role may use every type.
@@ -93,39 +97,66 @@ final class Grants {
       return;
     }
     Set<Privilege> privileges = resolvePrivileges(grant.privileges(), grant.kind());
-    DefaultPrivileges.Target target = DefaultPrivileges.Target.valueOf(grant.kind() + "S");
+    DefaultPrivileges.Target target =
+        grant.kind().isRoutine()
+            ? DefaultPrivileges.Target.FUNCTIONS
+            : DefaultPrivileges.Target.valueOf(grant.kind() + "S");
     for (Role owner : owners) {
       for (int schemaOid : schemaOids) {
         DefaultPrivileges old =
             context.getCatalog().findDefaultPrivileges(owner.oid(), schemaOid, target);
-        Acl oldAcl = old == null ? Acl.ownedBy(owner.oid()) : old.acl();
+        Acl oldAcl =
+            old == null
+                ? DefaultPrivileges.createImplicitAcl(owner.oid(), schemaOid, target)
+                : old.acl();
         Acl acl = changeAcl(oldAcl, grant.revoke(), granteeOids, privileges);
         if (schemaOid != DefaultPrivileges.ANY_SCHEMA) {
           // The entry of a schema only adds to the global one.
           acl = acl.withRevokedFromOwner(Set.of());
         }
-        if (!acl.hasDefaultPrivileges()) {
-          int oid = old == null ? context.editor.allocateId() : old.oid();
-          context.editor.put(new DefaultPrivileges(oid, schemaOid, target, acl));
-        } else if (old != null) {
-          context.editor.remove(old.oid());
-        }
+        storeDefaults(context, old, new DefaultPrivileges(0, schemaOid, target, acl));
       }
     }
   }
 
-  /** Only built-in routines exist, which every role may execute, so there is nothing to store. */
-  private static void checkRoutineGrant(DdlContext context, DdlStatement.Grant grant) {
+  /** Stores {@code entry}, whose OID is ignored, in place of {@code old}. */
+  static void storeDefaults(
+      DdlContext context, @Nullable DefaultPrivileges old, DefaultPrivileges entry) {
+    if (!entry.isImplicit()) {
+      int oid = old == null ? context.editor.allocateId() : old.oid();
+      context.editor.put(
+          new DefaultPrivileges(oid, entry.schemaOid(), entry.target(), entry.acl()));
+    } else if (old != null) {
+      context.editor.remove(old.oid());
+    }
+  }
+
+  static void applyToRoutines(
+      DdlContext context, DdlStatement.Grant grant, List<RoutineDefinition> routines) {
+    List<Integer> granteeOids = resolveGrantees(context, grant);
+    Set<Privilege> privileges = resolvePrivileges(grant.privileges(), grant.kind());
+    for (RoutineDefinition routine : routines) {
+      ObjectAlteration.changeAcl(
+          context, routine, acl -> changeAcl(acl, grant.revoke(), granteeOids, privileges));
+    }
+  }
+
+  private static List<RoutineDefinition> listRoutinesInSchemas(
+      DdlContext context, DdlStatement.Grant grant) {
+    List<RoutineDefinition> routines = new ArrayList<>();
     for (QualifiedName name : grant.objects()) {
       Schema schema = (Schema) ObjectLookup.resolve(context, ObjectKind.SCHEMA, name);
       if (schema.isSystem()) {
         throw SqlException.unsupported("a privilege on built-in functions");
       }
+      for (RoutineDefinition routine : context.getCatalog().list(RoutineDefinition.class)) {
+        if (routine.schemaOid() == schema.oid() && RoutineLookup.hasKind(routine, grant.kind())) {
+          RoutineLookup.requireOwner(context, routine);
+          routines.add(routine);
+        }
+      }
     }
-    if (!grant.privileges().stream().allMatch("execute"::equals)) {
-      throw new SqlException(
-          SqlState.INVALID_GRANT_OPERATION, "the only privilege type for routines is EXECUTE");
-    }
+    return routines;
   }
 
   private static List<Integer> resolveGrantees(DdlContext context, DdlStatement.Grant statement) {
@@ -177,6 +208,7 @@ final class Grants {
     Set<Privilege> applicable =
         switch (kind) {
           case DATABASE -> EnumSet.of(Privilege.CREATE);
+          case FUNCTION, PROCEDURE, ROUTINE -> EnumSet.of(Privilege.EXECUTE);
           case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
           case SEQUENCE -> EnumSet.of(Privilege.USAGE, Privilege.SELECT, Privilege.UPDATE);
           default -> EnumSet.range(Privilege.INSERT, Privilege.TRIGGER);

@@ -233,7 +233,7 @@ final class IndexDdl {
   }
 
   static void requireImmutable(Scalar value, String partName) {
-    if (!Scalars.isImmutable(value)) {
+    if (!Scalars.isDeclaredImmutable(value)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
           "functions in index " + partName + " must be marked IMMUTABLE");

@@ -16,6 +16,7 @@ import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -157,6 +158,7 @@ final class ObjectAlteration {
           case ViewDefinition view -> view.withAcl(change.apply(view.acl()));
           case CompositeType type -> type.withAcl(change.apply(type.acl()));
           case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
+          case RoutineDefinition routine -> routine.withAcl(change.apply(routine.acl()));
           case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
           case DatabaseDefinition database ->
               new DatabaseDefinition(database.oid(), database.name(), change.apply(database.acl()));
@@ -194,6 +196,9 @@ final class ObjectAlteration {
         context.editor.put(translated);
       }
     }
+    if (!isTemporary) {
+      RoutineDependencies.translateDefaults(context, names, changedNames);
+    }
     for (DomainType domain : catalog.list(DomainType.class)) {
       if (!isTemporary && StoredExpressions.mayNameAny(domain.toTable(), changedNames)) {
         context.editor.put(
@@ -201,6 +206,7 @@ final class ObjectAlteration {
       }
     }
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
+
       if (isTemporary || !StoredExpressions.mayNameAny(view, changedNames)) {
         continue;
       }

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.error.SqlException;
@@ -57,6 +58,7 @@ final class ObjectLookup {
     return switch (object) {
       case Relation relation when !relation.isTemporary() ->
           context.getCatalog().get(Schema.class, relation.schemaOid());
+      case RoutineDefinition routine -> context.getCatalog().get(Schema.class, routine.schemaOid());
       case UserType type -> context.getCatalog().get(Schema.class, type.schemaOid());
       case null, default -> null;
     };

@@ -60,10 +60,10 @@ final class OwnedObjects {
   private static void replaceAcl(DdlContext context, CatalogObject object, Acl acl) {
     if (!(object instanceof DefaultPrivileges defaults)) {
       ObjectAlteration.changeAcl(context, object, _ -> acl);
-    } else if (acl.hasDefaultPrivileges()) {
-      context.editor.remove(defaults.oid());
     } else {
-      context.editor.put(
+      Grants.storeDefaults(
+          context,
+          defaults,
           new DefaultPrivileges(defaults.oid(), defaults.schemaOid(), defaults.target(), acl));
     }
   }

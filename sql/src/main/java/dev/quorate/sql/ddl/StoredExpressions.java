@@ -59,7 +59,10 @@ final class StoredExpressions {
     // No column that is added later can hide a whole row that is written with a star.
     return RowReferences.renameTable(
         table,
-        resolve(expression, expressions.findContextualLiterals(expression), execution),
+        resolve(
+            expressions.qualifyRoutineCalls(expression),
+            expressions.findContextualLiterals(expression),
+            execution),
         table.name());
   }
 

@@ -71,7 +71,10 @@ final class ViewDdl {
                         .toList())));
     String text =
         SqlPrinter.print(
-            StoredExpressions.resolve(query, binder.findContextualLiterals(query), execution));
+            StoredExpressions.resolve(
+                binder.qualifyRoutineCalls(query),
+                binder.findContextualLiterals(query),
+                execution));
 
     Schema schema = resolver.resolveCreationSchema(statement.name());
     String name = statement.name().name();

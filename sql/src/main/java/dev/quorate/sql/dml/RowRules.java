@@ -110,7 +110,8 @@ final class RowRules {
 
   /** Returns whether {@link #completeAndTest} may run again for one row. */
   boolean isRepeatable() {
-    return Arrays.stream(checks).noneMatch(check -> Scalars.isVolatile(check.condition()));
+    return Arrays.stream(checks).allMatch(check -> Scalars.isRepeatable(check.condition()))
+        && Arrays.stream(generatedColumns).allMatch(column -> Scalars.isRepeatable(column.value()));
   }
 
   /** Sets the generated columns of {@code row}, and returns whether it meets the constraints. */

@@ -69,6 +69,11 @@ public final class TableExpressions {
     return binder.findContextualLiterals(expression);
   }
 
+  /** See {@link Binder#qualifyRoutineCalls}. */
+  public Expr qualifyRoutineCalls(Expr expression) {
+    return binder.qualifyRoutineCalls(expression);
+  }
+
   /** See {@link Binder#findLiterals}. */
   public List<TypedLiteral> findLiterals(Expr expression, int typeOid) {
     return binder.findLiterals(expression, typeOid);

@@ -104,7 +104,7 @@ final class UpdateDependencies {
 
   private static boolean isRepeatable(Scalar value) {
     // A cache hides the volatility of its operand, such as a subquery, and belongs to one frame.
-    return !Scalars.isVolatile(value)
+    return Scalars.isRepeatable(value)
         && !Scalars.anyMatch(
             value,
             node ->

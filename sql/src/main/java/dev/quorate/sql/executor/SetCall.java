@@ -18,6 +18,10 @@ public record SetCall(@Nullable Routine routine, List<Scalar> arguments) {
     return routine == null ? arguments.getFirst().type() : routine.resultType();
   }
 
+  public boolean isUserDefined() {
+    return routine != null && routine.isUserDefined();
+  }
+
   public SetCall mapArguments(UnaryOperator<Scalar> mapper) {
     return new SetCall(routine, Scalars.mapAll(arguments, mapper));
   }

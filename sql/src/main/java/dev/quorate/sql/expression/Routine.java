@@ -54,6 +54,10 @@ public record Routine(
         cast.function());
   }
 
+  public boolean isUserDefined() {
+    return implementation instanceof Implementation.UserDefined;
+  }
+
   public boolean isCast() {
     return name.equals(CAST_NAME) || name.equals(ASSIGNMENT_CAST_NAME);
   }

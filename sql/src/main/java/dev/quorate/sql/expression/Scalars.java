@@ -1,5 +1,6 @@
 package dev.quorate.sql.expression;
 
+import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
@@ -73,6 +74,28 @@ public final class Scalars {
 
   public static boolean isImmutable(Scalar scalar) {
     return !anyMatch(scalar, node -> node.getOwnVolatility() != Volatility.IMMUTABLE);
+  }
+
+  /** Is {@link #isImmutable}, but believes the declarations of user-defined functions. */
+  public static boolean isDeclaredImmutable(Scalar scalar) {
+    return !anyMatch(
+        scalar,
+        node ->
+            (node instanceof Call call
+                    && call.getRoutine().implementation()
+                        instanceof Implementation.UserDefined code)
+                ? !code.isDeclaredImmutable()
+                : node.getOwnVolatility() != Volatility.IMMUTABLE);
+  }
+
+  /** See {@link Implementation.UserDefined}. */
+  public static boolean callsUserRoutine(Scalar scalar) {
+    return anyMatch(scalar, node -> node instanceof Call call && call.getRoutine().isUserDefined());
+  }
+
+  /** Returns whether evaluating {@code scalar} once more has no effect and runs no statement. */
+  public static boolean isRepeatable(Scalar scalar) {
+    return !isVolatile(scalar) && !callsUserRoutine(scalar);
   }
 
   /** Returns {@code scalar} with {@code mapper} applied to each direct child. */

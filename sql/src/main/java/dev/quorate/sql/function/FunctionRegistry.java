@@ -137,6 +137,15 @@ public final class FunctionRegistry {
         .resolve(findOverloads(name));
   }
 
+  /** Returns the one of {@code overloads} that {@link #resolveFunction} would choose. */
+  public static FunctionDefinition selectOverload(
+      String name,
+      List<DataType> argumentTypes,
+      List<String> argumentNames,
+      List<FunctionDefinition> overloads) {
+    return new OverloadResolver(name, argumentTypes, argumentNames, false).select(overloads);
+  }
+
   /** Chooses an infix operator. LIKE is {@code ~~} and ILIKE is {@code ~~*}, as in PostgreSQL. */
   public ResolvedFunction resolveOperator(String symbol, DataType left, DataType right) {
     return new OverloadResolver(symbol, List.of(left, right), List.of(), true)

@@ -41,6 +41,12 @@ public sealed interface Implementation {
     Accumulator createAccumulator(FunctionContext context);
   }
 
+  /** Marks code that runs statements, so only the statement's own thread may call it. */
+  interface UserDefined {
+    /** Returns whether the routine is declared IMMUTABLE. The planner treats it as STABLE. */
+    boolean isDeclaredImmutable();
+  }
+
   /** A window function. The executor defines the subtypes and registers them. */
   non-sealed interface Window extends Implementation {}
 }

@@ -40,6 +40,14 @@ final class OverloadResolver {
   }
 
   ResolvedFunction resolve(List<FunctionDefinition> overloads) {
+    return bind(selectCandidate(overloads));
+  }
+
+  FunctionDefinition select(List<FunctionDefinition> overloads) {
+    return selectCandidate(overloads).definition();
+  }
+
+  private Candidate selectCandidate(List<FunctionDefinition> overloads) {
     List<DataType> exactTypes = isOperator ? assumeSingleKnownType() : argumentTypes;
     for (FunctionDefinition overload : overloads) {
       if (argumentNames.isEmpty() && isExactMatch(overload.signature(), exactTypes)) {
@@ -50,7 +58,7 @@ final class OverloadResolver {
               SqlState.DATATYPE_MISMATCH,
               "cannot determine the actual type of a polymorphic argument of " + name);
         }
-        return bind(candidate);
+        return candidate;
       }
     }
     List<Candidate> candidates = new ArrayList<>();
@@ -89,7 +97,7 @@ final class OverloadResolver {
       throw createError(
           SqlState.AMBIGUOUS_FUNCTION, "is not unique", "Could not choose a best candidate %s.");
     }
-    return bind(candidates.getFirst());
+    return candidates.getFirst();
   }
 
   private static boolean isExactMatch(Signature signature, List<DataType> types) {

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param elementType the type of anyelement, anynonarray and anyenum, or unknown
  * @param compatibleType the type of anycompatible
  */
-record PolymorphicTypes(DataType elementType, DataType compatibleType) {
+public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
   /** Returns the bindings, or null if {@code parameters} do not accept {@code arguments}. */
-  static @Nullable PolymorphicTypes match(List<DataType> parameters, List<DataType> arguments) {
+  public static @Nullable PolymorphicTypes match(
+      List<DataType> parameters, List<DataType> arguments) {
     DataType elementType = Types.UNKNOWN;
     List<DataType> compatibleTypes = new ArrayList<>();
     for (int index = 0; index < parameters.size(); index++) {
@@ -56,7 +57,7 @@ record PolymorphicTypes(DataType elementType, DataType compatibleType) {
   }
 
   /** Returns the type to which {@code argument} is cast for the declared {@code parameter}. */
-  DataType resolveParameter(DataType parameter, DataType argument) {
+  public DataType resolveParameter(DataType parameter, DataType argument) {
     if (parameter.is(Types.ANY)) {
       return argument.is(Types.UNKNOWN) ? Types.TEXT : argument;
     }
@@ -64,7 +65,7 @@ record PolymorphicTypes(DataType elementType, DataType compatibleType) {
   }
 
   /** Returns {@code declared} with every polymorphic type replaced. */
-  DataType resolveResult(DataType declared) {
+  public DataType resolveResult(DataType declared) {
     if (declared.is(Types.ANYCOMPATIBLE)) {
       return compatibleType;
     }
@@ -86,6 +87,15 @@ record PolymorphicTypes(DataType elementType, DataType compatibleType) {
               .toList());
     }
     return declared;
+  }
+
+  /** Returns whether a call determines the type that {@code declared} stands for. */
+  public static boolean isPolymorphic(DataType declared) {
+    return isElementFamily(declared) || declared.is(Types.ANYARRAY) || isCompatibleFamily(declared);
+  }
+
+  public static boolean isCompatibleFamily(DataType type) {
+    return type.is(Types.ANYCOMPATIBLE) || type.is(Types.ANYCOMPATIBLEARRAY);
   }
 
   private static boolean isElementFamily(DataType type) {

@@ -44,6 +44,9 @@ final class AlterParser {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
     ObjectKind kind = ObjectParser.parseKind(tokens, "ALTER");
+    if (kind.isRoutine()) {
+      return RoutineParser.parseAlter(tokens, kind);
+    }
     if (kind == ObjectKind.ROLE && tokens.accept("all")) {
       return SettingParser.parseRoleSettings(tokens, null);
     }

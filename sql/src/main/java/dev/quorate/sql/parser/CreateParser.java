@@ -56,7 +56,7 @@ final class CreateParser {
     }
     boolean isUser = tokens.isAt("user");
     DdlStatement.ObjectKind kind = ObjectParser.parseKind(tokens, "CREATE");
-    tokens.require(!orReplace || kind == DdlStatement.ObjectKind.VIEW);
+    tokens.require(!orReplace || kind == DdlStatement.ObjectKind.VIEW || kind.isRoutine());
     if (persistence != Persistence.PERMANENT
         && kind != DdlStatement.ObjectKind.TABLE
         && kind != DdlStatement.ObjectKind.SEQUENCE) {
@@ -79,6 +79,8 @@ final class CreateParser {
       case DOMAIN -> TypeDdlParser.parseCreateDomain(tokens);
       case ROLE -> RoleParser.parseCreateRole(tokens, isUser);
       case DATABASE -> parseDatabase(tokens);
+      case FUNCTION, PROCEDURE -> RoutineParser.parseCreate(tokens, kind, orReplace);
+      case AGGREGATE -> throw tokens.createUnsupportedError("CREATE AGGREGATE");
       case COLUMN, CONSTRAINT, ROUTINE -> throw tokens.createSyntaxError();
     };
   }

@@ -103,7 +103,7 @@ public final class Identifiers {
     return Texts.truncateName(folded == null ? word : new String(folded));
   }
 
-  static QualifiedName toQualifiedName(List<String> parts, Position position) {
+  public static QualifiedName toQualifiedName(List<String> parts, Position position) {
     return switch (parts.size()) {
       case 1 -> new QualifiedName(null, parts.getFirst(), position);
       case 2 -> new QualifiedName(parts.getFirst(), parts.getLast(), position);

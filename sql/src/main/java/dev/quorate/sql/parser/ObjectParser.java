@@ -20,7 +20,6 @@ final class ObjectParser {
   private static final Map<String, String> UNSUPPORTED_KINDS =
       Stream.of(
               "ACCESS METHOD",
-              "AGGREGATE",
               "CAST",
               "COLLATION",
               "CONSTRAINT TRIGGER",
@@ -29,7 +28,6 @@ final class ObjectParser {
               "EVENT TRIGGER",
               "EXTENSION",
               "FOREIGN DATA",
-              "FUNCTION",
               "LANGUAGE",
               "LARGE OBJECT",
               "MATERIALIZED VIEW",
@@ -37,10 +35,8 @@ final class ObjectParser {
               "PARAMETER",
               "POLICY",
               "PROCEDURAL LANGUAGE",
-              "PROCEDURE",
               "PUBLICATION",
               "RECURSIVE VIEW",
-              "ROUTINE",
               "RULE",
               "SERVER",
               "STATISTICS",
@@ -55,7 +51,7 @@ final class ObjectParser {
               Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
 
   private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS =
-      Set.of("extension", "function", "policy", "procedure", "trigger");
+      Set.of("extension", "policy", "trigger");
 
   private static final Set<String> BUILT_IN_EXTENSIONS = Set.of("pg_stat_statements", "uuid-ossp");
 
@@ -138,6 +134,9 @@ final class ObjectParser {
       return parseDropOfUnsupportedKind(tokens, tokens.next().text().toUpperCase(Locale.ROOT));
     }
     ObjectKind kind = parseKind(tokens, "DROP");
+    if (kind.isRoutine()) {
+      return RoutineParser.parseDrop(tokens, kind);
+    }
     boolean concurrently = kind == ObjectKind.INDEX && tokens.accept("concurrently");
     boolean ifExists = tokens.accept("if", "exists");
     List<QualifiedName> names = tokens.parseList(() -> parseObjectName(tokens, kind));
@@ -150,7 +149,6 @@ final class ObjectParser {
     }
     List<QualifiedName> names =
         switch (kind) {
-          case "FUNCTION", "PROCEDURE" -> tokens.parseList(() -> parseRoutineName(tokens));
           case "POLICY", "TRIGGER" -> {
             String name = tokens.parseName();
             tokens.expect("on");
@@ -161,17 +159,6 @@ final class ObjectParser {
         };
     parseCascade(tokens);
     return new DdlStatement.DropUnsupportedKind(kind, names);
-  }
-
-  /** Skips the parameter list, if there is one. */
-  private static QualifiedName parseRoutineName(TokenStream tokens) {
-    QualifiedName name = tokens.parseQualifiedName();
-    for (int depth = tokens.accept("(") ? 1 : 0; depth > 0; ) {
-      tokens.require(!tokens.isAtStatementEnd());
-      Token token = tokens.next();
-      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
-    }
-    return name;
   }
 
   static DdlStatement parseTruncate(TokenStream tokens) {
@@ -217,6 +204,9 @@ final class ObjectParser {
       name = tokens.parseQualifiedName();
     } else {
       kind = parseKind(tokens, "COMMENT ON");
+      if (kind.isRoutine()) {
+        return RoutineParser.parseComment(tokens, kind);
+      }
       name = parseObjectName(tokens, kind);
     }
     tokens.expect("is");

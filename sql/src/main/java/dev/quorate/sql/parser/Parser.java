@@ -3,6 +3,7 @@ package dev.quorate.sql.parser;
 import dev.quorate.sql.ast.BlockStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
@@ -57,6 +58,19 @@ public final class Parser {
   /** Parses the body of a {@code DO} statement. */
   public static BlockStatement.Block parseBlock(String body) {
     return parseFragment(body, BlockParser::parseOutermostBlock);
+  }
+
+  /**
+   * Parses the text of RETURN or BEGIN ATOMIC. A RETURN is given as a SELECT, whose tree has
+   * positions in its own text.
+   */
+  public static List<ParsedStatement> parseStandardBody(String body) {
+    return parseFragment(body, RoutineParser::parseStandardBody);
+  }
+
+  /** Parses a parenthesized list of parameters, as in the input of {@code regprocedure}. */
+  public static List<RoutineStatement.Parameter> parseParameters(String text) {
+    return parseFragment(text, tokens -> RoutineParser.parseParameters(tokens, false));
   }
 
   /** Parses exactly one type name, such as the input of {@code regtype}. */

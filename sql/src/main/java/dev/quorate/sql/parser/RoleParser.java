@@ -7,11 +7,13 @@ import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -79,18 +81,25 @@ final class RoleParser {
     if (allInSchema) {
       tokens.expect("in", "schema");
     }
+    boolean namesRoutines = !allInSchema && kind.isRoutine();
+    List<RoutineStatement.Signature> routines =
+        namesRoutines ? tokens.parseList(() -> RoutineParser.parseSignature(tokens)) : List.of();
     List<QualifiedName> objects =
-        tokens.parseList(
-            () -> ObjectParser.parseObjectName(tokens, allInSchema ? ObjectKind.SCHEMA : kind));
+        namesRoutines
+            ? List.of()
+            : tokens.parseList(
+                () -> ObjectParser.parseObjectName(tokens, allInSchema ? ObjectKind.SCHEMA : kind));
     List<String> grantees = parseGrantees(tokens, revoke);
-    return new DdlStatement.Grant(
-        revoke,
-        privileges,
-        kind,
-        allInSchema,
-        objects,
-        grantees,
-        parseGrantEnd(tokens, revoke, "grant") || option);
+    DdlStatement.Grant grant =
+        new DdlStatement.Grant(
+            revoke,
+            privileges,
+            kind,
+            allInSchema,
+            objects,
+            grantees,
+            parseGrantEnd(tokens, revoke, "grant") || option);
+    return namesRoutines ? new RoutineStatement.Grant(grant, routines) : grant;
   }
 
   /** Parses what follows {@code ALTER DEFAULT PRIVILEGES}. */
@@ -191,8 +200,10 @@ final class RoleParser {
   }
 
   private static ObjectKind parsePluralKind(TokenStream tokens) {
-    if (tokens.accept("functions") || tokens.accept("procedures") || tokens.accept("routines")) {
-      return ObjectKind.ROUTINE;
+    for (ObjectKind kind : List.of(ObjectKind.FUNCTION, ObjectKind.PROCEDURE, ObjectKind.ROUTINE)) {
+      if (tokens.accept(kind.name().toLowerCase(Locale.ROOT) + "s")) {
+        return kind;
+      }
     }
     return tokens.expectEither("tables", "sequences") ? ObjectKind.TABLE : ObjectKind.SEQUENCE;
   }

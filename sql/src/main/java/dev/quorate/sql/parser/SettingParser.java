@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.SessionStatement.SetVariable;
 import dev.quorate.sql.ast.Statement;
@@ -61,6 +62,27 @@ final class SettingParser {
     return new DdlStatement.AlterSettings(kind, role, database, set.name(), set.values());
   }
 
+  /** Parses a SET or RESET clause of a function or a procedure. */
+  static RoutineStatement.SettingClause parseRoutineSetting(TokenStream tokens) {
+    if (tokens.isAt("set") && (tokens.peek(2).is("from") || tokens.peek(2).is("."))) {
+      tokens.next();
+      String name = parseSettingName(tokens);
+      boolean isFromCurrent = tokens.accept("from", "current");
+      return new RoutineStatement.SettingClause(
+          name, isFromCurrent ? List.of() : parseValues(tokens), isFromCurrent);
+    }
+    DdlStatement.AlterSettings clause =
+        (DdlStatement.AlterSettings) parseStoredSetting(tokens, ObjectKind.ROUTINE, null, null);
+    return new RoutineStatement.SettingClause(clause.name(), clause.values(), false);
+  }
+
+  private static List<String> parseValues(TokenStream tokens) {
+    tokens.expectEither("=", "to");
+    return tokens.accept("default")
+        ? List.of()
+        : tokens.parseList(() -> OptionParser.parseValue(tokens));
+  }
+
   private static Statement parseAssignment(TokenStream tokens, boolean local) {
     if (!isAtAssignment(tokens)) {
       Statement special = parseSpecialSet(tokens, local);
@@ -70,13 +92,7 @@ final class SettingParser {
     }
     String name = parseSettingName(tokens);
     tokens.refuse("from", "SET FROM CURRENT");
-    tokens.expectEither("=", "to");
-    return new SetVariable(
-        name,
-        tokens.accept("default")
-            ? List.of()
-            : tokens.parseList(() -> OptionParser.parseValue(tokens)),
-        local);
+    return new SetVariable(name, parseValues(tokens), local);
   }
 
   static Statement parseResetOrShow(TokenStream tokens) {

@@ -40,7 +40,8 @@ final class StatementParser {
       case "comment" -> ObjectParser.parseComment(tokens);
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
       case "do" -> BlockParser.parseDo(tokens);
-      case "call", "checkpoint", "cluster", "listen", "load", "notify" ->
+      case "call" -> RoutineParser.parseCall(tokens);
+      case "checkpoint", "cluster", "listen", "load", "notify" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
       case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
       case "reassign" -> RoleParser.parseReassignOwned(tokens);

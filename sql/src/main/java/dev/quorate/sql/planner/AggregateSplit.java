@@ -65,7 +65,7 @@ final class AggregateSplit {
                           || call.routine().resultType().is(Types.NUMERIC)));
       if (!isSupported
           || !call.order().isEmpty()
-          || call.getInputs().stream().anyMatch(Scalars::isVolatile)) {
+          || !call.getInputs().stream().allMatch(Scalars::isRepeatable)) {
         return false;
       }
     }

@@ -10,6 +10,7 @@ import dev.quorate.sql.executor.MergeAppend;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Project;
 import dev.quorate.sql.executor.RowLayout;
+import dev.quorate.sql.executor.SetCall;
 import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalars;
@@ -121,8 +122,13 @@ final class ParallelPlanner {
   }
 
   private static boolean hasOnlyPrivateInputs(LogicalNode node) {
+    if (node.getExpressions().stream().anyMatch(Scalars::callsUserRoutine)) {
+      return false;
+    }
     return switch (node) {
       case LogicalNode.Planned _ -> false;
+      case LogicalNode.ProjectSet set when set.calls().stream().anyMatch(SetCall::isUserDefined) ->
+          false;
       case LogicalNode.CommonTableScan(CommonTable table, _) ->
           table.isInlined() && isThreadSafe(table.getBody());
       default ->

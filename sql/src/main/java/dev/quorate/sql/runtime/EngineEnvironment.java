@@ -24,4 +24,5 @@ public record EngineEnvironment(
     Supplier<Transaction> transactionFactory,
     Function<ExecutionContext, Catalog> newestCatalogReader,
     UnindexedRowScans unindexedRowScans,
-    NestedStatements statements) {}
+    NestedStatements statements,
+    RoutineCache routines) {}

@@ -66,6 +66,13 @@ public final class ExecutionContext implements QueryContext {
   private ClusterVersion bindingVersion = ClusterVersion.NEWEST;
   private @Nullable List<Notice> notices;
   private @Nullable ResultSink clientSink;
+
+  /** The number of routines that are running in this context and its callers. */
+  private int routineDepth;
+
+  private boolean isRoutine;
+  private boolean isNonVolatileRoutine;
+  private @Nullable TriggerData trigger;
   private @Nullable VariableResolver variables;
 
   /** Null until a scan has retained the parameters. */
@@ -102,6 +109,8 @@ public final class ExecutionContext implements QueryContext {
         new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
     derived.parent = this;
     derived.caller = this;
+    derived.routineDepth = routineDepth;
+    derived.trigger = trigger;
     derived.bindingVersion = bindingVersion;
     derived.variables = variables;
     return derived;
@@ -115,6 +124,8 @@ public final class ExecutionContext implements QueryContext {
     ExecutionContext nested =
         new ExecutionContext(environment, nestedCatalog, session, transaction, nestedParameters);
     nested.caller = this;
+    nested.routineDepth = routineDepth;
+    nested.trigger = trigger;
     return nested;
   }
 
@@ -130,6 +141,42 @@ public final class ExecutionContext implements QueryContext {
 
   public void setVariables(@Nullable VariableResolver newVariables) {
     variables = newVariables;
+  }
+
+  /** Returns the context of a routine that this one calls, for {@code event} if a trigger does. */
+  ExecutionContext createForRoutine(boolean isNonVolatile, @Nullable TriggerData event) {
+    if (routineDepth >= RoutineInvoker.MAX_DEPTH) {
+      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+          .with(
+              SqlException.Field.DETAIL,
+              "Functions, procedures and triggers can nest at most "
+                  + RoutineInvoker.MAX_DEPTH
+                  + " deep.");
+    }
+    ExecutionContext routine = createNested(catalog, parameters);
+    routine.routineDepth++;
+    routine.isRoutine = true;
+    // Otherwise each statement would search all its callers.
+    Role assumedRole = findAssumedRole();
+    if (assumedRole != null) {
+      routine.getSecurity().assumedRole = assumedRole;
+    }
+    routine.isNonVolatileRoutine = isNonVolatile;
+    routine.trigger = event;
+    return routine;
+  }
+
+  /**
+   * Returns whether this is the {@link RoutineCall#context} of a STABLE or IMMUTABLE routine, whose
+   * statements only read, and see what the calling statement sees.
+   */
+  public boolean isNonVolatileRoutine() {
+    return isNonVolatileRoutine;
+  }
+
+  /** Returns the event of the innermost routine, if a trigger has called it. */
+  public @Nullable TriggerData getTrigger() {
+    return trigger;
   }
 
   /** Returns a context whose binder lacks what the releases of {@code version} lack. */
@@ -333,7 +380,7 @@ public final class ExecutionContext implements QueryContext {
   /** Returns the role of the innermost {@link SecurityContext#runAsRole}, if any. */
   @Nullable Role findAssumedRole() {
     Role role = security == null ? null : security.assumedRole;
-    return role != null || caller == null ? role : caller.findAssumedRole();
+    return role != null || caller == null || isRoutine ? role : caller.findAssumedRole();
   }
 
   /** Returns {@code current_user}. */

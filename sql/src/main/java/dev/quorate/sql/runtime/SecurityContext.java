@@ -94,7 +94,9 @@ public final class SecurityContext {
         && (name.equalsIgnoreCase("role") || name.equalsIgnoreCase("session_authorization"))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "cannot set parameter \"" + name + "\" as the owner of a table");
+          "cannot set parameter \""
+              + name
+              + "\" within a security-definer function or as the owner of a table");
     }
   }
 

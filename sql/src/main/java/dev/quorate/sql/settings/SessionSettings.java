@@ -52,6 +52,11 @@ public record SessionSettings(
         newCurrent);
   }
 
+  /** Gives {@code name} the value that it has in {@code source}, until the transaction ends. */
+  public SessionSettings restoreLocalValue(String name, Settings source) {
+    return withSettings(initial, session, current.withValueOf(name, source));
+  }
+
   /** Returns {@code earlier}, with the custom settings that were created since left empty. */
   public SessionSettings rollBackTo(SessionSettings earlier) {
     if (initial == earlier.initial) {

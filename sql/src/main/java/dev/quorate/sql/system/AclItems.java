@@ -2,6 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
@@ -21,6 +22,7 @@ final class AclItems {
   static final String TABLE_PRIVILEGES = "arwdDxt";
   static final String SEQUENCE_PRIVILEGES = "rwU";
   static final String SCHEMA_PRIVILEGES = "UC";
+  static final String ROUTINE_PRIVILEGES = "X";
 
   private static final String ROLE_PATTERN = "(\"(?:[^\"]|\"\")*+\"|\\w*)";
   private static final Pattern ITEM = Pattern.compile(ROLE_PATTERN + "=(\\w*)/" + ROLE_PATTERN);
@@ -39,9 +41,18 @@ final class AclItems {
    * Returns the items of {@code acl}, or null, which stands for the default, if it has no change.
    */
   static @Nullable ArrayValue formatAcl(Catalog catalog, Acl acl, String ownerPrivileges) {
-    if (acl.hasDefaultPrivileges()) {
-      return null;
-    }
+    return acl.hasDefaultPrivileges() ? null : formatItems(catalog, acl, ownerPrivileges);
+  }
+
+  /** Is {@link #formatAcl} for a routine, which by default every role may execute. */
+  static @Nullable ArrayValue formatRoutineAcl(Catalog catalog, Acl acl) {
+    Acl implicit =
+        DefaultPrivileges.createImplicitAcl(
+            acl.ownerOid(), DefaultPrivileges.ANY_SCHEMA, DefaultPrivileges.Target.FUNCTIONS);
+    return acl.equals(implicit) ? null : formatItems(catalog, acl, ROUTINE_PRIVILEGES);
+  }
+
+  static ArrayValue formatItems(Catalog catalog, Acl acl, String ownerPrivileges) {
     String owner = catalog.get(Role.class, acl.ownerOid()).name();
     List<String> items = new ArrayList<>();
     String ownerCodes =
@@ -58,7 +69,10 @@ final class AclItems {
         .forEach((granteeOid, privileges) -> {
           if (granteeOid != acl.ownerOid()) {
             String grantee = getGranteeName(catalog, granteeOid);
-            items.add(new Item(grantee, formatCodes(privileges.stream()), owner).toString());
+            // The default ACL of a routine starts with PUBLIC.
+            items.add(
+                grantee.isEmpty() && ownerPrivileges.equals(ROUTINE_PRIVILEGES) ? 0 : items.size(),
+                new Item(grantee, formatCodes(privileges.stream()), owner).toString());
           }
         });
     return ArrayValue.of(items);

@@ -65,6 +65,7 @@ final class DatabaseRows {
             case TABLES -> AclItems.TABLE_PRIVILEGES;
             case SEQUENCES -> AclItems.SEQUENCE_PRIVILEGES;
             case SCHEMAS -> AclItems.SCHEMA_PRIVILEGES;
+            case FUNCTIONS -> AclItems.ROUTINE_PRIVILEGES;
           };
       // The entry of a schema only adds to the global one, so it omits the owner.
       boolean isGlobal = defaults.schemaOid() == DefaultPrivileges.ANY_SCHEMA;
@@ -78,10 +79,11 @@ final class DatabaseRows {
                 case TABLES -> "r";
                 case SEQUENCES -> "S";
                 case SCHEMAS -> "n";
+                case FUNCTIONS -> "f";
               })
           .set(
               "defaclacl",
-              AclItems.formatAcl(catalog, defaults.acl(), isGlobal ? ownerPrivileges : ""));
+              AclItems.formatItems(catalog, defaults.acl(), isGlobal ? ownerPrivileges : ""));
     }
   }
 
@@ -150,10 +152,6 @@ final class DatabaseRows {
         .set("collprovider", "c")
         .set("collcollate", "POSIX")
         .set("collctype", "POSIX");
-  }
-
-  static void writeLanguages(CatalogRowBuilder rows) {
-    rows.addRow().set("oid", SystemOids.INTERNAL_LANGUAGE).set("lanname", "internal");
   }
 
   static void writeTablespaces(CatalogRowBuilder rows) {

@@ -9,7 +9,6 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
-import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.system.CatalogFunctions.Call;
 import dev.quorate.sql.type.ArrayValue;
@@ -19,7 +18,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +32,6 @@ final class DefinitionFunctions {
           "pg_get_triggerdef(oid, bool = false) text",
           "pg_get_statisticsobjdef(oid) text",
           "pg_get_statisticsobjdef_columns(oid) text",
-          "pg_get_functiondef(oid) text",
-          "pg_get_function_sqlbody(oid) text",
           "pg_get_replica_identity_index(regclass) regclass");
 
   private record TableAndConstraint(Table table, Constraint constraint) {}
@@ -73,21 +69,6 @@ final class DefinitionFunctions {
             call.findObject(CatalogObject.class) instanceof Role role
                 ? role.name()
                 : "unknown (OID=" + call.arguments()[0] + ")");
-    functions.define(
-        "pg_get_function_result(oid) text",
-        call ->
-            findSignature(call).map(signature -> signature.resultType().toString()).orElse(null));
-    for (String name : List.of("pg_get_function_arguments", "pg_get_function_identity_arguments")) {
-      functions.define(
-          name + "(oid) text",
-          call ->
-              findSignature(call)
-                  .map(signature ->
-                      signature.getParameterTypes().stream()
-                          .map(DataType::toString)
-                          .collect(Collectors.joining(", ")))
-                  .orElse(null));
-    }
     functions.define(
         "oidvectortypes(oidvector) text",
         call ->
@@ -183,9 +164,5 @@ final class DefinitionFunctions {
     return call.context()
         .createResolver()
         .resolveRelation(Identifiers.parseQualifiedName(call.getText(0)));
-  }
-
-  private static Optional<Signature> findSignature(Call call) {
-    return Optional.ofNullable(Procedures.findSignature(call.context(), call.getInt(0)));
   }
 }

@@ -19,11 +19,13 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.ddl.RoutineDependencies;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Types;
@@ -62,6 +64,9 @@ final class DependencyRows {
     for (Relation relation : catalog.list(Relation.class)) {
       writer.writeRelation(relation);
     }
+    for (RoutineDefinition routine : catalog.list(RoutineDefinition.class)) {
+      writer.writeRoutine(routine);
+    }
     for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
       writer.addColumnDependencies(
           SystemOids.PG_ATTRDEF,
@@ -91,6 +96,18 @@ final class DependencyRows {
             .set("refobjid", roleOid)
             .set("deptype", roleOid == acl.ownerOid() ? "o" : "a");
       }
+    }
+  }
+
+  private void writeRoutine(RoutineDefinition routine) {
+    addDependency(SystemOids.PG_PROC, routine.oid(), NORMAL, PG_NAMESPACE, routine.schemaOid());
+    for (int oid : RoutineDependencies.findUsedOids(routine, context)) {
+      addDependency(
+          SystemOids.PG_PROC,
+          routine.oid(),
+          NORMAL,
+          SystemOids.getClassOid(context.getCatalog(), oid),
+          oid);
     }
   }
 
@@ -153,7 +170,7 @@ final class DependencyRows {
       addColumnDependencies(
           PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns());
     }
-    if (view.query().contains("::")) {
+    if (view.query().contains("::") || RoutineDefinition.mayBeCalledBy(view.query())) {
       addConstantDependencies(PG_REWRITE, view.oid(), Parser.parseQuery(view.query()));
     }
     // A dump adds primary keys last, and postpones a view that needs one.
@@ -167,10 +184,15 @@ final class DependencyRows {
   }
 
   /**
-   * Depends on the relation of each {@code regclass} constant in {@code tree}, and on the type of
-   * each cast.
+   * Depends on the routines that {@code tree} calls, the relation of each {@code regclass} constant
+   * and the type of each cast.
    */
   private void addConstantDependencies(int classOid, int objectOid, Object tree) {
+    Trees.findAll(tree, Expr.FunctionCall.class).stream()
+        .map(call -> RoutineDefinition.findStoredOid(call.name()))
+        .filter(oid -> oid != 0)
+        .distinct()
+        .forEach(oid -> addDependency(classOid, objectOid, NORMAL, SystemOids.PG_PROC, oid));
     for (Expr.Cast cast : Trees.findAll(tree, Expr.Cast.class)) {
       SchemaObject type =
           Types.hasBuiltInName(cast.type().name().name())
@@ -204,6 +226,10 @@ final class DependencyRows {
       }
     }
     for (Index index : table.indexes()) {
+      index
+          .getExpressions()
+          .forEach(
+              text -> addConstantDependencies(PG_CLASS, index.oid(), Parser.parseExpression(text)));
       if (!constraintIndexOids.contains(index.oid())) {
         addColumnDependencies(
             PG_CLASS,

@@ -54,7 +54,6 @@ final class InformationFunctions {
         });
     for (String kind :
         List.of(
-            "function",
             "collation",
             "conversion",
             "operator",

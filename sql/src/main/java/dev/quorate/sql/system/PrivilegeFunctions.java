@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -35,7 +36,7 @@ final class PrivilegeFunctions {
 
   /** The privileges that every role holds and no ACL stores, by their codes, in code order. */
   private static final List<Map.Entry<String, String>> UNIVERSAL_PRIVILEGES =
-      List.of(Map.entry("X", "EXECUTE"), Map.entry("T", "TEMPORARY"), Map.entry("c", "CONNECT"));
+      List.of(Map.entry("T", "TEMPORARY"), Map.entry("c", "CONNECT"));
 
   /** The default privileges of an owner, by the object type codes of {@code acldefault}. */
   private static final Map<String, String> OWNER_PRIVILEGES =
@@ -85,6 +86,7 @@ final class PrivilegeFunctions {
         "has_column_privilege",
         List.of("text, text", "text, int2", "oid, text", "oid, int2"),
         columnInquiry);
+    defineInquiry(functions, "has_function_privilege", nameOrOid, PrivilegeFunctions::testRoutine);
     defineInquiry(functions, "has_schema_privilege", nameOrOid, PrivilegeFunctions::testSchema);
     defineInquiry(functions, "has_database_privilege", nameOrOid, PrivilegeFunctions::testDatabase);
     defineInquiry(functions, "pg_has_role", List.of("name", "oid"), PrivilegeFunctions::testRole);
@@ -155,6 +157,25 @@ final class PrivilegeFunctions {
         : context
             .createResolver()
             .resolveRelation(Identifiers.parseQualifiedName((String) nameOrOid));
+  }
+
+  private static @Nullable Boolean testRoutine(
+      ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
+    int oid =
+        object.getFirst() instanceof Long number
+            ? number.intValue()
+            : Procedures.resolveSignature(context, (String) object.getFirst());
+    if (Procedures.findName(context, oid) == null) {
+      return null;
+    }
+    Catalog catalog = context.getCatalog();
+    RoutineDefinition routine = catalog.find(RoutineDefinition.class, oid);
+    return testPrivileges(
+        privileges,
+        AclItems.ROUTINE_PRIVILEGES,
+        catalog.isMember(
+            role, routine == null ? Catalog.BOOTSTRAP_ROLE_OID : routine.acl().ownerOid()),
+        privilege -> routine == null || catalog.hasPrivilege(role, routine.acl(), privilege));
   }
 
   private static @Nullable Boolean testSequence(

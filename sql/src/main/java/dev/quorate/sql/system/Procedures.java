@@ -1,26 +1,31 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.RoutineStatement;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.ddl.RoutineLookup;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.function.FunctionOids;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of the registry as {@code pg_proc} rows and {@code regproc} names. */
+/** Built-in and user-defined functions as {@code pg_proc} rows and {@code regproc} names. */
 final class Procedures {
-  private static final int MAX_ARGUMENT_COUNT = 100;
 
   /** Drivers recognize an array type by these two input functions, which SQL cannot call. */
   static final int ARRAY_IN = 750;
@@ -64,19 +69,36 @@ final class Procedures {
                 });
       }
     }
+    RoutineRows.writeRoutines(context.getCatalog(), rows);
   }
 
   static @Nullable Signature findSignature(ExecutionContext context, int oid) {
     return context.getEnvironment().functions().findSignature(oid);
   }
 
+  /** Returns the {@code regproc} text of {@code oid}, or null if it is no function's. */
   static @Nullable String findName(ExecutionContext context, int oid) {
+    RoutineDefinition routine = context.getCatalog().find(RoutineDefinition.class, oid);
+    if (routine != null) {
+      // The bare name must resolve to this routine alone.
+      QualifiedName name = QualifiedName.of(routine.name());
+      return Identifiers.quote(
+          findOids(context, new RoutineStatement.Signature(name, null)).equals(List.of(oid))
+              ? name
+              : QualifiedName.of(
+                  context.getCatalog().get(Schema.class, routine.schemaOid()).name(),
+                  routine.name()));
+    }
     Signature signature = findSignature(context, oid);
     return signature != null ? signature.name() : INPUT_FUNCTIONS.get(oid);
   }
 
   /** Returns the {@code regprocedure} text of {@code oid}, or null if it is no function's. */
   static @Nullable String findNameWithArguments(ExecutionContext context, int oid) {
+    RoutineDefinition routine = context.getCatalog().find(RoutineDefinition.class, oid);
+    if (routine != null) {
+      return new RoutinePrinter(context, routine).printSignature();
+    }
     Signature signature = findSignature(context, oid);
     return signature == null
         ? INPUT_FUNCTIONS.get(oid)
@@ -87,61 +109,66 @@ final class Procedures {
 
   /** Returns the OID of the only function called {@code text}. */
   static int resolveName(ExecutionContext context, String text) {
-    return requireOne(findOids(context, text), text);
+    return requireOne(
+        findOids(
+            context, new RoutineStatement.Signature(Identifiers.parseQualifiedName(text), null)),
+        text);
   }
 
   /** Returns the OID of the function that {@code text} names in the form {@code name(types)}. */
   static int resolveSignature(ExecutionContext context, String text) {
     int opening = text.indexOf('(');
-    int closing = text.lastIndexOf(')');
-    if (opening < 0 || closing < opening) {
+    if (opening < 0 || text.lastIndexOf(')') < opening) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "expected a parenthesized list of types in \"" + text + "\"");
     }
-    List<String> typeNames =
-        Texts.splitList(text.substring(opening + 1, closing), ",", MAX_ARGUMENT_COUNT).stream()
-            .filter(name -> !name.isBlank())
-            .toList();
-    IntStream matches =
-        findOids(context, text.substring(0, opening))
-            .filter(oid -> {
-              Signature signature = findSignature(context, oid);
-              return signature == null
-                  || signature.getParameterTypes().stream()
-                      .map(type -> (long) type.getOid())
-                      .toList()
-                      .equals(
-                          typeNames.stream()
-                              .map(name -> context.resolveObjectName(Types.REGTYPE, name))
-                              .toList());
-            });
-    return requireOne(matches, text);
-  }
-
-  private static IntStream findOids(ExecutionContext context, String text) {
-    QualifiedName name = Identifiers.parseQualifiedName(text);
-    if (name.schema() != null && !name.schema().equals("pg_catalog")) {
-      return IntStream.empty();
+    try {
+      // Unlike in a statement, the name may be a keyword. An input function takes types that do not
+      // exist here.
+      QualifiedName name = Identifiers.parseQualifiedName(text.substring(0, opening));
+      RoutineStatement.Signature signature =
+          new RoutineStatement.Signature(
+              name,
+              INPUT_FUNCTIONS.containsValue(name.name())
+                  ? null
+                  : Parser.parseParameters(text.substring(opening)));
+      return requireOne(findOids(context, signature).stream().limit(1).toList(), text);
+    } catch (SqlException e) {
+      throw e.without(SqlException.Field.POSITION);
     }
-    IntStream registered =
-        context.getEnvironment().functions().findOverloads(name.name()).stream()
-            .mapToInt(definition -> FunctionOids.getOid(definition.signature()));
-    return IntStream.concat(
-            INPUT_FUNCTIONS.keySet().stream().mapToInt(Integer::intValue), registered)
-        .filter(oid -> name.name().equals(findName(context, oid)));
   }
 
-  private static int requireOne(IntStream candidates, String text) {
-    int[] oids = candidates.toArray();
-    if (oids.length == 0) {
+  private static List<Integer> findOids(
+      ExecutionContext context, RoutineStatement.Signature signature) {
+    QualifiedName name = signature.name();
+    NameResolver resolver = context.createResolver();
+    List<Integer> oids = new ArrayList<>();
+    if (name.schema() == null || name.schema().equals("pg_catalog")) {
+      INPUT_FUNCTIONS.keySet().stream()
+          .filter(oid -> name.name().equals(INPUT_FUNCTIONS.get(oid)))
+          .forEach(oids::add);
+      RoutineLookup.findBuiltIns(context, signature)
+          .forEach(builtIn -> oids.add(FunctionOids.getOid(builtIn)));
+    }
+    DdlStatement.ObjectKind kind =
+        signature.parameters() == null
+            ? DdlStatement.ObjectKind.ROUTINE
+            : DdlStatement.ObjectKind.FUNCTION;
+    RoutineLookup.findMatches(resolver, kind, signature)
+        .forEach(routine -> oids.add(routine.oid()));
+    return oids;
+  }
+
+  private static int requireOne(List<Integer> oids, String text) {
+    if (oids.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION, "function \"" + text + "\" does not exist");
     }
-    if (oids.length > 1) {
+    if (oids.size() > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + text + "\"");
     }
-    return oids[0];
+    return oids.getFirst();
   }
 }

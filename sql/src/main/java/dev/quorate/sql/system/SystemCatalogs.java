@@ -29,7 +29,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),
           Map.entry("pg_opclass", (_, rows) -> OperatorClasses.writeClasses(rows)),
           Map.entry("pg_collation", (_, rows) -> DatabaseRows.writeCollations(rows)),
-          Map.entry("pg_language", (_, rows) -> DatabaseRows.writeLanguages(rows)),
+          Map.entry("pg_language", (_, rows) -> RoutineRows.writeLanguages(rows)),
           Map.entry("pg_tablespace", (_, rows) -> DatabaseRows.writeTablespaces(rows)),
           Map.entry("pg_class", RelationRows::writeClasses),
           Map.entry("pg_attribute", RelationRows::writeAttributes),
@@ -51,8 +51,7 @@ public final class SystemCatalogs implements Extension {
       Map.of(
           "pg_database", DatabaseRows::writeDatabase,
           "pg_settings", DatabaseRows::writeSettings,
-          "pg_timezone_names", DatabaseRows::writeTimeZones,
-          "pg_proc", Procedures::writeProcedures);
+          "pg_timezone_names", DatabaseRows::writeTimeZones);
 
   private static final List<Relation> RELATIONS =
       SystemSchemaLoader.loadRelations(SystemCatalogs::createRowSource);
@@ -66,6 +65,7 @@ public final class SystemCatalogs implements Extension {
     DefinitionFunctions.defineFunctions(functions);
     PrivilegeFunctions.defineFunctions(functions);
     Descriptions.defineFunctions(functions);
+    RoutinePrinter.defineFunctions(functions);
     SystemObjectNames.defineFunctions(functions);
   }
 
@@ -89,6 +89,9 @@ public final class SystemCatalogs implements Extension {
     // It binds views, which needs a context but gives the same result in every session.
     if (tableName.equals("pg_depend")) {
       return recordWholeCatalog(cacheRows(layout, DependencyRows::writeDependencies));
+    }
+    if (tableName.equals("pg_proc")) {
+      return recordWholeCatalog(cacheRows(layout, Procedures::writeProcedures));
     }
     BiConsumer<ExecutionContext, CatalogRowBuilder> contextTable = CONTEXT_TABLES.get(tableName);
     return context ->

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.UserType;
 
@@ -13,6 +14,7 @@ import dev.quorate.sql.catalog.UserType;
 final class SystemOids {
   static final int PG_DEFAULT_ACL = 826;
   static final int PG_TYPE = 1247;
+  static final int PG_PROC = 1255;
   static final int PG_CLASS = 1259;
   static final int PG_AUTHID = 1260;
   static final int PG_DATABASE = 1262;
@@ -37,7 +39,9 @@ final class SystemOids {
       case CompositeType _ -> PG_TYPE;
       case Relation _ -> PG_CLASS;
       case Schema _ -> PG_NAMESPACE;
+      case RoutineDefinition _ -> PG_PROC;
       case UserType _ -> PG_TYPE;
+
       case DefaultPrivileges _ -> PG_DEFAULT_ACL;
       case Role _ -> PG_AUTHID;
       case null, default -> oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;

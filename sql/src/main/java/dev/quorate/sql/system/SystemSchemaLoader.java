@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
@@ -94,10 +95,7 @@ final class SystemSchemaLoader {
       columns.add(Column.of(definition.name(), type).withNotNull(definition.notNull()));
     }
     String name = table.name().name();
-    int oid =
-        table.options().storageOptions().isEmpty()
-            ? nextOid++
-            : Integer.parseInt(table.options().storageOptions().getFirst().getText());
+    int oid = assignOid(table.options().storageOptions());
     // pg_authid holds the password verifiers.
     Acl acl = name.equals("pg_authid") ? Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID) : Acl.PUBLIC_READ;
     return new VirtualTable(
@@ -107,6 +105,10 @@ final class SystemSchemaLoader {
         acl,
         List.copyOf(columns),
         rowSources.apply(name, new CatalogRowBuilder.Layout(positions, defaults)));
+  }
+
+  private int assignOid(List<Option> options) {
+    return options.isEmpty() ? nextOid++ : Integer.parseInt(options.getFirst().getText());
   }
 
   private Relation createView(DdlStatement.CreateView view) {
@@ -124,7 +126,7 @@ final class SystemSchemaLoader {
           Column.of(Objects.requireNonNullElse(item.alias(), source.name()), source.type()));
     }
     return ViewDefinition.ofSystem(
-        nextOid++,
+        assignOid(view.options()),
         getSchemaOid(view.name()),
         view.name().name(),
         List.copyOf(columns),

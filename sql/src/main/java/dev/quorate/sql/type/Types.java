@@ -270,6 +270,9 @@ public final class Types {
   /** The result type of functions called for their effect. Its value is the empty string. */
   public static final DataType VOID = definePseudo(2278, "void");
 
+  /** The declared result of a trigger function. */
+  public static final DataType TRIGGER = definePseudo(2279, "trigger");
+
   public static final DataType ANY = definePseudo(2276, "any");
   public static final DataType ANYELEMENT = definePseudo(2283, "anyelement");
   public static final DataType ANYARRAY = definePseudo(2277, "anyarray");

@@ -196,13 +196,40 @@ FROM information_schema.table_privileges
 WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
 
 CREATE VIEW information_schema.routines AS
-SELECT current_database()::name AS specific_catalog, 'pg_catalog'::name AS specific_schema,
-  concat(proname, '_', oid)::name AS specific_name, current_database()::name AS routine_catalog,
-  'pg_catalog'::name AS routine_schema, proname AS routine_name,
-  CASE prokind WHEN 'f' THEN 'FUNCTION' END::varchar AS routine_type,
-  format_type(prorettype, NULL)::varchar AS data_type, 'EXTERNAL'::varchar AS routine_body,
-  prosrc::varchar AS routine_definition, 'INTERNAL'::varchar AS external_language
-FROM pg_proc;
+SELECT current_database()::name AS specific_catalog, n.nspname AS specific_schema,
+  concat(proname, '_', p.oid)::name AS specific_name, current_database()::name AS routine_catalog,
+  n.nspname AS routine_schema, proname AS routine_name,
+  CASE prokind WHEN 'f' THEN 'FUNCTION' WHEN 'p' THEN 'PROCEDURE' END::varchar AS routine_type,
+  CASE WHEN prokind = 'p' THEN NULL WHEN t.typcategory = 'A' THEN 'ARRAY'
+    WHEN prorettype >= 16384 THEN 'USER-DEFINED'
+    ELSE format_type(prorettype, NULL) END::varchar AS data_type,
+  CASE l.lanname WHEN 'sql' THEN 'SQL' ELSE 'EXTERNAL' END::varchar AS routine_body,
+  CASE WHEN pronamespace = 11 OR pg_has_role(proowner, 'USAGE') THEN prosrc END::varchar
+    AS routine_definition,
+  upper(l.lanname)::varchar AS external_language,
+  CASE WHEN prokind <> 'p' THEN t.typname END::name AS type_udt_name,
+  CASE provolatile WHEN 'i' THEN 'YES' ELSE 'NO' END::varchar AS is_deterministic,
+  CASE WHEN prosecdef THEN 'DEFINER' ELSE 'INVOKER' END::varchar AS security_type
+FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+  LEFT JOIN pg_type t ON t.oid = prorettype
+WHERE pg_has_role(proowner, 'USAGE') OR has_function_privilege(p.oid, 'EXECUTE');
+
+CREATE VIEW information_schema.parameters WITH (oid = 13340) AS
+SELECT current_database()::name AS specific_catalog, n.nspname AS specific_schema,
+  concat(proname, '_', p.oid)::name AS specific_name, a.position::int4 AS ordinal_position,
+  CASE proargmodes[a.position] WHEN 'o' THEN 'OUT' WHEN 't' THEN 'OUT' WHEN 'b' THEN 'INOUT'
+    ELSE 'IN' END::varchar AS parameter_mode,
+  nullif(proargnames[a.position], '')::name AS parameter_name,
+  CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN t.oid >= 16384 THEN 'USER-DEFINED'
+    ELSE format_type(t.oid, NULL) END::varchar AS data_type,
+  t.typname AS udt_name,
+  CASE WHEN pg_has_role(proowner, 'USAGE')
+    THEN pg_get_function_arg_default(p.oid, a.position::int4) END::varchar AS parameter_default
+FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
+  unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a(type_oid, position),
+  pg_type t
+WHERE t.oid = a.type_oid
+  AND (pg_has_role(proowner, 'USAGE') OR has_function_privilege(p.oid, 'EXECUTE'));
 
 CREATE TABLE information_schema.triggers (
   trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,

@@ -1,0 +1,204 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.RoutineTypes;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constructs;
+import dev.quorate.sql.expression.Routine;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.PolymorphicTypes;
+import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.RoutineInvoker;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a call of a user-defined routine: its arguments, its defaults and its polymorphic types.
+ */
+final class RoutineBinder {
+  /**
+   * A call of any function.
+   *
+   * @param arguments one for each parameter of {@code routine}, with its type
+   * @param resultName the column name that a scalar result has in FROM, or empty
+   */
+  record BoundCall(Routine routine, List<Scalar> arguments, String resultName) {}
+
+  /** Passes the arguments of a call at the positions of their parameters. */
+  private static class Code implements Implementation.UserDefined {
+    final RoutineInvoker invoker;
+    private final int parameterCount;
+    private final int[] inputPositions;
+    private final boolean isDeclaredImmutable;
+
+    Code(RoutineDefinition routine, RoutineInvoker invoker) {
+      this.invoker = invoker;
+      parameterCount = routine.parameters().size();
+      inputPositions =
+          IntStream.range(0, parameterCount)
+              .filter(position -> routine.parameters().get(position).mode().isInput())
+              .toArray();
+      isDeclaredImmutable = routine.attributes().volatility() == Volatility.IMMUTABLE;
+    }
+
+    @Override
+    public boolean isDeclaredImmutable() {
+      return isDeclaredImmutable;
+    }
+
+    Object[] arrangeArguments(Object[] inputs) {
+      Object[] arguments = new Object[parameterCount];
+      for (int index = 0; index < inputs.length; index++) {
+        arguments[inputPositions[index]] = inputs[index];
+      }
+      return arguments;
+    }
+  }
+
+  private static final class ScalarCode extends Code implements Implementation.Nary {
+    ScalarCode(RoutineDefinition routine, RoutineInvoker invoker) {
+      super(routine, invoker);
+    }
+
+    @Override
+    public @Nullable Object call(FunctionContext context, Object[] arguments) {
+      return invoker.call(ExecutionContext.from(context), arrangeArguments(arguments));
+    }
+  }
+
+  private static final class SetCode extends Code implements Implementation.SetReturning {
+    SetCode(RoutineDefinition routine, RoutineInvoker invoker) {
+      super(routine, invoker);
+    }
+
+    @Override
+    public Iterator<?> open(FunctionContext context, Object[] arguments) {
+      return invoker.callForRows(ExecutionContext.from(context), arrangeArguments(arguments));
+    }
+  }
+
+  private final StatementState statement;
+  private final Catalog catalog;
+  private final RoutineOverloads.Candidate candidate;
+  private final RoutineDefinition routine;
+
+  RoutineBinder(Scope scope, RoutineOverloads.Candidate candidate) {
+    statement = scope.statement;
+    catalog = scope.resolver.getCatalog();
+    this.candidate = candidate;
+    routine = candidate.routine();
+  }
+
+  /** {@code definedColumns} are those of a column definition list, if the call has one. */
+  BoundCall bindCall(List<Scalar> writtenArguments, List<DataType.Field> definedColumns) {
+    List<DataType> declaredTypes = RoutineTypes.listParameterTypes(catalog, routine);
+    List<Scalar> arguments = new ArrayList<>(writtenArguments);
+    List<Integer> positions = new ArrayList<>(candidate.positions());
+    List<DataType> types = new ArrayList<>(candidate.types());
+    for (int position = 0; position < declaredTypes.size(); position++) {
+      String defaultText = routine.parameters().get(position).defaultExpression();
+      if (defaultText != null && !positions.contains(position)) {
+        arguments.add(bindDefault(defaultText, declaredTypes.get(position)));
+        positions.add(position);
+        types.add(declaredTypes.get(position));
+      }
+    }
+    PolymorphicTypes bindings = PolymorphicTypes.match(types, Scalars.getTypes(arguments));
+    if (bindings == null) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "the polymorphic arguments and defaults of function "
+              + routine.name()
+              + " are not all alike");
+    }
+    List<DataType> parameterTypes = new ArrayList<>();
+    List<Scalar> inputs = new ArrayList<>();
+    for (RoutineDefinition.Parameter parameter : routine.parameters()) {
+      int position = parameterTypes.size();
+      DataType type = bindings.resolveResult(declaredTypes.get(position));
+      int index = positions.indexOf(position);
+      if (parameter.mode() == RoutineDefinition.Mode.VARIADIC && candidate.isExpanded()) {
+        DataType elementType = type.getElementType();
+        inputs.add(
+            Constructs.createArray(
+                type,
+                Scalars.mapAll(
+                    arguments.subList(index, writtenArguments.size()),
+                    element -> statement.coercions.coerceArgument(element, elementType))));
+      } else if (index >= 0) {
+        type = bindings.resolveParameter(declaredTypes.get(position), arguments.get(index).type());
+        // That of an output parameter in CALL is not evaluated, but a placeholder needs a type.
+        Scalar value = statement.coercions.coerceArgument(arguments.get(index), type);
+        if (parameter.mode().isInput()) {
+          inputs.add(value);
+        }
+      }
+      parameterTypes.add(type);
+    }
+    DataType resultType = bindings.resolveResult(RoutineTypes.getResultType(catalog, routine));
+    if (resultType.equals(Types.RECORD) && !definedColumns.isEmpty()) {
+      resultType = DataType.createRecord(definedColumns);
+    }
+    statement.effects.addAll(RoutineInvoker.getEffects(routine));
+    List<RoutineDefinition.Parameter> outputs = routine.listOutputs();
+    return new BoundCall(
+        createRoutine(parameterTypes, inputs, resultType),
+        inputs,
+        outputs.size() == 1 ? outputs.getFirst().name() : "");
+  }
+
+  private Routine createRoutine(
+      List<DataType> parameterTypes, List<Scalar> inputs, DataType resultType) {
+    if (resultType.is(Types.TRIGGER)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+    }
+    RoutineDefinition.Attributes attributes = routine.attributes();
+    RoutineInvoker invoker = new RoutineInvoker(routine.oid(), parameterTypes, resultType, null);
+    return new Routine(
+        // The schema keeps the planner from taking it for a built-in function of that name.
+        catalog.get(Schema.class, routine.schemaOid()).name() + "." + routine.name(),
+        Scalars.getTypes(inputs),
+        Collations.applyTo(resultType, inputs),
+        // Planning and commit validation evaluate immutable calls without a transaction.
+        attributes.volatility() == Volatility.VOLATILE ? Volatility.VOLATILE : Volatility.STABLE,
+        attributes.isStrict(),
+        attributes.isLeakproof(),
+        routine.returnsSet() ? new SetCode(routine, invoker) : new ScalarCode(routine, invoker));
+  }
+
+  private Scalar bindDefault(String text, DataType type) {
+    Scope scope = Scope.createRoot(statement, NameResolver.forStoredExpressions(catalog));
+    return statement.literals.bindStoredText(
+        () -> bindDefault(statement.binder.parseStoredExpression(text), type, scope));
+  }
+
+  /** The default of a polymorphic parameter keeps its own type. */
+  static Scalar bindDefault(Expr expression, DataType type, Scope scope) {
+    ExpressionBinder binder = new ExpressionBinder(scope, Clause.DEFAULT);
+    if (!PolymorphicTypes.isPolymorphic(type)) {
+      return binder.bindOperand(expression, type, "DEFAULT");
+    }
+    Scalar value = binder.bind(expression);
+    if (PolymorphicTypes.match(List.of(type), List.of(value.type())) == null) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of DEFAULT must be type " + type + ", not type " + value.type());
+    }
+    return value;
+  }
+}

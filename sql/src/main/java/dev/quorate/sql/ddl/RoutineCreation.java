@@ -1,0 +1,227 @@
+package dev.quorate.sql.ddl;
+
+import static dev.quorate.sql.ddl.RoutineParameters.createError;
+
+import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.RoutineStatement;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.RoutineDefinition.Parameter;
+import dev.quorate.sql.catalog.RoutineTypes;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.PolymorphicTypes;
+import dev.quorate.sql.routine.SqlLanguage;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResolvedRoutine;
+import dev.quorate.sql.runtime.RoutineInvoker;
+import dev.quorate.sql.runtime.RoutineSettings;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.Types;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE FUNCTION and CREATE PROCEDURE. */
+final class RoutineCreation {
+  private RoutineCreation() {}
+
+  static void create(DdlContext context, RoutineStatement.Create statement) {
+    context.getCatalog().requireClusterVersion(ClusterVersion.V4, statement.getCommand());
+    Schema schema = context.createResolver().resolveCreationSchema(statement.name());
+    RoutineDefinition.Body body = createBody(context, statement);
+    boolean isProcedure = statement.kind() == ObjectKind.PROCEDURE;
+    RoutineParameters parameters =
+        new RoutineParameters(context, statement.parameters(), isProcedure);
+    RoutineDefinition routine =
+        new RoutineDefinition(
+            0,
+            schema.oid(),
+            statement.name().name(),
+            context.createAcl(schema, DefaultPrivileges.Target.FUNCTIONS),
+            isProcedure ? RoutineDefinition.Kind.PROCEDURE : RoutineDefinition.Kind.FUNCTION,
+            parameters.getParameters(),
+            parameters.resolveResultType(statement.resultType()).getDeclaredOid(),
+            statement.returnsSet(),
+            body,
+            RoutineAttributes.createDefaults(statement.returnsSet()));
+    routine = RoutineAttributes.applyClauses(context, routine, statement.clauses());
+    checkPseudoTypes(context.getCatalog(), routine);
+    if (body.isStandard()) {
+      routine = StandardBodies.resolveNames(context, routine);
+    }
+    routine = store(context, routine, statement.orReplace());
+    ExecutionContext execution = context.createExecutionContext();
+    if (body.isStandard()
+        || execution.getSession().getSettings().get("check_function_bodies").equals("on")) {
+      // The body may call the routine itself.
+      context.editor.publish();
+      validate(routine, context.createExecutionContext());
+    }
+  }
+
+  /** Stores {@code routine}, whose OID is ignored, and returns it with its OID. */
+  static RoutineDefinition store(DdlContext context, RoutineDefinition routine, boolean orReplace) {
+    RoutineDefinition old = findSameSignature(context.getCatalog(), routine);
+    if (old != null) {
+      if (!orReplace) {
+        throw new SqlException(
+            SqlState.DUPLICATE_FUNCTION,
+            "function \"" + old.name() + "\" already exists with same argument types");
+      }
+      RoutineLookup.requireOwner(context, old);
+      checkReplacement(context, old, routine);
+    }
+    RoutineDefinition stored =
+        old == null
+            ? routine.withOid(context.editor.allocateId())
+            : routine.withOid(old.oid()).withAcl(old.acl());
+    context.editor.put(stored);
+    return stored;
+  }
+
+  static @Nullable RoutineDefinition findSameSignature(Catalog catalog, RoutineDefinition routine) {
+    return catalog.findRoutines(routine.schemaOid(), routine.name()).stream()
+        .filter(other -> other.listInputTypeOids().equals(routine.listInputTypeOids()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Checks the body under the routine's own settings. */
+  static void validate(RoutineDefinition routine, ExecutionContext context) {
+    RoutineSettings settings = RoutineSettings.apply(routine.attributes().settings(), context);
+    try {
+      context
+          .getEnvironment()
+          .routines()
+          .resolveLanguage(routine.body().language())
+          .validate(resolveDeclaration(routine, context), context);
+    } finally {
+      if (settings != null) {
+        settings.restore();
+      }
+    }
+  }
+
+  static ResolvedRoutine resolveDeclaration(RoutineDefinition routine, ExecutionContext context) {
+    return new ResolvedRoutine(
+        routine,
+        RoutineTypes.listParameterTypes(context.getCatalog(), routine),
+        RoutineTypes.getResultType(context.getCatalog(), routine),
+        null,
+        RoutineInvoker.formatSignature(routine, context));
+  }
+
+  private static RoutineDefinition.Body createBody(
+      DdlContext context, RoutineStatement.Create statement) {
+    String standardBody = statement.standardBody();
+    String language = statement.clauses().findValue("language");
+    if (language == null && standardBody == null) {
+      throw createError("no language specified");
+    }
+    language = Objects.requireNonNullElse(language, SqlLanguage.NAME);
+    context.createExecutionContext().getEnvironment().routines().resolveLanguage(language);
+    String source = statement.clauses().findValue("as");
+    if (standardBody != null) {
+      if (source != null) {
+        throw createError("duplicate function body specified");
+      }
+      if (!language.equals(SqlLanguage.NAME)) {
+        throw createError("inline SQL function body only valid for language SQL");
+      }
+      return new RoutineDefinition.Body(language, standardBody, true, List.of());
+    }
+    if (source == null) {
+      throw createError("no function body specified");
+    }
+    if (statement.clauses().options().stream().anyMatch(option -> option.names().size() > 1)) {
+      throw createError("only one AS item needed for language \"" + language + "\"");
+    }
+    return new RoutineDefinition.Body(language, source, false, List.of());
+  }
+
+  private static void checkPseudoTypes(Catalog catalog, RoutineDefinition routine) {
+    boolean isSql = routine.body().language().equals(SqlLanguage.NAME);
+    DataType resultType = RoutineTypes.getType(catalog, routine.resultTypeOid());
+    if (isUnusable(resultType)
+        && !resultType.is(Types.VOID)
+        && (isSql || !resultType.is(Types.TRIGGER))) {
+      throw createPseudoTypeError(isSql, "return type " + resultType);
+    }
+    for (Parameter parameter : routine.parameters()) {
+      DataType type = RoutineTypes.getType(catalog, parameter.typeOid());
+      if (isUnusable(type) || (isSql && type.is(Types.RECORD) && parameter.mode().isInput())) {
+        throw createPseudoTypeError(
+            isSql, (isSql ? "have arguments of type " : "accept type ") + type);
+      }
+      if (routine.body().isStandard() && PolymorphicTypes.isPolymorphic(type)) {
+        throw createError(
+            "SQL function with unquoted function body cannot have polymorphic arguments");
+      }
+    }
+    if (resultType.is(Types.TRIGGER) && !routine.parameters().isEmpty()) {
+      throw createError("trigger functions cannot have declared arguments");
+    }
+  }
+
+  private static boolean isUnusable(DataType type) {
+    return (type.getCategory() == TypeCategory.PSEUDO || type.is(Types.UNKNOWN))
+        && !type.is(Types.RECORD)
+        && !PolymorphicTypes.isPolymorphic(type);
+  }
+
+  private static SqlException createPseudoTypeError(boolean isSql, String action) {
+    return isSql
+        ? createError("SQL functions cannot " + action)
+        : new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "PL/pgSQL functions cannot " + action);
+  }
+
+  /** Stored calls of {@code old} must stay valid. */
+  private static void checkReplacement(
+      DdlContext context, RoutineDefinition old, RoutineDefinition routine) {
+    if (old.kind() != routine.kind()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change routine kind")
+          .with(
+              SqlException.Field.DETAIL, "\"" + old.name() + "\" is a " + old.getKindName() + ".");
+    }
+    String problem = findIncompatibility(context.getCatalog(), old, routine);
+    if (problem != null) {
+      throw createError(problem)
+          .with(
+              SqlException.Field.HINT,
+              "Use DROP %s %s first."
+                  .formatted(
+                      old.kind(),
+                      RoutineInvoker.formatSignature(old, context.createExecutionContext())));
+    }
+  }
+
+  private static @Nullable String findIncompatibility(
+      Catalog catalog, RoutineDefinition old, RoutineDefinition routine) {
+    if (old.isProcedure() && old.resultTypeOid() != routine.resultTypeOid()) {
+      return "cannot change whether a procedure has output parameters";
+    }
+    if (old.returnsSet() != routine.returnsSet()
+        || old.resultTypeOid() != routine.resultTypeOid()
+        || !RoutineTypes.getResultType(catalog, old)
+            .equals(RoutineTypes.getResultType(catalog, routine))) {
+      return "cannot change return type of existing function";
+    }
+    Iterator<Parameter> inputs = routine.listInputs().iterator();
+    for (Parameter oldInput : old.listInputs()) {
+      Parameter input = inputs.next();
+      if (!oldInput.name().isEmpty() && !oldInput.name().equals(input.name())) {
+        return "cannot change name of input parameter \"" + oldInput.name() + "\"";
+      }
+      if (oldInput.defaultExpression() != null && input.defaultExpression() == null) {
+        return "cannot remove parameter defaults from existing function";
+      }
+    }
+    return null;
+  }
+}

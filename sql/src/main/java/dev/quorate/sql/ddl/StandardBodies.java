@@ -1,0 +1,233 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.ast.With;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.TypedLiteral;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.ParsedStatement;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.routine.SqlLanguage;
+import dev.quorate.sql.routine.SqlParameters;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bodies RETURN and BEGIN ATOMIC, whose names are resolved at creation. Their stored text is
+ * the user's, with a schema inserted before each name that the search path resolved.
+ */
+final class StandardBodies {
+  private final ExecutionContext context;
+  private final SqlParameters parameters;
+  private final Set<Integer> usedOids = new TreeSet<>();
+
+  private StandardBodies(ExecutionContext context, RoutineDefinition routine) {
+    this.context = context;
+    parameters = new SqlParameters(RoutineCreation.resolveDeclaration(routine, context));
+  }
+
+  static RoutineDefinition resolveNames(DdlContext context, RoutineDefinition routine) {
+    StandardBodies resolver = new StandardBodies(context.createExecutionContext(), routine);
+    List<String> statements = new ArrayList<>();
+    try {
+      for (ParsedStatement parsed : Parser.parseStandardBody(routine.body().source())) {
+        String text = resolver.qualifyNames(resolver.resolveLiterals(parsed.text()));
+        boolean isReturn =
+            routine
+                .body()
+                .source()
+                .regionMatches(true, parsed.offset(), "return", 0, "return".length());
+        statements.add(isReturn ? "RETURN" + text.substring("SELECT".length()) : text);
+      }
+    } catch (SqlException e) {
+      throw e.without(SqlException.Field.POSITION);
+    }
+    String source =
+        routine.body().source().regionMatches(true, 0, "return", 0, "return".length())
+            ? statements.getFirst()
+            : statements.stream()
+                .map(text -> " " + text + ";\n")
+                .collect(Collectors.joining("", "BEGIN ATOMIC\n", "END"));
+    return routine.withCode(
+        routine.parameters(),
+        new RoutineDefinition.Body(SqlLanguage.NAME, source, true, List.copyOf(resolver.usedOids)));
+  }
+
+  /** Refuses a change, such as a rename, after which the text of a standard body would not bind. */
+  static void checkChanges(DdlContext context) {
+    Catalog original = context.editor.getOriginal();
+    Set<Integer> alteredOids = new HashSet<>(context.editor.getEditedOids());
+    alteredOids.removeIf(oid -> original.find(CatalogObject.class, oid) == null);
+    boolean altersSchema =
+        alteredOids.stream().anyMatch(oid -> original.find(Schema.class, oid) != null);
+    for (RoutineDefinition routine :
+        alteredOids.isEmpty()
+            ? List.<RoutineDefinition>of()
+            : context.getCatalog().list(RoutineDefinition.class)) {
+      List<Integer> usedOids = routine.body().usedOids();
+      if (usedOids.isEmpty() || (!altersSchema && Collections.disjoint(usedOids, alteredOids))) {
+        continue;
+      }
+      context.editor.publish();
+      ExecutionContext execution = context.createExecutionContext();
+      try {
+        execution
+            .getSecurity()
+            .runAsRole(
+                execution.getCatalog().get(Role.class, Catalog.BOOTSTRAP_ROLE_OID),
+                () -> {
+                  new SqlLanguage()
+                      .validate(RoutineCreation.resolveDeclaration(routine, execution), execution);
+                  return null;
+                });
+      } catch (SqlException e) {
+        if (!e.getState().describesDefinition()) {
+          throw e;
+        }
+        throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "the change would invalidate the body of "
+                    + routine.getKindName()
+                    + " "
+                    + routine.name())
+            .with(SqlException.Field.DETAIL, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private Binder bindStatement(DataStatement statement, NameResolver resolver) {
+    context.setVariables(parameters);
+    Binder binder = DmlPlanner.createBinder(context, resolver, parameters.getTypes());
+    binder.enableVariables();
+    binder.planStatement(statement);
+    return binder;
+  }
+
+  private static DataStatement parseStatement(String text) {
+    return (DataStatement) Parser.parseScript(text).getFirst().statement();
+  }
+
+  /** Fixes the literals that depend on the session, such as the sequence of {@code nextval}. */
+  private String resolveLiterals(String text) {
+    DataStatement statement = parseStatement(text);
+    NameResolver resolver = context.createResolver();
+    Map<Integer, String> valuesByOffset = new HashMap<>();
+    for (TypedLiteral typed :
+        bindStatement(statement, resolver).findContextualLiterals(statement)) {
+      String value = typed.literal().text();
+      if (!typed.types().getFirst().is(Types.REGCLASS)) {
+        value = ((Expr.Literal) StoredLiterals.resolveLiteral(typed, context)).text();
+      } else if (!value.chars().allMatch(Character::isDigit)) {
+        Relation relation = resolver.resolveRelation(Identifiers.parseQualifiedName(value));
+        value =
+            Identifiers.quote(
+                QualifiedName.of(recordUse(relation, relation.schemaOid()), relation.name()));
+      }
+      valuesByOffset.put(typed.literal().position().offset(), value);
+    }
+    return Parser.replaceStrings(text, valuesByOffset);
+  }
+
+  private String qualifyNames(String text) {
+    DataStatement statement = parseStatement(text);
+    NameResolver resolver = context.createResolver();
+    Binder binder = bindStatement(statement, resolver);
+    // The null value marks a name that stays as it is.
+    IdentityHashMap<QualifiedName, @Nullable String> schemasByName = new IdentityHashMap<>();
+    for (Object node : Trees.findAll(statement, Object.class)) {
+      switch (node) {
+        case Expr.FunctionCall call -> {
+          RoutineDefinition routine = binder.findRoutine(call);
+          schemasByName.put(
+              call.name(), routine == null ? null : recordUse(routine, routine.schemaOid()));
+        }
+        case TypeName type -> schemasByName.put(type.name(), findTypeSchema(type.name(), resolver));
+        case Expr.Collate collate -> schemasByName.put(collate.collation(), null);
+        case QualifiedName name when !schemasByName.containsKey(name) ->
+            schemasByName.put(name, findRelationSchema(name, statement, resolver));
+        default -> {}
+      }
+    }
+    SortedMap<Integer, String> prefixesByOffset = new TreeMap<>(Comparator.reverseOrder());
+    schemasByName.forEach((name, schema) -> {
+      if (schema != null && name.schema() == null) {
+        prefixesByOffset.put(name.position().offset(), Identifiers.quote(schema) + ".");
+      }
+    });
+    StringBuilder result = new StringBuilder(text);
+    prefixesByOffset.forEach(result::insert);
+    return result.toString();
+  }
+
+  private @Nullable String findRelationSchema(
+      QualifiedName name, DataStatement statement, NameResolver resolver) {
+    Relation relation =
+        resolver
+            .getResolvedRelations()
+            .get(
+                name.schema() == null ? List.of(name.name()) : List.of(name.schema(), name.name()));
+    if (relation == null) {
+      return null;
+    }
+    if (name.schema() == null
+        && Trees.findAll(statement, With.Cte.class).stream()
+            .anyMatch(cte -> cte.name().equals(name.name()))) {
+      throw SqlException.unsupported(
+          "\"" + name + "\" as both a table and a WITH query in an unquoted SQL function body");
+    }
+    return recordUse(relation, relation.schemaOid());
+  }
+
+  private @Nullable String findTypeSchema(QualifiedName name, NameResolver resolver) {
+    DataType type = resolver.findType(name);
+    CatalogObject object = type == null ? null : context.getCatalog().findTypeDefinition(type);
+    if (object == null) {
+      return null;
+    }
+    return resolver.getPathSchemas(true).stream()
+        .filter(schema ->
+            name.schema() != null
+                || resolver.findType(QualifiedName.of(schema.name(), name.name())) != null)
+        .map(schema -> recordUse(object, schema.oid()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the name of the schema {@code schemaOid}. */
+  private String recordUse(CatalogObject object, int schemaOid) {
+    if (object instanceof Relation relation && relation.isTemporary()) {
+      throw SqlException.unsupported("a temporary table in an unquoted SQL function body");
+    }
+    usedOids.add(object.oid());
+    return context.getCatalog().get(Schema.class, schemaOid).name();
+  }
+}

@@ -1,0 +1,2 @@
+/** The language SQL of routine bodies, and CALL. */
+package dev.quorate.sql.routine;

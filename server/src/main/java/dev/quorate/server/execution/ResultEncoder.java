@@ -117,8 +117,8 @@ public class ResultEncoder implements ResultSink {
 
   /** Returns whether the text of a value of {@code type} depends on a setting of the session. */
   public static boolean dependsOnSettings(DataType type) {
-    DataType scalarType = type.isArray() ? type.getElementType() : type;
-    return scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.INTERVAL) || type.hasFloats();
+    return type.contains(
+        part -> part.is(Types.TIMESTAMPTZ) || part.is(Types.INTERVAL) || part.hasFloats());
   }
 
   private boolean isConvertible(DataType type) {

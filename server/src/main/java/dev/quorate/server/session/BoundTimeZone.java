@@ -67,7 +67,6 @@ final class BoundTimeZone {
   }
 
   private static boolean hasTimeZone(DataType type) {
-    DataType scalarType = type.isArray() ? requireNonNull(type.getElementType()) : type;
-    return scalarType.is(Types.TIMESTAMPTZ) || scalarType.is(Types.TIMETZ);
+    return type.contains(part -> part.is(Types.TIMESTAMPTZ) || part.is(Types.TIMETZ));
   }
 }

@@ -143,9 +143,10 @@ final class ImplicitCasts {
   }
 
   private static TypeName toTypeName(DataType type, StatementState statement) {
-    if ((type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)) {
-      // The name "character" has the length 1.
-      return new TypeName(QualifiedName.of(Types.BPCHAR.getName()), List.of(), type.isArray());
+    if ((type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)
+        || type.stripArray().is(Types.BIT)) {
+      // The names "character" and "bit" have the length 1.
+      return new TypeName(QualifiedName.of(type.stripArray().getName()), List.of(), type.isArray());
     }
     return Parser.parseTypeName(
         Types.isBuiltIn(type)

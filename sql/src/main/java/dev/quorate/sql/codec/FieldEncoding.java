@@ -9,6 +9,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
+import dev.quorate.sql.type.RangeValue;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
@@ -17,7 +18,9 @@ import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ final class FieldEncoding {
       case JSONB -> writeBytes(output, JsonbEncoding.encode((Jsonb) value));
       case BYTES -> writeBytes(output, (byte[]) value);
       case INTERVAL, UUID -> writeBytes(output, type.formatBinary(value));
+      case RANGE -> writeBytes(output, encodeRange(type.getSubtype(), (RangeValue) value));
       case NUMERIC -> writeNumeric(output, value);
       case ARRAY -> writeBytes(output, encodeArray(type.getElementType(), (ArrayValue) value));
       case RECORD -> writeBytes(output, encodeRecord(type, (RecordValue) value));
@@ -64,6 +68,7 @@ final class FieldEncoding {
       case INTERVAL, UUID ->
           (type.is(Types.UUID) ? Types.UUID : Types.INTERVAL)
               .parseBinary(ByteBuffer.wrap(input.readBytes(length)), TypeContext.DEFAULT);
+      case RANGE -> readRange(input, type.getSubtype(), length);
       case NUMERIC -> readNumeric(input, length);
       case ARRAY -> readArray(input, type.getElementType());
       case RECORD -> readRecord(input, type, length);
@@ -173,6 +178,31 @@ final class FieldEncoding {
     }
     input.position = end;
     return new RecordValue(type.getBaseType(), values);
+  }
+
+  /** Writes each bound as its side and its value. */
+  private static byte[] encodeRange(DataType subtype, RangeValue range) {
+    ByteWriter output = new ByteWriter(20 * range.spans().size());
+    for (RangeValue.Span span : range.spans()) {
+      for (RangeValue.Bound bound : List.of(span.lower(), span.upper())) {
+        output.writeByte(bound.isAfter() ? 1 : 0);
+        write(output, subtype, bound.value());
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private static RangeValue readRange(ByteReader input, DataType subtype, int length) {
+    List<RangeValue.Span> spans = new ArrayList<>(1);
+    for (int end = input.position + length; input.position < end; ) {
+      spans.add(new RangeValue.Span(readBound(input, subtype), readBound(input, subtype)));
+    }
+    return new RangeValue(spans);
+  }
+
+  private static RangeValue.Bound readBound(ByteReader input, DataType subtype) {
+    boolean isAfter = input.readUnsignedByte() != 0;
+    return new RangeValue.Bound(read(input, subtype), isAfter);
   }
 
   private static EnumLabel findLabel(DataType type, long oid) {

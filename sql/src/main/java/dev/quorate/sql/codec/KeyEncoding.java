@@ -9,6 +9,7 @@ import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.NonFiniteNumeric;
 import dev.quorate.sql.type.Numerics;
+import dev.quorate.sql.type.RangeValue;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.Values;
@@ -48,7 +49,7 @@ final class KeyEncoding {
         output.writeByte(STRING_START);
         output.writeBytes(type.formatBinary(value));
       }
-      case NUMERIC, INTERVAL, JSONB, ARRAY, RECORD ->
+      case NUMERIC, INTERVAL, JSONB, ARRAY, RECORD, RANGE ->
           writeString(output, encodeCompound(type, value));
     }
   }
@@ -73,7 +74,7 @@ final class KeyEncoding {
         readInteger(input, mask);
         yield null;
       }
-      case PADDED_STRING, NUMERIC, INTERVAL, JSONB, ARRAY, RECORD -> {
+      case PADDED_STRING, NUMERIC, INTERVAL, JSONB, ARRAY, RECORD, RANGE -> {
         readString(input, mask);
         yield null;
       }
@@ -153,6 +154,12 @@ final class KeyEncoding {
           writeElement(output, record.type().getFields().get(index).type(), record.values()[index]);
         }
       }
+      case RangeValue range -> {
+        for (RangeValue.Span span : range.spans()) {
+          writeBound(output, type.getSubtype(), span.lower());
+          writeBound(output, type.getSubtype(), span.upper());
+        }
+      }
       case BigDecimal number -> writeNumber(output, number);
       default ->
           writeInteger(
@@ -190,6 +197,15 @@ final class KeyEncoding {
     writeInteger(output, array.getDimensionCount());
     Arrays.stream(array.lengths()).forEach(length -> writeInteger(output, length));
     Arrays.stream(array.lowerBounds()).forEach(bound -> writeInteger(output, bound));
+  }
+
+  private static void writeBound(ByteWriter output, DataType subtype, RangeValue.Bound bound) {
+    Object value = bound.value();
+    writeInteger(output, value != null ? 0 : bound.isAfter() ? 1 : -1);
+    if (value != null) {
+      write(output, subtype, value);
+      writeInteger(output, bound.isAfter() ? 1 : 0);
+    }
   }
 
   private static void writeElement(ByteWriter output, DataType type, @Nullable Object element) {

@@ -12,6 +12,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -98,6 +99,18 @@ final class BinaryFunctions {
         .as((byte[] bytes, Long index) ->
             bytes[checkIndex(index, 8L * bytes.length) / 8] >> (index % 8) & 1L);
     registry
+        .define("set_bit(bytea, int8, int4) bytea")
+        .as((byte[] bytes, Long index, Long bit) -> {
+          byte[] copy = bytes.clone();
+          int offset = checkIndex(index, 8L * bytes.length) / 8;
+          copy[offset] =
+              (byte) ((copy[offset] & ~(1 << (index % 8))) | (checkBit(bit) << (index % 8)));
+          return copy;
+        });
+    registry
+        .define("bit_count(bytea) int8")
+        .as((byte[] bytes) -> (long) BitSet.valueOf(bytes).cardinality());
+    registry
         .define("set_byte(bytea, int4, int4) bytea")
         .as((byte[] bytes, Long index, Long value) -> {
           byte[] copy = bytes.clone();
@@ -147,7 +160,14 @@ final class BinaryFunctions {
         bytes, Math.clamp(start, 0, bytes.length), Math.clamp(end, 0, bytes.length));
   }
 
-  private static int checkIndex(long index, long length) {
+  static long checkBit(long bit) {
+    if (bit != 0 && bit != 1) {
+      throw FunctionErrors.createInvalidParameter("new bit must be 0 or 1, not " + bit);
+    }
+    return bit;
+  }
+
+  static int checkIndex(long index, long length) {
     if (index < 0 || index >= length) {
       throw new SqlException(
           SqlState.ARRAY_SUBSCRIPT_ERROR,

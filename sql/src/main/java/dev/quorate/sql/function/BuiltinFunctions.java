@@ -16,6 +16,8 @@ final class BuiltinFunctions {
     LikeFunctions.register(registry);
     BinaryFunctions.register(registry);
     NetworkFunctions.register(registry);
+    BitFunctions.register(registry);
+    RangeFunctions.register(registry);
     DateTimeFunctions.register(registry);
     TimeFieldFunctions.register(registry);
     ArrayFunctions.register(registry);

@@ -39,6 +39,9 @@ final class CastTable {
     addDateTimeCasts();
     addJsonCasts();
     addNetworkCasts();
+    addBitCasts();
+    Types.RANGE_FAMILIES.forEach(
+        family -> addIdentity(family.range(), family.multirange(), EXPLICIT));
   }
 
   private CastTable() {}
@@ -169,6 +172,14 @@ final class CastTable {
           (context, value) -> Types.CHAR.parseText((String) value, context));
     }
     add(Types.CHAR, Types.INT4, EXPLICIT, (_, value) -> (long) Types.CHAR.formatBinary(value)[0]);
+  }
+
+  private static void addBitCasts() {
+    addIdentity(Types.BIT, Types.VARBIT, IMPLICIT);
+    addIdentity(Types.VARBIT, Types.BIT, IMPLICIT);
+    for (DataType type : List.of(Types.INT4, Types.INT8)) {
+      add(Types.BIT, type, EXPLICIT, (_, value) -> BitFunctions.toInteger((String) value, type));
+    }
   }
 
   private static void addNetworkCasts() {

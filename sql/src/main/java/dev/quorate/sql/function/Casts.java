@@ -20,6 +20,15 @@ public final class Casts {
     if (target.isDomain()) {
       return findDomainCast(source, target, context);
     }
+    if (target.is(Types.BIT)
+        && (source.is(Types.INT4) || source.is(Types.INT8))
+        && context == CastContext.EXPLICIT) {
+      // The length selects the low bits, whereas a modifier keeps the high ones.
+      return new Cast(
+          (_, value) -> BitFunctions.fromInteger((Long) value, Math.max(target.getTypmod(), 1)),
+          Volatility.IMMUTABLE,
+          false);
+    }
     Cast conversion = findConversion(source, target.withoutTypmod(), context);
     if (conversion == null || target.getTypmod() < 0 || source.equals(target)) {
       return conversion;
@@ -222,11 +231,10 @@ public final class Casts {
    * Returns whether the text form of {@code type} depends on settings, the clock or the catalog.
    */
   private static boolean hasSessionFormat(DataType type) {
-    return type.isArray()
-        ? hasSessionFormat(type.getElementType())
-        : type.getCategory() == TypeCategory.DATETIME
-            || type.is(Types.INTERVAL)
-            || type.isRow()
-            || Types.isOidAlias(type);
+    return type.contains(part ->
+        part.getCategory() == TypeCategory.DATETIME
+            || part.is(Types.INTERVAL)
+            || part.isRow()
+            || Types.isOidAlias(part));
   }
 }

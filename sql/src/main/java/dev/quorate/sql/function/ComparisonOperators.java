@@ -33,7 +33,18 @@ final class ComparisonOperators {
           "anyarray");
 
   private static final List<String> OTHER_TYPES =
-      List.of("bool", "char", "bytea", "uuid", "jsonb", "xid", "record");
+      List.of(
+          "bool",
+          "char",
+          "bytea",
+          "uuid",
+          "jsonb",
+          "xid",
+          "record",
+          "bit",
+          "varbit",
+          "anyrange",
+          "anymultirange");
 
   private ComparisonOperators() {}
 

@@ -3,6 +3,7 @@ package dev.quorate.sql.function;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.RangeFamily;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -33,10 +34,16 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
           : parameter.is(Types.ANYNONARRAY) && argument.isArray()) {
         return null;
       }
-      DataType bound = needsArray ? argument.getElementType() : argument;
+      boolean needsRange = isRangeFamily(parameter);
+      if (needsRange
+          && !(parameter.is(Types.ANYRANGE) ? argument.isRange() : argument.isMultirange())) {
+        return null;
+      }
+      DataType bound =
+          needsArray ? argument.getElementType() : needsRange ? argument.getSubtype() : argument;
       if (parameter.is(Types.ANYCOMPATIBLE) || parameter.is(Types.ANYCOMPATIBLEARRAY)) {
         compatibleTypes.add(bound);
-      } else if (needsArray || isElementFamily(parameter)) {
+      } else if (needsArray || needsRange || isElementFamily(parameter)) {
         if (!elementType.is(Types.UNKNOWN) && !elementType.is(bound)) {
           return null;
         }
@@ -72,6 +79,18 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
     if (declared.is(Types.ANYCOMPATIBLEARRAY)) {
       return compatibleType.getArrayType();
     }
+    if (isRangeFamily(declared)) {
+      RangeFamily family = Types.findRangeFamily(elementType);
+      if (family == null || !family.subtype().is(elementType)) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "could not determine polymorphic type "
+                + declared
+                + " because input has type "
+                + elementType);
+      }
+      return declared.is(Types.ANYRANGE) ? family.range() : family.multirange();
+    }
     if (declared.is(Types.ANYARRAY) || isElementFamily(declared)) {
       if (elementType.is(Types.UNKNOWN)) {
         throw new SqlException(
@@ -100,5 +119,9 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
 
   private static boolean isElementFamily(DataType type) {
     return type.is(Types.ANYELEMENT) || type.is(Types.ANYNONARRAY) || type.is(Types.ANYENUM);
+  }
+
+  private static boolean isRangeFamily(DataType type) {
+    return type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE);
   }
 }

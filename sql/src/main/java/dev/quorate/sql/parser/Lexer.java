@@ -51,7 +51,7 @@ final class Lexer {
   String getText() {
     return switch (kind) {
       case WORD -> Identifiers.fold(sql.substring(start, index));
-      case STRING, QUOTED_IDENTIFIER -> quotedValue;
+      case STRING, BIT_STRING, QUOTED_IDENTIFIER -> quotedValue;
       case OPERATOR ->
           index - start == 2 && sql.startsWith("!=", start) ? "<>" : sql.substring(start, index);
       default -> sql.substring(start, index);
@@ -109,7 +109,9 @@ final class Lexer {
       return Kind.STRING;
     }
     if (second == '\'' && "bBxX".indexOf(first) >= 0) {
-      throw new Position(start).attachTo(SqlException.unsupported("a bit string"));
+      index++;
+      quotedValue = Character.toLowerCase(first) + scanString(false);
+      return Kind.BIT_STRING;
     }
     if (second == '&'
         && (first == 'u' || first == 'U')

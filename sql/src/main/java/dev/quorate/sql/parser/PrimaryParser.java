@@ -20,6 +20,10 @@ final class PrimaryParser {
       case INTEGER -> parseLiteral(tokens, LiteralKind.INTEGER);
       case DECIMAL -> parseLiteral(tokens, LiteralKind.DECIMAL);
       case STRING -> parseLiteral(tokens, LiteralKind.STRING);
+      case BIT_STRING -> {
+        Expr literal = parseLiteral(tokens, LiteralKind.STRING);
+        yield new Expr.Cast(literal, TypeName.ofBuiltin("bit"), literal.position());
+      }
       case PARAMETER -> parseIndirection(tokens, parseParameter(tokens));
       case WORD -> parseKeywordOrName(tokens);
       case QUOTED_IDENTIFIER -> parseNamed(tokens);

@@ -77,6 +77,8 @@ public final class SqlPrinter {
     return switch (name) {
       case "varchar" -> "character varying" + suffix;
       case "bpchar" -> modifiers.isEmpty() ? null : "character" + suffix;
+      case "bit" -> modifiers.isEmpty() ? "\"bit\"" : name + suffix;
+      case "varbit" -> "bit varying" + suffix;
       case "time", "timestamp" -> name + suffix + " without time zone";
       case "timetz", "timestamptz" ->
           name.substring(0, name.length() - 2) + suffix + " with time zone";

@@ -121,7 +121,7 @@ public final class StatementNormalizer {
           parts.add(createMarker("$$"));
           appendParts(token.text(), parts);
           parts.add(createMarker("$$"));
-        } else if (isString || token.isNumber()) {
+        } else if (isString || token.kind() == Kind.BIT_STRING || token.isNumber()) {
           appendConstant(token, token.start() != previousEnd, parts);
         } else if (!token.is(";") || !isTopLevel) {
           String source = sql.substring(token.start(), token.end());

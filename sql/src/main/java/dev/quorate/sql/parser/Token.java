@@ -15,6 +15,8 @@ record Token(Kind kind, String text, int start, int end) {
     WORD,
     QUOTED_IDENTIFIER,
     STRING,
+    /** The text starts with b for binary digits or x for hexadecimal ones. */
+    BIT_STRING,
     INTEGER,
     DECIMAL,
     PARAMETER,
@@ -25,7 +27,10 @@ record Token(Kind kind, String text, int start, int end) {
 
   /** Returns whether this is the keyword, operator or punctuation {@code syntax}. */
   boolean is(String syntax) {
-    return text.equals(syntax) && kind != Kind.STRING && kind != Kind.QUOTED_IDENTIFIER;
+    return text.equals(syntax)
+        && kind != Kind.STRING
+        && kind != Kind.BIT_STRING
+        && kind != Kind.QUOTED_IDENTIFIER;
   }
 
   /** Returns the text of a keyword, operator or punctuation; otherwise the empty string. */

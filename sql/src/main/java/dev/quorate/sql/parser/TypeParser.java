@@ -113,7 +113,7 @@ final class TypeParser {
           case "float" -> () -> createBuiltin(parseFloatPrecision(tokens), List.of(), position);
           case "decimal", "dec", "numeric" ->
               () -> createBuiltin("numeric", parseModifiers(tokens), position);
-          case "char", "character", "nchar", "national", "varchar" ->
+          case "char", "character", "nchar", "national", "varchar", "bit" ->
               () -> parseCharacterType(tokens, keyword, isLiteral, position);
           case "time", "timestamp" -> () -> parseTimeType(tokens, keyword, position);
           case "interval" ->
@@ -124,7 +124,7 @@ final class TypeParser {
                           ? List.of(ALL_INTERVAL_FIELDS, parsePrecision(tokens))
                           : parseIntervalFields(tokens),
                       position);
-          case "bit" -> throw tokens.createUnsupportedError("type bit");
+
           default -> throw tokens.createSyntaxError();
         };
     tokens.next();
@@ -160,8 +160,9 @@ final class TypeParser {
     if (length < 0 && !varying && !isLiteral) {
       length = 1;
     }
-    return createBuiltin(
-        varying ? "varchar" : "bpchar", length < 0 ? List.of() : List.of(length), position);
+    String name =
+        keyword.equals("bit") ? (varying ? "varbit" : "bit") : varying ? "varchar" : "bpchar";
+    return createBuiltin(name, length < 0 ? List.of() : List.of(length), position);
   }
 
   private static TypeName parseTimeType(TokenStream tokens, String keyword, Position position) {

@@ -66,7 +66,10 @@ final class IndexMatch {
       return null;
     }
     Compare oriented = compare.left().equals(key) ? compare : compare.commute();
-    return oriented.left().equals(key) && isKnownBeforeScan(oriented.right(), tableSlots)
+    // The fields of another row type may have other key encodings.
+    return oriented.left().equals(key)
+            && (!key.type().isComposite() || key.type().is(oriented.right().type()))
+            && isKnownBeforeScan(oriented.right(), tableSlots)
         ? oriented
         : null;
   }

@@ -41,6 +41,9 @@ final class OperatorClasses {
     if (keyType.getCategory() == TypeCategory.ENUM) {
       return Types.ANYENUM;
     }
+    if (keyType.getCategory() == TypeCategory.RANGE) {
+      return keyType.isRange() ? Types.ANYRANGE : Types.ANYMULTIRANGE;
+    }
     if (keyType.isRow()) {
       return Types.RECORD;
     }

@@ -44,6 +44,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_shdescription", Descriptions::writeSharedDescriptions),
           Map.entry("pg_shdepend", DependencyRows::writeRoleDependencies),
           Map.entry("pg_type", TypeRows::writeTypes),
+          Map.entry("pg_range", (_, rows) -> TypeRows.writeRanges(rows)),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
   /** The tables whose rows depend on the session or on the node. */

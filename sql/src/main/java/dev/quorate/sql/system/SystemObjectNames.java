@@ -136,6 +136,9 @@ public final class SystemObjectNames implements ObjectNames {
     if (definition != null) {
       return formatQualified(catalog, definition.schemaOid(), definition.name()) + suffix;
     }
+    if (type.stripArray().is(Types.BIT)) {
+      return "\"bit\"" + suffix;
+    }
     // The SQL name, character, would imply a length of 1.
     return (type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)
         ? "bpchar" + suffix

@@ -9,6 +9,7 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
+import dev.quorate.sql.type.RangeFamily;
 import dev.quorate.sql.type.Types;
 
 /** The rows that describe types. */
@@ -72,6 +73,19 @@ final class TypeRows {
     }
   }
 
+  static void writeRanges(CatalogRowBuilder rows) {
+    for (RangeFamily family : Types.RANGE_FAMILIES) {
+      rows.addRow()
+          .set("rngtypid", family.range().getOid())
+          .set("rngsubtype", family.subtype().getOid())
+          .set("rngmultitypid", family.multirange().getOid())
+          .set("rngcollation", 0)
+          .set("rngsubopc", OperatorClasses.getOid(family.subtype()))
+          .set("rngcanonical", 0)
+          .set("rngsubdiff", 0);
+    }
+  }
+
   static boolean isPassedByValue(DataType type) {
     return type.getLength() > 0 && type.getLength() <= Long.BYTES;
   }
@@ -118,6 +132,7 @@ final class TypeRows {
             switch (type.getCategory()) {
               case COMPOSITE -> "c";
               case ENUM -> "e";
+              case RANGE -> type.isRange() ? "r" : "m";
               case PSEUDO, UNKNOWN -> "p";
               default -> "b";
             });

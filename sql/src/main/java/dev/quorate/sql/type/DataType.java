@@ -168,15 +168,39 @@ public final class DataType {
     return definition.category() == TypeCategory.COMPOSITE;
   }
 
+  /** Returns whether this is a range type, and not a multirange type. */
+  public boolean isRange() {
+    return definition.format() instanceof RangeFormat;
+  }
+
+  public boolean isMultirange() {
+    return definition.format() instanceof MultirangeFormat;
+  }
+
+  /** Returns the type of the bounds of a range or multirange type. */
+  public DataType getSubtype() {
+    return (definition.format() instanceof MultirangeFormat format
+            ? format.rangeFormat()
+            : (RangeFormat) definition.format())
+        .subtype();
+  }
+
   /** Returns whether the releases of cluster version 3 lack this type. */
   public boolean needsVersion4() {
-    return contains(part -> part.isDomain() || part.isComposite());
+    return contains(part ->
+        part.isDomain()
+            || part.isComposite()
+            || part.getCategory() == TypeCategory.RANGE
+            || part.getCategory() == TypeCategory.BIT_STRING);
   }
 
   /** Returns the types of which this one is directly made. */
   public List<DataType> listComponents() {
     if (domain != null) {
       return List.of(domain.parent());
+    }
+    if (representation == Representation.RANGE) {
+      return List.of(getSubtype());
     }
     return elementType != null
         ? List.of(elementType)
@@ -237,6 +261,7 @@ public final class DataType {
         || is(Types.OID)
         || is(Types.BOOL)
         || is(Types.INET)
+        || is(Types.VARBIT)
         || is(Types.TIMESTAMPTZ)
         || is(Types.INTERVAL);
   }

@@ -40,6 +40,12 @@ final class DelimitedLiteral {
     return isPresent;
   }
 
+  boolean acceptWord(String word) {
+    boolean isPresent = text.regionMatches(true, position, word, 0, word.length());
+    position += isPresent ? word.length() : 0;
+    return isPresent;
+  }
+
   void expect(char expected, String detail) {
     if (!accept(expected)) {
       throw createError(detail);

@@ -31,5 +31,7 @@ public enum Representation {
   /** {@link ArrayValue}. */
   ARRAY,
   /** {@link RecordValue}. */
-  RECORD
+  RECORD,
+  /** {@link RangeValue}: a range or a multirange. */
+  RANGE
 }

@@ -216,6 +216,37 @@ public final class Types {
           Representation.JSONB,
           JsonFormat.JSONB);
 
+  public static final DataType BIT =
+      define(
+          1560,
+          1561,
+          "bit",
+          "bit",
+          TypeCategory.BIT_STRING,
+          -1,
+          Representation.STRING,
+          BitFormat.FIXED);
+  public static final DataType VARBIT =
+      define(
+          1562,
+          1563,
+          "varbit",
+          "bit varying",
+          TypeCategory.BIT_STRING,
+          -1,
+          Representation.STRING,
+          BitFormat.VARYING);
+
+  /** The range types, each with its multirange type. */
+  public static final List<RangeFamily> RANGE_FAMILIES =
+      List.of(
+          defineRanges(INT4, "int4", 3904, 3905, 4451, 6150),
+          defineRanges(INT8, "int8", 3926, 3927, 4536, 6157),
+          defineRanges(NUMERIC, "num", 3906, 3907, 4532, 6151),
+          defineRanges(TIMESTAMP, "ts", 3908, 3909, 4533, 6152),
+          defineRanges(TIMESTAMPTZ, "tstz", 3910, 3911, 4534, 6153),
+          defineRanges(DATE, "date", 3912, 3913, 4535, 6155));
+
   public static final DataType OID = defineInteger(26, 1028, "oid", IntegerFormat.OID);
   public static final DataType XID =
       define(28, 1011, "xid", "xid", TypeCategory.USER, 4, Representation.LONG, IntegerFormat.XID);
@@ -278,6 +309,8 @@ public final class Types {
   public static final DataType ANYARRAY = definePseudo(2277, "anyarray");
   public static final DataType ANYNONARRAY = definePseudo(2776, "anynonarray");
   public static final DataType ANYENUM = definePseudo(3500, "anyenum");
+  public static final DataType ANYRANGE = definePseudo(3831, "anyrange");
+  public static final DataType ANYMULTIRANGE = definePseudo(4537, "anymultirange");
   public static final DataType ANYCOMPATIBLE = definePseudo(5077, "anycompatible");
   public static final DataType ANYCOMPATIBLEARRAY = definePseudo(5078, "anycompatiblearray");
 
@@ -285,8 +318,6 @@ public final class Types {
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
           "money",
-          "bit",
-          "varbit",
           "macaddr",
           "macaddr8",
           "xml",
@@ -300,18 +331,6 @@ public final class Types {
           "path",
           "polygon",
           "circle",
-          "int4range",
-          "int8range",
-          "numrange",
-          "daterange",
-          "tsrange",
-          "tstzrange",
-          "int4multirange",
-          "int8multirange",
-          "nummultirange",
-          "datemultirange",
-          "tsmultirange",
-          "tstzmultirange",
           "pg_lsn",
           "tid",
           "refcursor",
@@ -349,6 +368,16 @@ public final class Types {
     return List.copyOf(BY_OID.values());
   }
 
+  /** Returns the family in which {@code type} is the subtype, the range or the multirange. */
+  public static @Nullable RangeFamily findRangeFamily(DataType type) {
+    for (RangeFamily family : RANGE_FAMILIES) {
+      if (type.is(family.subtype()) || type.is(family.range()) || type.is(family.multirange())) {
+        return family;
+      }
+    }
+    return null;
+  }
+
   /** Returns whether {@code type} is regclass or another OID that prints as a name. */
   public static boolean isOidAlias(DataType type) {
     return type.getCategory() == TypeCategory.NUMERIC && type.getName().startsWith("reg");
@@ -376,6 +405,30 @@ public final class Types {
         4,
         Representation.LONG,
         new OidAliasFormat(oid));
+  }
+
+  private static RangeFamily defineRanges(
+      DataType subtype,
+      String prefix,
+      int oid,
+      int arrayOid,
+      int multirangeOid,
+      int multirangeArrayOid) {
+    String name = prefix + "range";
+    String multirangeName = prefix + "multirange";
+    RangeFormat format = new RangeFormat(subtype);
+    return new RangeFamily(
+        subtype,
+        define(oid, arrayOid, name, name, TypeCategory.RANGE, -1, Representation.RANGE, format),
+        define(
+            multirangeOid,
+            multirangeArrayOid,
+            multirangeName,
+            multirangeName,
+            TypeCategory.RANGE,
+            -1,
+            Representation.RANGE,
+            new MultirangeFormat(format)));
   }
 
   private static DataType definePseudo(int oid, String name) {

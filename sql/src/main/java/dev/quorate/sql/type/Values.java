@@ -50,6 +50,7 @@ public final class Values {
       case byte[] bytes -> bytes.length;
       case ArrayValue array -> estimateBytesBySampling(Arrays.asList(array.elements()));
       case RecordValue record -> estimateBytesBySampling(Arrays.asList(record.values()));
+      case RangeValue range -> 128L * range.spans().size();
       case Jsonb.StringNode string -> string.value().length();
       case Jsonb json -> estimateBytesBySampling(json.getChildren());
       case null, default -> 0;
@@ -83,6 +84,8 @@ public final class Values {
       case BigDecimal number -> 64L + number.precision() / 2;
       case ArrayValue array -> 64 + estimateRowBytes(array.elements());
       case RecordValue record -> 24 + estimateRowBytes(record.values());
+      case RangeValue range ->
+          40 + 72L * range.spans().size() + estimateRowBytes(range.listBoundValues());
       case Jsonb json -> json.estimateBytes();
       default -> 32;
     };
@@ -152,6 +155,7 @@ public final class Values {
       case JSONB -> ((Jsonb) left).compareTo((Jsonb) right);
       case ENUM -> Double.compare(((EnumLabel) left).sortOrder(), ((EnumLabel) right).sortOrder());
       case ARRAY -> compareArrays(type.getElementType(), (ArrayValue) left, (ArrayValue) right);
+      case RANGE -> ((RangeValue) left).compareTo((RangeValue) right, type.getSubtype());
       case RECORD -> compareRecords((RecordValue) left, (RecordValue) right);
     };
   }
@@ -173,6 +177,7 @@ public final class Values {
                   + ((Interval) value).getRemainingMicroseconds());
       case JSONB -> ((Jsonb) value).hash();
       case ENUM -> ((EnumLabel) value).oid();
+      case RANGE -> hashAll(((RangeValue) value).listBoundValues(), _ -> type.getSubtype());
       case ARRAY -> hashAll(((ArrayValue) value).elements(), _ -> type.getElementType());
       case RECORD ->
           hashAll(

@@ -197,3 +197,7 @@ CREATE TABLE pg_partitioned_table (
   partrelid oid, partstrat "char", partnatts int2, partdefid oid, partattrs int2vector,
   partclass oidvector, partcollation oidvector, partexprs pg_node_tree
 ) WITH (oid = 3350);
+CREATE TABLE pg_range (
+  rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid,
+  rngcanonical regproc, rngsubdiff regproc
+) WITH (oid = 3541);

@@ -112,11 +112,6 @@ CREATE TABLE pg_publication_tables (
   pubname name, schemaname name, tablename name, attnames name[], rowfilter text
 ) WITH (oid = 12068);
 
-CREATE TABLE pg_range (
-  rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid,
-  rngcanonical regproc, rngsubdiff regproc
-) WITH (oid = 3541);
-
 CREATE TABLE pg_seclabel (
   objoid oid, classoid oid, objsubid int4, provider text, label text
 ) WITH (oid = 3596);

@@ -111,7 +111,7 @@ class ImmutableResultsTest {
                   null);
           pinResults(
               definition.signature().name() + formatTypes(types),
-              types.stream().map(samples::listValues).toList(),
+              samples.listArguments(definition.signature(), types),
               SampleArguments.resolveResultType(definition.signature(), types),
               arguments -> function.call(context, arguments));
         }

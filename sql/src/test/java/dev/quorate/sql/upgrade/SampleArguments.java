@@ -2,10 +2,13 @@ package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.RangeFamily;
+import dev.quorate.sql.type.RangeValue;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,8 @@ final class SampleArguments {
               "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11;00000000-0000-0000-0000-000000000000"),
           Map.entry(Types.JSON, DOCUMENTS),
           Map.entry(Types.JSONB, DOCUMENTS),
+          Map.entry(Types.BIT, ";0;1;101;011;110010001"),
+          Map.entry(Types.VARBIT, ";0;1;101"),
           Map.entry(Types.INET, "10.1.2.3;10.1.2.3/8;::1;2001:db8::1/32"),
           Map.entry(Types.CIDR, "10.0.0.0/8;10.1.0.0/16;2001:db8::/32"),
           Map.entry(Types.INT4.getArrayType(), "{};{1};{2,1};{1,NULL,3};{{1,2},{3,4}};[0:1]={5,6}"),
@@ -94,6 +99,9 @@ final class SampleArguments {
               values.add(type.parseText(text, context));
             }
           }
+          if (type.isRange() || type.isMultirange()) {
+            addRanges(type, values);
+          }
           if (type.is(Types.RECORD)) {
             DataType row =
                 DataType.createRecord(
@@ -108,13 +116,39 @@ final class SampleArguments {
         });
   }
 
+  private void addRanges(DataType type, List<Object> values) {
+    DataType subtype = type.getSubtype();
+    List<Object> bounds =
+        listValues(subtype).subList(1, 4).stream().sorted(subtype::compare).toList();
+    RangeValue middle = RangeValue.create(subtype, bounds.get(1), true, bounds.get(2), false);
+    RangeValue all = RangeValue.create(subtype, null, false, null, false);
+    values.addAll(
+        List.of(
+            RangeValue.EMPTY,
+            middle,
+            RangeValue.create(subtype, bounds.get(0), false, bounds.get(1), true),
+            type.isRange() ? all : all.subtract(middle, subtype)));
+  }
+
+  /** Returns the samples of each argument of a function. */
+  List<List<Object>> listArguments(Signature signature, List<DataType> types) {
+    boolean takesFlags = signature.resultType().isRange();
+    return types.stream()
+        .map(type ->
+            takesFlags && type.is(Types.TEXT)
+                ? Arrays.<Object>asList(null, "[]", "[)", "(]", "()", "x")
+                : listValues(type))
+        .toList();
+  }
+
   /** Returns the parameter types, with integer and with text in place of polymorphic ones. */
   static List<List<DataType>> listConcreteTypes(Signature signature) {
     List<DataType> declared = new ArrayList<>(signature.getParameterTypes());
     if (signature.isVariadic()) {
       declared.add(declared.getLast());
     }
-    return Stream.of(Types.INT4, Types.TEXT)
+    boolean hasRange = declared.contains(Types.ANYRANGE) || declared.contains(Types.ANYMULTIRANGE);
+    return Stream.of(Types.INT4, hasRange ? Types.NUMERIC : Types.TEXT)
         .map(element -> declared.stream().map(type -> substitute(type, element)).toList())
         .distinct()
         .toList();
@@ -124,7 +158,9 @@ final class SampleArguments {
     for (int index = 0; index < signature.parameters().size(); index++) {
       DataType type = types.get(index);
       if (!type.equals(signature.getParameterTypes().get(index))) {
-        return substitute(signature.resultType(), type.isArray() ? type.getElementType() : type);
+        return substitute(
+            signature.resultType(),
+            type.listComponents().isEmpty() ? type : type.listComponents().getFirst());
       }
     }
     return signature.resultType();
@@ -133,6 +169,10 @@ final class SampleArguments {
   private static DataType substitute(DataType type, DataType element) {
     if (type.is(Types.ANYARRAY) || type.is(Types.ANYCOMPATIBLEARRAY)) {
       return element.getArrayType();
+    }
+    if (type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE)) {
+      RangeFamily family = Types.findRangeFamily(element);
+      return type.is(Types.ANYRANGE) ? family.range() : family.multirange();
     }
     return type.getName().startsWith("any") ? element : type;
   }

@@ -202,6 +202,40 @@ class ClientsIT {
     }
   }
 
+  @Test
+  void dumpOfPartitionedTablesRestoresInBothDirections(@TempDir Path directory) throws Exception {
+    Application report =
+        endpoint ->
+            endpoint.runPsql(
+                "-c",
+                "\\d scan_old",
+                "-c",
+                "\\d depot_0",
+                "-c",
+                "SELECT inhparent::regclass::text, inhrelid::regclass::text FROM pg_inherits ORDER BY 1, 2",
+                "-c",
+                "SELECT count(*) FROM pg_index WHERE NOT indisvalid",
+                "-c",
+                "INSERT INTO scan (depot_id) VALUES (1)",
+                "-c",
+                "DELETE FROM depot WHERE id = 2",
+                "-c",
+                "SELECT tableoid::regclass, id, depot_id, kind FROM scan ORDER BY id",
+                "-c",
+                "SELECT tableoid::regclass, id FROM depot ORDER BY id");
+    String dump = directory.resolve("dump.sql").toString();
+    for (Endpoint source : List.of(postgres, quorate)) {
+      source.dropAllObjects();
+      source.runPsql("-f", "partitions.sql");
+      source.runProgram(PostgresServer.findProgram("pg_dump"), "-f", dump);
+      for (Endpoint endpoint : List.of(postgres, quorate)) {
+        endpoint.dropAllObjects();
+        endpoint.runPsql("-f", dump);
+      }
+      assertSameOutput(report);
+    }
+  }
+
   private static String runSysbench(String command) throws IOException, InterruptedException {
     return quorate.runProgram(
         "sysbench",

@@ -96,6 +96,11 @@ final class DifferentialIT {
   }
 
   @Test
+  void partitionedTablesMatchPostgres() throws Exception {
+    assertNoDifferences(ScriptWorkloads::comparePartitions);
+  }
+
+  @Test
   void customSettingsOutliveTheirValues() throws Exception {
     for (int nodeId : cluster.getNodeIds()) {
       try (DatabasePair databases =

@@ -23,6 +23,13 @@ final class ScriptWorkloads {
     compareSteps(databases, new Grammar("predicates.grammar"), 10, seed);
   }
 
+  /**
+   * Prunes, routes and moves rows, in partitions that have their columns at other positions too.
+   */
+  static void comparePartitions(DatabasePair databases, long seed) throws IOException {
+    compareSteps(databases, new Grammar("partitions.grammar"), 40, seed);
+  }
+
   private static void compareSteps(
       DatabasePair databases, Grammar grammar, int stepCount, long seed) {
     RandomGenerator random = new SplittableRandom(seed);

@@ -21,7 +21,7 @@ public sealed interface TableConstraint {
     SET_DEFAULT
   }
 
-  record Check(@Nullable String name, Expr condition, boolean notValid)
+  record Check(@Nullable String name, Expr condition, boolean notValid, boolean noInherit)
       implements TableConstraint {}
 
   /**

@@ -468,7 +468,7 @@ public final class Binder {
 
   /** Binds an index key or predicate, which names the columns as the catalog does now. */
   private Scalar bindIndexExpression(BoundTable table, String text) {
-    Table current = statement.resolver.getCatalog().get(Table.class, table.getTable().oid());
+    Table current = table.getTable();
     List<Slot> columns = table.getColumns();
     Source source = Source.ofRelation(current.name(), current, columns, Lockable.NONE);
     List<BoundColumn> untracked =

@@ -85,6 +85,11 @@ final class ConstraintDdl {
   }
 
   private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
+    if (definition.noInherit() && table.isPartitioned()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot add NO INHERIT constraint to partitioned table \"" + table.name() + "\"");
+    }
     String text = normalizeCheck(context, table, definition);
     List<Integer> columns = StoredExpressions.findColumns(table, text);
     String name =

@@ -251,6 +251,12 @@ final class PartitionDdl {
       throw createNotPartitionedError(parent);
     }
     if (action.concurrently()) {
+      if (PartitionTree.of(context.getCatalog(), parent).getMap().getDefaultOid()
+          != PartitionMap.NO_PARTITION) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot detach partitions concurrently when a default partition exists");
+      }
       context
           .createExecutionContext()
           .requireNoTransactionBlock("ALTER TABLE ... DETACH CONCURRENTLY");

@@ -15,7 +15,7 @@ final class ConstraintParser {
   private static final Set<String> FIRST_KEYWORDS =
       Set.of("constraint", "check", "unique", "primary", "foreign");
 
-  private record Attributes(Deferral deferral, boolean notValid) {}
+  private record Attributes(Deferral deferral, boolean notValid, boolean noInherit) {}
 
   private final TokenStream tokens;
   private final @Nullable String name;
@@ -66,7 +66,8 @@ final class ConstraintParser {
     if (attributes.deferral() != Deferral.NOT_DEFERRABLE) {
       throw tokens.createUnsupportedError("a deferrable CHECK constraint");
     }
-    return new TableConstraint.Check(name, condition, attributes.notValid());
+    return new TableConstraint.Check(
+        name, condition, attributes.notValid(), attributes.noInherit());
   }
 
   private TableConstraint parseKey() {
@@ -148,6 +149,7 @@ final class ConstraintParser {
     boolean notDeferrable = false;
     boolean initiallyDeferred = false;
     boolean notValid = false;
+    boolean noInherit = false;
     while (true) {
       if (tokens.accept("deferrable")) {
         deferrable = true;
@@ -157,7 +159,9 @@ final class ConstraintParser {
         initiallyDeferred = tokens.expectEither("deferred", "immediate");
       } else if (column == null && tokens.accept("not", "valid")) {
         notValid = true;
-      } else if (!tokens.accept("no", "inherit")) {
+      } else if (tokens.accept("no", "inherit")) {
+        noInherit = true;
+      } else {
         break;
       }
     }
@@ -165,6 +169,7 @@ final class ConstraintParser {
       throw tokens.createSyntaxError("conflicting constraint properties");
     }
     Deferral deferral = deferrable ? Deferral.INITIALLY_IMMEDIATE : Deferral.NOT_DEFERRABLE;
-    return new Attributes(initiallyDeferred ? Deferral.INITIALLY_DEFERRED : deferral, notValid);
+    return new Attributes(
+        initiallyDeferred ? Deferral.INITIALLY_DEFERRED : deferral, notValid, noInherit);
   }
 }

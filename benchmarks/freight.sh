@@ -129,22 +129,20 @@ run_trial() {
     for node in "${nodes[@]}"; do wait_until_ready "$node"; done
 }
 
-count_stored_transactions() {
-    PGPASSWORD=$QUORATE_PASSWORD psql -X -At -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$first_port" -U quorate \
-        -f "$benchmark_directory/ledger/count.sql"
-}
+run_sql_file() { PGPASSWORD=$QUORATE_PASSWORD psql -X -q -At -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$first_port" -U quorate -f "$1"; }
 
 if [[ -e $cluster_directory/loaded ]]; then
     start_nodes
 else
     start_nodes --bootstrap
     (run_client load --hosts "$(get_address "$(get_status_field 1 coordinator_id)")" --shipments "${SHIPMENTS:-110000000}")
+    [[ -z ${SETUP_SQL:-} ]] || run_sql_file "$SETUP_SQL"
     touch "$cluster_directory/loaded"
 fi
 [[ $1 != load ]] || exit 0
 
 exit_code=0 acknowledged_count=0
-[[ -n ${SKIP_INVARIANTS:-} ]] || acknowledged_count=$(count_stored_transactions)
+[[ -n ${SKIP_INVARIANTS:-} ]] || acknowledged_count=$(run_sql_file "$benchmark_directory/ledger/count.sql")
 for trial in "$@"; do run_trial "$trial"; done
 [[ -n ${SKIP_INVARIANTS:-} ]] || (run_client check --hosts "$(list_hosts)" --acknowledged "$acknowledged_count") || exit_code=1
 cat "$work_directory/results"

@@ -33,7 +33,7 @@ public interface KeyReader {
    */
   void recordScan(byte[] from, byte[] to, long columnMask, @Nullable RowPredicate predicate);
 
-  /** Returns a rough count of the stored keys in [{@code from}, {@code to}), for planning. */
+  /** Roughly counts the stored and the written keys in [{@code from}, {@code to}), for planning. */
   long estimateKeyCount(byte[] from, byte[] to);
 
   /** Estimates the storage of the applied keys in [{@code from}, {@code to}). It reads the disk. */

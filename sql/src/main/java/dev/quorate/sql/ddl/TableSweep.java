@@ -126,7 +126,7 @@ final class TableSweep {
                 ColumnMasks.ALL,
                 part == EncodedPart.KEY,
                 true),
-            List.of(new KeyBounds(layout.getKeyCodec(), new Scalar[0], -1, false, null)),
+            List.of(new KeyBounds(layout.getKeyCodec(), new Scalar[0], -1, false, null, List.of())),
             null,
             false,
             null,

@@ -1,5 +1,7 @@
 package dev.quorate.sql.executor;
 
+import java.util.function.UnaryOperator;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.codec.KeyColumn;
 import dev.quorate.sql.expression.Scalar;
@@ -17,18 +19,31 @@ import org.jspecify.annotations.Nullable;
  * @param prefix the value of each leading column; null stands for IS NULL
  * @param listColumn the column whose value is an array of alternatives, or -1
  * @param isUnique whether each prefix is a whole key
+ * @param rowLimits further limits of each span
  */
 public record KeyBounds(
     KeyCodec codec,
     @Nullable Scalar[] prefix,
     int listColumn,
     boolean isUnique,
-    @Nullable Range range) {
+    @Nullable Range range,
+    List<RowLimit> rowLimits) {
   /** The non-null values of {@code column} between two optional limits. */
   public record Range(KeyColumn column, @Nullable Limit lower, @Nullable Limit upper) {}
 
   /** One end of a range. */
   public record Limit(Scalar value, boolean isInclusive) {}
+
+  /**
+   * A limit of consecutive columns in key order, as of {@code (a, b) > (1, 2)}.
+   *
+   * @param firstColumn the column of the first value; the prefix fixes all earlier ones
+   */
+  public record RowLimit(int firstColumn, List<Scalar> values, boolean isStart, boolean isInclusive) {
+    public RowLimit mapValues(UnaryOperator<Scalar> mapper) {
+      return new RowLimit(firstColumn, Scalars.mapAll(values, mapper), isStart, isInclusive);
+    }
+  }
 
   /** The keys [{@code from}, {@code to}). If {@code isPoint}, only {@code from} can exist. */
   public record Span(byte[] from, byte[] to, boolean isPoint) {}
@@ -108,9 +123,36 @@ public record KeyBounds(
         to = encodeLimit(last, last.isInclusive, values, frame, context);
       }
     }
+    for (int index = 0; index < rowLimits.size() && from != null && to != null; index++) {
+      RowLimit limit = rowLimits.get(index);
+      byte[] key = encodeRowLimit(limit, values, frame, context);
+      if (limit.isStart && (key == null || Arrays.compareUnsigned(key, from) > 0)) {
+        from = key;
+      } else if (!limit.isStart && (key == null || Arrays.compareUnsigned(key, to) < 0)) {
+        to = key;
+      }
+    }
     if (from != null && to != null && Arrays.compareUnsigned(from, to) < 0) {
       spans.add(new Span(from, to, isUnique));
     }
+  }
+
+  /** Returns null if the first value is null. No row that ties before a later null qualifies. */
+  private byte @Nullable [] encodeRowLimit(
+      RowLimit limit, Object[] prefixValues, Object[] frame, QueryContext context) {
+    Object[] values = Arrays.copyOf(prefixValues, limit.firstColumn + limit.values.size());
+    int count = limit.firstColumn;
+    while (count < values.length
+        && (values[count] = limit.values.get(count - limit.firstColumn).evaluate(frame, context))
+            != null) {
+      count++;
+    }
+    if (count == limit.firstColumn) {
+      return null;
+    }
+    byte[] key = codec.encode(values, count);
+    boolean isInclusive = limit.isInclusive && count == values.length;
+    return limit.isStart == isInclusive ? key : KeyCodec.getSuccessor(key);
   }
 
   /** Returns the position before or after the keys that have the limit, or null if it is null. */

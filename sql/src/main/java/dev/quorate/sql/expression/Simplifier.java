@@ -32,7 +32,8 @@ public final class Simplifier {
       case Junction junction -> simplifyJunction(junction.isAnd(), junction.operands());
       case Not not -> negate(not.operand());
       case NullTest test when Constructs.isVolatileRow(test.operand()) -> splitRowTest(test);
-      case Call _, Compare _, ArrayCompare _, NullTest _, Case _, Coalesce _ -> foldConstants(node);
+      case Coalesce coalesce -> simplifyCoalesce(coalesce);
+      case Call _, Compare _, ArrayCompare _, NullTest _, Case _ -> foldConstants(node);
       default -> node;
     };
   }
@@ -49,6 +50,19 @@ public final class Simplifier {
       fieldTests.add(foldConstants(new NullTest(operand, test.isNegated())));
     }
     return simplifyJunction(true, fieldTests);
+  }
+
+  /** An optional filter such as {@code id = coalesce($1, id)} can then use an index. */
+  private static Scalar simplifyCoalesce(Coalesce coalesce) {
+    for (Scalar operand : coalesce.operands()) {
+      if (!(operand instanceof Constant constant)) {
+        return coalesce;
+      }
+      if (constant.value() != null) {
+        return new Constant(coalesce.type(), constant.value());
+      }
+    }
+    return new Constant(coalesce.type(), null);
   }
 
   private static boolean hasSameOrder(DataType first, DataType second) {

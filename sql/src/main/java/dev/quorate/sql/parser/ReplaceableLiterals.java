@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * including a clause that is added later, stays in the template.
  */
 public final class ReplaceableLiterals {
+  private static final Set<String> PREFIX_OPERATORS = Set.of("~", "^@");
+
   private final BitSet indexes = new BitSet();
 
   private ReplaceableLiterals() {}
@@ -94,6 +96,12 @@ public final class ReplaceableLiterals {
       case Expr.Parameter parameter -> indexes.set(parameter.number() - 1);
       // The parser folds a sign into a literal, which can change the literal's type.
       case Expr.Unary(_, Expr.Parameter _, _) -> {}
+      // A literal pattern, or a literal that decides an optional filter, can bound an index scan.
+      case Expr.Binary binary when PREFIX_OPERATORS.contains(binary.operator()) ->
+          visit(binary.left());
+      case Expr.FunctionCall call when call.name().name().equals("starts_with") ->
+          visit(call.arguments().stream().limit(1).toList());
+      case Expr.Binary binary when isDecidedCoalesce(binary.right()) -> visit(binary.left());
       case Expr.And and -> visitConditions(and.operands());
       case Expr.Or or -> visitConditions(or.operands());
       case Expr.ScalarSubquery subquery -> visit(subquery.query());
@@ -103,6 +111,12 @@ public final class ReplaceableLiterals {
       case Expr.FunctionCall call -> visit(call.distinct() ? null : call.arguments());
       default -> visit(Trees.getChildren(expression));
     }
+  }
+
+  private static boolean isDecidedCoalesce(Expr expression) {
+    return expression instanceof Expr.Conditional call
+        && call.kind() == Expr.ConditionalKind.COALESCE
+        && call.arguments().getFirst() instanceof Expr.Parameter;
   }
 
   /** A constant operand of AND or OR can remove the others from the plan, with their errors. */

@@ -43,6 +43,10 @@ final class AccessPath {
   private final BoundIndex index;
   private final List<IndexMatch> ranges;
   private final PlanRequirements request;
+
+  /** The conjuncts of the request, and those that they imply. */
+  private final List<Scalar> conjuncts;
+
   private final List<Scalar> residual;
   private final BitSet readSlots;
   private final boolean isValidated;
@@ -55,6 +59,7 @@ final class AccessPath {
       BoundTable table,
       List<IndexMatch> ranges,
       PlanRequirements request,
+      List<Scalar> conjuncts,
       double tableRowCount,
       ToDoubleFunction<List<Scalar>> selectivity,
       boolean isValidated) {
@@ -63,6 +68,7 @@ final class AccessPath {
     this.index = ranges.getFirst().index;
     this.ranges = ranges;
     this.request = request;
+    this.conjuncts = conjuncts;
     this.residual = new ArrayList<>(request.conjuncts());
     // Without validation, a lock can advance the snapshot under an open index cursor. The row that
     // an entry locates may then be newer than the entry, so it must be tested in full.
@@ -118,7 +124,7 @@ final class AccessPath {
             bounds,
             index.isTable() ? null : describeSecondaryIndex(),
             direction == Direction.BACKWARD,
-            filter,
+            planner.measureFilter(filter),
             immutable.isEmpty() || !index.isTable() ? null : Junction.and(immutable),
             isValidated,
             planner.getCustomOptions() == null || isSingleRow()
@@ -214,15 +220,7 @@ final class AccessPath {
   }
 
   private boolean isFixed(Scalar value) {
-    BitSet tableSlots = Scalars.getSlots(table.getAllSlots());
-    for (Scalar conjunct : request.conjuncts()) {
-      Compare compare = IndexMatch.orientComparison(conjunct, value, tableSlots);
-      if ((compare != null && compare.comparison() == Comparison.EQUAL)
-          || (conjunct.equals(new NullTest(value, false)) && !value.type().isRow())) {
-        return true;
-      }
-    }
-    return false;
+    return IndexMatch.isFixed(value, conjuncts, Scalars.getSlots(table.getAllSlots()));
   }
 
   private boolean isNeverNull(Scalar value) {
@@ -230,7 +228,7 @@ final class AccessPath {
         && table.getTable().columns().get(slot.index() - table.getFirstSlot()).notNull()) {
       return true;
     }
-    return request.conjuncts().stream()
+    return conjuncts.stream()
         .anyMatch(conjunct ->
             conjunct.equals(new NullTest(value, true))
                 || (conjunct instanceof Compare && conjunct.getChildren().contains(value)));

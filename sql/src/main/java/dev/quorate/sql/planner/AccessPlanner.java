@@ -82,12 +82,11 @@ final class AccessPlanner {
       hasScans |= !plan.isSingleRow();
       return plan;
     }
-    List<Scalar> conjuncts = new ArrayList<>(request.conjuncts());
-    request.conjuncts().forEach(conjunct -> conjuncts.addAll(LikePrefixes.deriveBounds(conjunct)));
+    List<Scalar> conjuncts = ImpliedBounds.addBounds(request.conjuncts());
     List<IndexMatch> matches = matchIndexes(table, conjuncts);
     for (IndexMatch match : matches) {
       if (match.isSingleRow()) {
-        return planPath(createPath(table, List.of(match), request));
+        return planPath(createPath(table, List.of(match), request, conjuncts));
       }
     }
     hasScans = true;
@@ -98,7 +97,7 @@ final class AccessPlanner {
       refineGuesses(matches);
     }
     List<AccessPath> paths =
-        matches.stream().map(match -> createPath(table, List.of(match), request)).toList();
+        matches.stream().map(match -> createPath(table, List.of(match), request, conjuncts)).toList();
     AccessPath.reconcileRowCounts(paths);
     AccessPath best =
         Collections.min(
@@ -112,7 +111,7 @@ final class AccessPlanner {
             .limit(MAX_DISJUNCTIONS)
             .toList();
     for (Scalar disjunction : disjunctions) {
-      List<AccessPath> union = matchAlternatives(table, disjunction.getChildren(), request);
+      List<AccessPath> union = matchAlternatives(table, disjunction.getChildren(), request, conjuncts);
       double cost =
           union.isEmpty()
               ? bestCost
@@ -185,11 +184,12 @@ final class AccessPlanner {
   }
 
   private AccessPath createPath(
-      BoundTable table, List<IndexMatch> ranges, PlanRequirements request) {
+      BoundTable table, List<IndexMatch> ranges, PlanRequirements request, List<Scalar> conjuncts) {
     return new AccessPath(
         table,
         ranges,
         request,
+        conjuncts,
         estimateRowCount(table),
         this::estimateSelectivity,
         !unvalidatedTables.contains(table));
@@ -222,14 +222,14 @@ final class AccessPlanner {
    * alternative needs a full scan.
    */
   private List<AccessPath> matchAlternatives(
-      BoundTable table, List<Scalar> alternatives, PlanRequirements request) {
+      BoundTable table, List<Scalar> alternatives, PlanRequirements request, List<Scalar> common) {
     double rowCount = estimateRowCount(table);
     Map<BoundIndex, List<IndexMatch>> rangesByIndex = new LinkedHashMap<>();
     Map<BoundIndex, List<Scalar>> alternativesByIndex = new HashMap<>();
     for (Scalar alternative : alternatives) {
       context.chargeWork(request.conjuncts().size());
-      List<Scalar> conjuncts = new ArrayList<>(Junction.getConjuncts(alternative));
-      conjuncts.addAll(request.conjuncts());
+      List<Scalar> conjuncts = ImpliedBounds.addBounds(Junction.getConjuncts(alternative));
+      conjuncts.addAll(common);
       List<IndexMatch> matches = matchIndexes(table, conjuncts);
       if (alternatives.size() <= MAX_MEASURED_ALTERNATIVES) {
         measureMatches(matches);
@@ -255,7 +255,7 @@ final class AccessPlanner {
         pathConjuncts.add(own);
       }
       PlanRequirements pathRequest = rangesByIndex.size() > 1 ? request.withoutOrder() : request;
-      paths.add(createPath(table, ranges, pathRequest.withConjuncts(pathConjuncts)));
+      paths.add(createPath(table, ranges, pathRequest.withConjuncts(pathConjuncts), common));
       conjuncts.add(new Not(new Coalesce(Types.BOOL, List.of(own, Constant.FALSE))));
     });
     return paths;

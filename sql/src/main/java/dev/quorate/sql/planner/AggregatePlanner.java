@@ -196,12 +196,22 @@ final class AggregatePlanner {
     return order;
   }
 
+  /** Excludes the nodes that are costly to plan again, and that seldom have an ordered plan. */
+  private static boolean mayHaveIndexOrder(LogicalNode node) {
+    return switch (node) {
+      case LogicalNode.TableScan _ -> true;
+      case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.Append _, LogicalNode.Barrier _ ->
+          node.getInputs().stream().allMatch(AggregatePlanner::mayHaveIndexOrder);
+      case LogicalNode.CommonTableScan scan ->
+          scan.table().isInlined() && mayHaveIndexOrder(scan.table().getBody());
+      default -> false;
+    };
+  }
+
   /** Reads each min or max as the first row of an ordered scan, if all the calls allow that. */
   private @Nullable Plan tryPlanExtremes(LogicalNode.Aggregate node, PlanRequirements request) {
-    LogicalNode source =
-        node.input() instanceof LogicalNode.Filter filter ? filter.input() : node.input();
     if (!node.keys().isEmpty()
-        || !(source instanceof LogicalNode.TableScan)
+        || planner.isOverBudget() || !mayHaveIndexOrder(node.input())
         || node.calls().isEmpty()
         || node.hasSideEffects()) {
       return null;

@@ -38,16 +38,9 @@ final class BarrierPlanner {
     List<Scalar> retained = new ArrayList<>();
     List<Scalar> gates = new ArrayList<>();
     for (Scalar conjunct : request.conjuncts()) {
-      if (isLeakproof(conjunct)) {
-        pushed.add(conjunct);
-      } else if (comparesWithOuterValue(conjunct)) {
-        pushed.add(conjunct);
-        conjunct.getChildren().stream()
-            .filter(operand -> !isLeakproof(operand))
-            .forEach(operand -> gates.add(createEvaluation(operand)));
-      } else {
+      if (!tryPush(conjunct, pushed, gates)) {
         retained.add(conjunct);
-        LikePrefixes.deriveBounds(conjunct).stream().filter(this::isLeakproof).forEach(pushed::add);
+        ImpliedBounds.deriveBounds(conjunct).forEach(bound -> tryPush(bound, pushed, gates));
       }
     }
 
@@ -60,6 +53,19 @@ final class BarrierPlanner {
       plan = plan.extend(new Gate(plan.operator(), planner.compiler.compileConjuncts(gates)), 1);
     }
     return planner.addFilter(plan, retained);
+  }
+
+  /** Adds {@code conjunct} to {@code pushed} unless it could reveal a hidden row. */
+  private boolean tryPush(Scalar conjunct, List<Scalar> pushed, List<Scalar> gates) {
+    if (!isLeakproof(conjunct)) {
+      if (!comparesWithOuterValue(conjunct)) {
+        return false;
+      }
+      conjunct.getChildren().stream()
+          .filter(operand -> !isLeakproof(operand))
+          .forEach(operand -> gates.add(createEvaluation(operand)));
+    }
+    return pushed.add(conjunct);
   }
 
   private boolean isLeakproof(Scalar value) {

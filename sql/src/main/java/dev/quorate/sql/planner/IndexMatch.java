@@ -23,10 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The conjuncts that bound the keys of one index, and the number of entries that they leave. */
 final class IndexMatch {
+  /** Each is evaluated for each span, and searches all conjuncts. */
+  private static final int MAX_ROW_LIMIT_COUNT = 8;
+
   final BoundIndex index;
 
   /** The conjuncts that the bounds enforce exactly. */
   final List<Scalar> usedConjuncts = new ArrayList<>();
+
+  /** The further limits, whose conjuncts remain a filter. */
+  final List<KeyBounds.RowLimit> rowLimits = new ArrayList<>(0);
 
   /** The share of the index within the bounds, if the row store has been asked for it. */
   OptionalDouble measuredSelectivity = OptionalDouble.empty();
@@ -51,6 +57,7 @@ final class IndexMatch {
     for (OrderKey key : index.keys()) {
       if (!matchEquality(key.value()) && !matchList(key.value())) {
         matchRange(key.value());
+        matchRowLimits();
         break;
       }
     }
@@ -76,6 +83,18 @@ final class IndexMatch {
 
   static boolean isKnownBeforeScan(Scalar value, BitSet tableSlots) {
     return !Scalars.getSlots(value).intersects(tableSlots) && !Scalars.isVolatile(value);
+  }
+
+  /** Returns whether all rows that satisfy {@code conjuncts} have the same {@code value}. */
+  static boolean isFixed(Scalar value, List<Scalar> conjuncts, BitSet tableSlots) {
+    for (Scalar conjunct : conjuncts) {
+      Compare compare = orientComparison(conjunct, value, tableSlots);
+      if ((compare != null && compare.comparison() == Comparison.EQUAL)
+          || (conjunct.equals(new NullTest(value, false)) && !value.type().isRow())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean matchEquality(Scalar key) {
@@ -125,6 +144,54 @@ final class IndexMatch {
     }
   }
 
+  /** Finds the limits that row comparisons, and further comparisons of one key, set to the range. */
+  private void matchRowLimits() {
+    for (int column = 0; column <= prefix.size(); column++) {
+      for (Scalar conjunct : conjuncts) {
+        Compare first = orientComparison(conjunct, index.keys().get(column).value(), tableSlots);
+        if (first != null
+            && BoundIndex.getDirection(first) != 0
+            && rowLimits.size() < MAX_ROW_LIMIT_COUNT) {
+          List<Compare> limits = extendLimit(first, column, conjuncts);
+          if (limits.size() > 1 || !usedConjuncts.contains(conjunct)) {
+            rowLimits.add(
+                new KeyBounds.RowLimit(
+                    column,
+                    limits.stream().map(Compare::right).toList(),
+                    isStart(first, column),
+                    limits.getLast().comparison().test(0)));
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns {@code limit}, and then the limits of the next keys for the rows that equal it. */
+  private List<Compare> extendLimit(Compare limit, int column, List<Scalar> conditions) {
+    List<Compare> limits = new ArrayList<>(List.of(limit));
+    if (!limit.comparison().test(0) || column + 1 == index.keys().size()) {
+      return limits;
+    }
+    Scalar nextKey = index.keys().get(column + 1).value();
+    for (Scalar condition : conditions) {
+      List<Scalar> tieConditions = ImpliedBounds.findTieConditions(condition, limit);
+      for (Scalar tieCondition : tieConditions) {
+        Compare next = orientComparison(tieCondition, nextKey, tableSlots);
+        if (next != null
+            && BoundIndex.getDirection(next) != 0
+            && isStart(next, column + 1) == isStart(limit, column)) {
+          limits.addAll(extendLimit(next, column + 1, tieConditions));
+          return limits;
+        }
+      }
+    }
+    return limits;
+  }
+
+  private boolean isStart(Compare limit, int column) {
+    return (BoundIndex.getDirection(limit) > 0) != index.keys().get(column).isDescending();
+  }
+
   /** Makes the guess consistent with those of the other {@code matches} of the same scan. */
   void compareWith(List<IndexMatch> matches) {
     if (isBounded() && !isUnique()) {
@@ -144,6 +211,11 @@ final class IndexMatch {
 
   boolean hasPrefix() {
     return !prefix.isEmpty();
+  }
+
+  /** Returns whether the bounds exclude any key, if only those with a null. */
+  boolean hasConditions() {
+    return hasPrefix() || hasRange;
   }
 
   boolean isBounded() {
@@ -168,7 +240,9 @@ final class IndexMatch {
   /** Returns whether the bounds can be evaluated while the statement is planned. */
   boolean hasConstantBounds() {
     Stream<Scalar> limits =
-        Stream.of(lower, upper).filter(Objects::nonNull).map(KeyBounds.Limit::value);
+        Stream.concat(
+            Stream.of(lower, upper).filter(Objects::nonNull).map(KeyBounds.Limit::value),
+            rowLimits.stream().flatMap(limit -> limit.values().stream()));
     return Stream.concat(prefix.stream().filter(Objects::nonNull), limits)
         .allMatch(value -> Scalars.getSlots(value).isEmpty() && !Subquery.isPartOf(value));
   }
@@ -234,7 +308,8 @@ final class IndexMatch {
       range =
           new KeyBounds.Range(column, compileLimit(lower, compiler), compileLimit(upper, compiler));
     }
-    return new KeyBounds(index.codec(), values, listColumn, isUnique(), range);
+    return new KeyBounds(index.codec(), values, listColumn, isUnique(), range,
+        rowLimits.stream().map(limit -> limit.mapValues(compiler)).toList());
   }
 
   private static KeyBounds.@Nullable Limit compileLimit(

@@ -1,5 +1,6 @@
 package dev.quorate.sql.planner;
 
+import java.util.Arrays;
 import dev.quorate.sql.executor.AdaptiveLookup;
 import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.FullJoin;
@@ -78,7 +79,7 @@ final class LookupPlanner {
     Plan hashed = planner.addFilter(estimateProbe(lookup, equalities, direct, request), residual);
     // A row goal assumes that a match comes early. If there is none, each run scans everything.
     PlanRequirements comparison =
-        equalities.isEmpty()
+        equalities.isEmpty() || (direct != null && seeksByAll(direct, equalities))
             ? request
             : request.withOrder(request.order(), PlanRequirements.ALL_ROWS);
     if (direct == null) {
@@ -106,6 +107,16 @@ final class LookupPlanner {
             planner.slots.allocateCache(new BitSet()),
             planner.slots.allocateCache(new BitSet()));
     return new Choice(planner.measure((prefersHash ? hashed : direct).extend(adaptive, 1)), false);
+  }
+
+  /** Returns whether a run of {@code direct} reads no more rows than a hash probe would return. */
+  private static boolean seeksByAll(Plan direct, List<Compare> equalities) {
+    return Measured.unwrap(direct.operator()) instanceof TableScan scan
+        && scan.bounds().stream()
+            .allMatch(bounds ->
+                equalities.stream()
+                    .allMatch(equality ->
+                        Arrays.asList(bounds.prefix()).contains(equality.right())));
   }
 
   /** Returns the outer slot in whose order {@code indexed} would read its index sequentially. */

@@ -127,7 +127,7 @@ final class PartitionPlanner {
   /** Returns alternative bounds of the partition key, or none if a row can have any key. */
   private List<IndexMatch> matchKey(List<Scalar> conjuncts) {
     BitSet tableSlots = Scalars.getSlots(table.getAllSlots());
-    IndexMatch match = new IndexMatch(key, conjuncts, tableSlots);
+    IndexMatch match = new IndexMatch(key, ImpliedBounds.addBounds(conjuncts), tableSlots);
     if (match.isBounded()) {
       return List.of(match);
     }
@@ -136,7 +136,7 @@ final class PartitionPlanner {
         List<IndexMatch> alternatives =
             or.getChildren().stream()
                 .map(alternative ->
-                    new IndexMatch(key, Junction.getConjuncts(alternative), tableSlots))
+                    new IndexMatch(key, ImpliedBounds.addBounds(Junction.getConjuncts(alternative)), tableSlots))
                 .toList();
         if (alternatives.stream().allMatch(IndexMatch::isBounded)) {
           return alternatives;

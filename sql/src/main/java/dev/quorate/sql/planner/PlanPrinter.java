@@ -1,5 +1,8 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.executor.TableScan;
+import dev.quorate.sql.executor.CountedFilter;
+import java.util.OptionalLong;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
@@ -16,6 +19,7 @@ import java.util.Set;
 /** Formats a plan for EXPLAIN, in the layout of PostgreSQL. Costs are in microseconds. */
 public final class PlanPrinter {
   private static final double NANOS_PER_MILLI = 1e6;
+  private static final String REMOVED_ROWS_LABEL = "Rows Removed by Filter";
 
   private final List<Subplan> subplans;
   private final boolean isAnalyzed;
@@ -68,6 +72,7 @@ public final class PlanPrinter {
       node.put("Actual Loops", totals.loopCount());
     }
     node.putAll(description.details());
+    countRemovedRows(operator).ifPresent(count -> node.put(REMOVED_ROWS_LABEL, count));
     List<Map<String, Object>> children = new ArrayList<>();
     listNewInputs(description).forEach(input -> children.add(describeNode(input, List.of())));
     children.addAll(extraChildren);
@@ -86,7 +91,23 @@ public final class PlanPrinter {
             + (operator instanceof Measured measured ? formatFigures(measured) : ""));
     String childIndent = indent + " ".repeat(arrow.length() + 2);
     description.details().forEach((label, text) -> lines.add(childIndent + label + ": " + text));
+    long removedCount = countRemovedRows(operator).orElse(0);
+    if (removedCount > 0) {
+      lines.add(childIndent + REMOVED_ROWS_LABEL + ": " + removedCount);
+    }
     listNewInputs(description).forEach(input -> printNode(input, childIndent, "->  ", lines));
+  }
+
+  /** Returns the mean number of rows that the filter of an executed scan has rejected in a loop. */
+  private OptionalLong countRemovedRows(Operator operator) {
+    if (isAnalyzed
+        && operator instanceof Measured measured
+        && Measured.unwrap(measured) instanceof TableScan scan
+        && scan.filter() instanceof CountedFilter filter) {
+      double loopCount = Math.max(measured.getTotals().loopCount(), 1);
+      return OptionalLong.of(Math.round(filter.rejectedCount().sum() / loopCount));
+    }
+    return OptionalLong.empty();
   }
 
   private List<Operator> listNewInputs(OperatorDescription description) {

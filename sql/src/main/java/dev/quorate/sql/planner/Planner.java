@@ -1,5 +1,7 @@
 package dev.quorate.sql.planner;
 
+import java.util.concurrent.atomic.LongAdder;
+import dev.quorate.sql.executor.CountedFilter;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.CountRuns;
@@ -178,6 +180,7 @@ public final class Planner {
               new AggregatePlanner(this).plan(aggregate, request);
           case LogicalNode.Sort sort ->
               new SortPlanner(this).planSort(sort.input(), sort.order(), request);
+          case LogicalNode.WindowAggregate window -> new WindowPlanner(this, window).plan(request);
           case LogicalNode.Lock lock -> lockPlanner.plan(lock, request);
           case LogicalNode.Append append -> new AppendPlanner(this).plan(append, request);
           case LogicalNode.CommonTableScan(CommonTable table, List<Slot> columns)
@@ -212,6 +215,11 @@ public final class Planner {
   /** Is {@link #planNode} for a parent that cannot itself be a part of a parallel pipeline. */
   Plan planInParallel(LogicalNode node, PlanRequirements request) {
     return parallel.parallelize(planNode(node, request), node, request);
+  }
+
+  /** Returns the {@code filter} of a scan, which for EXPLAIN also counts the rejected rows. */
+  @Nullable Scalar measureFilter(@Nullable Scalar filter) {
+    return isMeasured && filter != null ? new CountedFilter(filter, new LongAdder()) : filter;
   }
 
   Plan measure(Plan plan) {
@@ -265,8 +273,6 @@ public final class Planner {
     return switch (node) {
       case LogicalNode.Repeat _, LogicalNode.CountRuns _ -> true;
       case LogicalNode.Unique unique -> readsOnlyKeys(conjunct, node, unique.keys());
-      case LogicalNode.WindowAggregate window ->
-          readsOnlyKeys(conjunct, node, OrderKey.getValues(getPartitionKeys(window)));
       case LogicalNode.ProjectSet _ ->
           !Scalars.getSlots(conjunct).intersects(Scalars.getSlots(node.getOwnSlots()));
       default -> false;
@@ -329,7 +335,6 @@ public final class Planner {
               Costs.UNKNOWN_COUNT,
               Costs.EXPRESSION);
       case LogicalNode.RecursiveUnion union -> planRecursiveUnion(union, request);
-      case LogicalNode.WindowAggregate window -> planWindow(window, request);
       case LogicalNode.ProjectSet projectSet -> planProjectSet(projectSet, request);
       case LogicalNode.Limit limit -> new SortPlanner(this).planLimit(limit, request);
       case LogicalNode.CountRuns counted ->
@@ -373,32 +378,6 @@ public final class Planner {
         new ProjectSet(input.operator(), calls, Slot.toIndexes(node.slots()), ordinalitySlot);
     double fanOut = node.calls().stream().mapToDouble(Costs::estimateRowCount).max().orElseThrow();
     return input.extend(operator, fanOut).withOrdered(false);
-  }
-
-  private Plan planWindow(LogicalNode.WindowAggregate window, PlanRequirements request) {
-    List<Scalar> keys = OrderKey.getValues(window.order());
-    PlanRequirements inputRequest =
-        request.withoutOrder().requiring(keys).requiring(window.getExpressions());
-    // Under a LIMIT, a window over an index may read only a few rows.
-    Plan input =
-        request.rowGoal() == PlanRequirements.ALL_ROWS
-            ? planInParallel(window.input(), inputRequest)
-            : planNode(window.input(), inputRequest);
-    Operator operator =
-        new WindowAggregate(
-            input.operator(),
-            createLayout(keys, window.input(), inputRequest),
-            new RowOrder(getPartitionKeys(window)),
-            new RowOrder(window.order()),
-            window.calls().stream()
-                .map(call -> call.mapInputs(compiler::compile, compiler::compile))
-                .toList(),
-            Slot.toIndexes(window.results()));
-    return input.extend(operator, 1).withOrdered(request.isSatisfiedBy(window.order()));
-  }
-
-  private static List<OrderKey> getPartitionKeys(LogicalNode.WindowAggregate window) {
-    return window.order().subList(0, window.partitionKeyCount());
   }
 
   private Plan planSharedScan(LogicalNode.CommonTableScan scan) {

@@ -34,7 +34,7 @@ final class SizeEstimator {
   private static final Cache<Table, Double> OVERESTIMATES =
       Caffeine.newBuilder().weakKeys().expireAfterWrite(Duration.ofSeconds(2)).build();
 
-  private record RangeKey(KeyCodec codec, List<Scalar> conjuncts) {}
+  private record RangeKey(KeyCodec codec, List<Scalar> conjuncts, List<KeyBounds.RowLimit> limits) {}
 
   private final QueryContext context;
   private final Map<Integer, Double> rowCountsByTableOid = new HashMap<>();
@@ -93,9 +93,9 @@ final class SizeEstimator {
    */
   OptionalDouble measureSelectivity(IndexMatch match) {
     return selectivities.computeIfAbsent(
-        new RangeKey(match.index.codec(), match.usedConjuncts),
+        new RangeKey(match.index.codec(), match.usedConjuncts, match.rowLimits),
         _ -> {
-          if (!match.isBounded() || match.isUnique() || !match.hasConstantBounds()) {
+          if (!match.hasConditions() || match.isUnique() || !match.hasConstantBounds()) {
             return OptionalDouble.empty();
           }
           try {

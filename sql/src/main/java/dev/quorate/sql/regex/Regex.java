@@ -1,5 +1,7 @@
 package dev.quorate.sql.regex;
 
+import dev.quorate.sql.error.SqlException;
+import java.util.stream.Stream;
 import dev.quorate.sql.type.Collation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +43,38 @@ public final class Regex {
     RegexParser parser = new RegexParser(source, collation);
     RegexNode root = parser.parse(options);
     return new Regex(root, parser.getGroupCount(), collation);
+  }
+
+  /** Returns the text with which every string that matches {@code source} starts, or "". */
+  public static String findAnchoredPrefix(String source) {
+    RegexNode root;
+    try {
+      root = new RegexParser(source, Collation.DEFAULT).parse("");
+    } catch (SqlException _) {
+      // The error is raised again if a string is matched.
+      return "";
+    }
+    List<RegexNode> parts = streamParts(root).toList();
+    StringBuilder prefix = new StringBuilder();
+    if (!parts.isEmpty() && parts.getFirst().equals(new RegexNode.Constraint(Anchor.TEXT_START))) {
+      for (RegexNode part : parts.subList(1, parts.size())) {
+        if (!(part instanceof RegexNode.Characters(CharacterSet set)) || set.literal < 0) {
+          break;
+        }
+        prefix.appendCodePoint(set.literal);
+      }
+    }
+    return prefix.toString();
+  }
+
+  private static Stream<RegexNode> streamParts(RegexNode node) {
+    return switch (node) {
+      case RegexNode.Sequence sequence -> sequence.parts().stream().flatMap(Regex::streamParts);
+      case RegexNode.Group group -> streamParts(group.body());
+      case RegexNode.Choice choice when choice.branches().size() == 1 ->
+          streamParts(choice.branches().getFirst());
+      default -> Stream.of(node);
+    };
   }
 
   /** {@code workMeter} receives units of work, and may throw to end a search. */

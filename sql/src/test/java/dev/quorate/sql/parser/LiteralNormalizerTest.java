@@ -24,6 +24,7 @@ class LiteralNormalizerTest {
           SELECT DISTINCT ON (1, (2), 3) a, 4 WHERE b = 5 | SELECT DISTINCT ON (1, (2), 3) a, 4 WHERE b = $1 | 5
           SELECT DISTINCT a WHERE a IS DISTINCT FROM b AND c = 2 ORDER BY 1 | SELECT DISTINCT a WHERE a IS DISTINCT FROM b AND c = $1 ORDER BY 1 | 2
           SELECT -1::text, date 'x' WHERE a LIKE 'b%' | SELECT -$1::text, date 'x' WHERE a LIKE 'b%' | 1
+          SELECT 1 WHERE a ~ '^b' AND starts_with(a, 'b') AND c = coalesce(2, c) | SELECT $1 WHERE a ~ '^b' AND starts_with(a, 'b') AND c = coalesce(2, c) | 1
           INSERT INTO t VALUES (1) ON CONFLICT (a) WHERE b = 2 DO UPDATE SET c = 3 | INSERT INTO t VALUES ($1) ON CONFLICT (a) WHERE b = 2 DO UPDATE SET c = $2 | 1 3
           """)
   void replacesLiterals(String sql, String expectedTemplate, String expectedValues) {

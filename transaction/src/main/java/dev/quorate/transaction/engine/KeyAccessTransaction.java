@@ -54,7 +54,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   private byte @Nullable [] findBatchEnd(byte[] key) {
     byte[] end = cursors.findForwardScanEnd(key);
-    return end != null && estimateKeyCount(key, end) <= MAX_CLAIMED_KEY_COUNT ? end : null;
+    return end != null && estimateStoredKeyCount(key, end) <= MAX_CLAIMED_KEY_COUNT ? end : null;
   }
 
   @Override
@@ -134,6 +134,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   @Override
   public long estimateKeyCount(byte[] from, byte[] to) {
+    return estimateStoredKeyCount(from, to) + writes.estimateKeyCount(from, to);
+  }
+
+  private long estimateStoredKeyCount(byte[] from, byte[] to) {
     return getStatements().getSnapshot().getView().rows.estimateKeyCount(from, to);
   }
 

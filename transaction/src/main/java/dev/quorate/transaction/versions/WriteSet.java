@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes of one transaction: their undo, their visibility to its reads, and their logging. */
 public final class WriteSet {
+  /** Fewer changes do not affect a plan. */
+  private static final int SAMPLE_SIZE = 512;
+
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
   private static final int MAX_VALUE_BYTES = 64 << 20;
 
   /** A commit reaches RocksDB as one write batch, which this keeps under 2 GiB. */
@@ -54,6 +59,25 @@ public final class WriteSet {
 
   public int size() {
     return changes.size();
+  }
+
+  /** Estimates the keys in [{@code from}, {@code to}) that have been written, from a sample. */
+  public long estimateKeyCount(byte[] from, byte[] to) {
+    if (exposedCount < SAMPLE_SIZE) {
+      return 0;
+    }
+    int matchCount = 0;
+    for (int sample = 0; sample < SAMPLE_SIZE; sample++) {
+      // A fixed stride could select the entries of one index alone.
+      int position = (int) (sample * GOLDEN_RATIO % 1 * exposedCount);
+      if (changes.get(position) instanceof Version version
+          && version.value() != null
+          && Arrays.compareUnsigned(version.key(), from) >= 0
+          && Arrays.compareUnsigned(version.key(), to) < 0) {
+        matchCount++;
+      }
+    }
+    return (long) matchCount * exposedCount / SAMPLE_SIZE;
   }
 
   public boolean hasLoggedEvent() {

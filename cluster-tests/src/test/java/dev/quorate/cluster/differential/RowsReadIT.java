@@ -1,9 +1,8 @@
 package dev.quorate.cluster.differential;
 
-import java.util.ArrayList;
-import dev.quorate.cli.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -11,6 +10,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RowsReadIT {
   private static final int ROW_COUNT = 20_000;
   private static final Pattern SCAN =
-      Pattern.compile("(Seq|Index|Index Only|Bitmap Heap) Scan .*actual .*rows=(\\d+) loops=(\\d+)");
+      Pattern.compile(
+          "(Seq|Index|Index Only|Bitmap Heap) Scan .*actual .*rows=(\\d+) loops=(\\d+)");
   private static final Pattern REMOVED_ROWS = Pattern.compile("Rows Removed by Filter: (\\d+)");
 
   private static PostgresServer server;

@@ -1,10 +1,11 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.Condition;
+import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.Scalar;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.expression.EvaluationContext;
+
 /** The filter of a scan under EXPLAIN ANALYZE, which counts the rows that it rejects. */
 public record CountedFilter(Scalar condition, LongAdder rejectedCount) implements Condition {
   @Override

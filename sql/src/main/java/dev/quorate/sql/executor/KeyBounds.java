@@ -1,15 +1,15 @@
 package dev.quorate.sql.executor;
 
-import java.util.function.UnaryOperator;
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.codec.KeyColumn;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.type.ArrayValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,8 @@ public record KeyBounds(
    *
    * @param firstColumn the column of the first value; the prefix fixes all earlier ones
    */
-  public record RowLimit(int firstColumn, List<Scalar> values, boolean isStart, boolean isInclusive) {
+  public record RowLimit(
+      int firstColumn, List<Scalar> values, boolean isStart, boolean isInclusive) {
     public RowLimit mapValues(UnaryOperator<Scalar> mapper) {
       return new RowLimit(firstColumn, Scalars.mapAll(values, mapper), isStart, isInclusive);
     }

@@ -1,6 +1,7 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.Scalar;
+
 /** Ends its input at the first row that fails a condition which no later row would satisfy. */
 public record TakeWhile(Operator input, Scalar condition) implements Operator {
   @Override

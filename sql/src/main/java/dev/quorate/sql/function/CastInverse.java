@@ -1,21 +1,22 @@
 package dev.quorate.sql.function;
 
-import java.util.TreeSet;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.Interval;
+import dev.quorate.sql.type.NonFiniteNumeric;
+import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.Types;
-import java.util.List;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.zone.ZoneRules;
-import dev.quorate.sql.type.Texts;
-import dev.quorate.sql.type.DataType;
 import java.time.zone.ZoneOffsetTransition;
-import java.math.RoundingMode;
+import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.NavigableSet;
-import dev.quorate.sql.type.NonFiniteNumeric;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.type.Interval;
-import dev.quorate.sql.type.DateTimes;
+
 /**
  * Maps values of a cast's target type back to its source type, so that an index of the source type
  * can serve a comparison in the target type. No method fails, and results may be out of the source
@@ -44,11 +45,13 @@ public record CastInverse(Limits limits, boolean isInjective, @Nullable Preimage
   private static final BigDecimal MIN_INTEGER = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_INTEGER = BigDecimal.valueOf(Long.MAX_VALUE);
 
-  /** Returns null unless the implicit cast from {@code source} to {@code target} keeps the order. */
+  /**
+   * Returns null unless the implicit cast from {@code source} to {@code target} keeps the order.
+   */
   public static @Nullable CastInverse find(DataType source, DataType target) {
     if (source.isInteger() && target.is(Types.NUMERIC)) {
-      return createInjective((_, value, isUpper, isInclusive) ->
-          findIntegerLimit(value, isUpper, isInclusive));
+      return createInjective(
+          (_, value, isUpper, isInclusive) -> findIntegerLimit(value, isUpper, isInclusive));
     }
     if (source.isInteger() && target.is(Types.FLOAT8) && !source.is(Types.INT8)) {
       return createInjective((_, value, isUpper, isInclusive) ->
@@ -59,8 +62,8 @@ public record CastInverse(Limits limits, boolean isInjective, @Nullable Preimage
           findIntegerLimit(findRoundingLimit(value, isUpper, isInclusive), isUpper, false));
     }
     if (source.is(Types.NUMERIC) && target.is(Types.FLOAT8)) {
-      return createRange((_, value, isUpper, isInclusive) ->
-          findRoundingLimit(value, isUpper, isInclusive));
+      return createRange(
+          (_, value, isUpper, isInclusive) -> findRoundingLimit(value, isUpper, isInclusive));
     }
     if (source.is(Types.BPCHAR) && target.is(Types.TEXT)) {
       return createInjective((_, value, isUpper, _) -> findPaddedLimit((String) value, isUpper));
@@ -170,7 +173,8 @@ public record CastInverse(Limits limits, boolean isInjective, @Nullable Preimage
 
   /**
    * Returns {@code instant} with each offset that can order a local time against it. Around a
-   * transition, the cast is not monotonic for as long as the offsets differ, and never for two days.
+   * transition, the cast is not monotonic for as long as the offsets differ, and never for two
+   * days.
    */
   private static NavigableSet<Long> listLocalTimes(long instant, ZoneId zone) {
     if (!DateTimes.isFinite(instant)) {

@@ -17,7 +17,6 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
-import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -97,7 +97,9 @@ final class AccessPlanner {
       refineGuesses(matches);
     }
     List<AccessPath> paths =
-        matches.stream().map(match -> createPath(table, List.of(match), request, conjuncts)).toList();
+        matches.stream()
+            .map(match -> createPath(table, List.of(match), request, conjuncts))
+            .toList();
     AccessPath.reconcileRowCounts(paths);
     AccessPath best =
         Collections.min(
@@ -111,7 +113,8 @@ final class AccessPlanner {
             .limit(MAX_DISJUNCTIONS)
             .toList();
     for (Scalar disjunction : disjunctions) {
-      List<AccessPath> union = matchAlternatives(table, disjunction.getChildren(), request, conjuncts);
+      List<AccessPath> union =
+          matchAlternatives(table, disjunction.getChildren(), request, conjuncts);
       double cost =
           union.isEmpty()
               ? bestCost

@@ -200,7 +200,10 @@ final class AggregatePlanner {
   private static boolean mayHaveIndexOrder(LogicalNode node) {
     return switch (node) {
       case LogicalNode.TableScan _ -> true;
-      case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.Append _, LogicalNode.Barrier _ ->
+      case LogicalNode.Filter _,
+          LogicalNode.Project _,
+          LogicalNode.Append _,
+          LogicalNode.Barrier _ ->
           node.getInputs().stream().allMatch(AggregatePlanner::mayHaveIndexOrder);
       case LogicalNode.CommonTableScan scan ->
           scan.table().isInlined() && mayHaveIndexOrder(scan.table().getBody());
@@ -211,7 +214,8 @@ final class AggregatePlanner {
   /** Reads each min or max as the first row of an ordered scan, if all the calls allow that. */
   private @Nullable Plan tryPlanExtremes(LogicalNode.Aggregate node, PlanRequirements request) {
     if (!node.keys().isEmpty()
-        || planner.isOverBudget() || !mayHaveIndexOrder(node.input())
+        || planner.isOverBudget()
+        || !mayHaveIndexOrder(node.input())
         || node.calls().isEmpty()
         || node.hasSideEffects()) {
       return null;

@@ -1,23 +1,24 @@
 package dev.quorate.sql.planner;
 
-import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.ArrayCompare;
-import dev.quorate.sql.function.Implementation;
-import java.util.Objects;
-import dev.quorate.sql.type.Types;
-import dev.quorate.sql.function.Comparison;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Routine;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.CastInverse;
+import dev.quorate.sql.function.Comparison;
+import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.Volatility;
-import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.ArrayValue;
-import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.expression.Compare;
+
 /**
  * Derives bounds on a column from a comparison with a value of another type, for which the binder
  * has cast the column.

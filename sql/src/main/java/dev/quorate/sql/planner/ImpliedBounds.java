@@ -1,16 +1,17 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.expression.ArrayCompare;
-import java.util.List;
-import java.util.ArrayList;
 import dev.quorate.sql.expression.Call;
-import dev.quorate.sql.expression.Simplifier;
-import dev.quorate.sql.expression.Constant;
-import dev.quorate.sql.expression.Compare;
-import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Coalesce;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.function.Comparison;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Derives from a condition the comparisons that an index can serve. They may admit more rows than
  * the condition, which therefore remains a filter. See journal/index-bounds.md.
@@ -60,8 +61,8 @@ final class ImpliedBounds {
       if (alternative instanceof Compare strict && isStrictRange(strict)) {
         Compare equality = withComparison(strict, Comparison.EQUAL);
         if (alternatives.stream()
-            .allMatch(other ->
-                other.equals(strict) || Junction.getConjuncts(other).contains(equality))) {
+            .allMatch(
+                other -> other.equals(strict) || Junction.getConjuncts(other).contains(equality))) {
           return addBounds(List.of(relaxRange(strict)), depth + 1);
         }
       }

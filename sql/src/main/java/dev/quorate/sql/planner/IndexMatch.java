@@ -144,7 +144,9 @@ final class IndexMatch {
     }
   }
 
-  /** Finds the limits that row comparisons, and further comparisons of one key, set to the range. */
+  /**
+   * Finds the limits that row comparisons, and further comparisons of one key, set to the range.
+   */
   private void matchRowLimits() {
     for (int column = 0; column <= prefix.size(); column++) {
       for (Scalar conjunct : conjuncts) {
@@ -308,7 +310,12 @@ final class IndexMatch {
       range =
           new KeyBounds.Range(column, compileLimit(lower, compiler), compileLimit(upper, compiler));
     }
-    return new KeyBounds(index.codec(), values, listColumn, isUnique(), range,
+    return new KeyBounds(
+        index.codec(),
+        values,
+        listColumn,
+        isUnique(),
+        range,
         rowLimits.stream().map(limit -> limit.mapValues(compiler)).toList());
   }
 

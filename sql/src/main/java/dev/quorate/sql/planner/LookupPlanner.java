@@ -1,6 +1,5 @@
 package dev.quorate.sql.planner;
 
-import java.util.Arrays;
 import dev.quorate.sql.executor.AdaptiveLookup;
 import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.FullJoin;
@@ -22,6 +21,7 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -115,8 +115,8 @@ final class LookupPlanner {
         && scan.bounds().stream()
             .allMatch(bounds ->
                 equalities.stream()
-                    .allMatch(equality ->
-                        Arrays.asList(bounds.prefix()).contains(equality.right())));
+                    .allMatch(
+                        equality -> Arrays.asList(bounds.prefix()).contains(equality.right())));
   }
 
   /** Returns the outer slot in whose order {@code indexed} would read its index sequentially. */

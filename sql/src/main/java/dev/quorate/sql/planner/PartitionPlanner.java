@@ -136,7 +136,10 @@ final class PartitionPlanner {
         List<IndexMatch> alternatives =
             or.getChildren().stream()
                 .map(alternative ->
-                    new IndexMatch(key, ImpliedBounds.addBounds(Junction.getConjuncts(alternative)), tableSlots))
+                    new IndexMatch(
+                        key,
+                        ImpliedBounds.addBounds(Junction.getConjuncts(alternative)),
+                        tableSlots))
                 .toList();
         if (alternatives.stream().allMatch(IndexMatch::isBounded)) {
           return alternatives;

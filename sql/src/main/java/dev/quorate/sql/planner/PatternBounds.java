@@ -1,15 +1,16 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Compare;
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.function.Comparison;
 import dev.quorate.sql.function.Volatility;
-import java.util.List;
-import dev.quorate.sql.expression.Call;
-import dev.quorate.sql.expression.Constant;
-import dev.quorate.sql.type.Representation;
-import dev.quorate.sql.expression.Compare;
-import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.type.Types;
 import dev.quorate.sql.regex.Regex;
+import dev.quorate.sql.type.Representation;
+import dev.quorate.sql.type.Types;
+import java.util.List;
+
 /** Derives index bounds from the literal prefix of a pattern. Text sorts by code point. */
 final class PatternBounds {
   private PatternBounds() {}

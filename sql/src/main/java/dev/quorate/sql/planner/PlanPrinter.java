@@ -1,12 +1,11 @@
 package dev.quorate.sql.planner;
 
-import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.executor.CountedFilter;
-import java.util.OptionalLong;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.Subplan;
+import dev.quorate.sql.executor.TableScan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Formats a plan for EXPLAIN, in the layout of PostgreSQL. Costs are in microseconds. */

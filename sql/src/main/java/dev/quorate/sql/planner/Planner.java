@@ -1,10 +1,9 @@
 package dev.quorate.sql.planner;
 
-import java.util.concurrent.atomic.LongAdder;
-import dev.quorate.sql.executor.CountedFilter;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.CountRuns;
+import dev.quorate.sql.executor.CountedFilter;
 import dev.quorate.sql.executor.CteScan;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
@@ -21,7 +20,6 @@ import dev.quorate.sql.executor.SetCall;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.executor.Unique;
 import dev.quorate.sql.executor.ValuesScan;
-import dev.quorate.sql.executor.WindowAggregate;
 import dev.quorate.sql.executor.WorkTableScan;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.OrderKey;
@@ -39,6 +37,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -34,7 +34,8 @@ final class SizeEstimator {
   private static final Cache<Table, Double> OVERESTIMATES =
       Caffeine.newBuilder().weakKeys().expireAfterWrite(Duration.ofSeconds(2)).build();
 
-  private record RangeKey(KeyCodec codec, List<Scalar> conjuncts, List<KeyBounds.RowLimit> limits) {}
+  private record RangeKey(
+      KeyCodec codec, List<Scalar> conjuncts, List<KeyBounds.RowLimit> limits) {}
 
   private final QueryContext context;
   private final Map<Integer, Double> rowCountsByTableOid = new HashMap<>();

@@ -1,18 +1,19 @@
 package dev.quorate.sql.planner;
 
-import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.RowOrder;
+import dev.quorate.sql.executor.TakeWhile;
+import dev.quorate.sql.executor.WindowAggregate;
+import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.OrderKey;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Comparison;
 import java.util.BitSet;
-import java.util.Set;
 import java.util.List;
-import dev.quorate.sql.executor.Operator;
-import dev.quorate.sql.executor.WindowAggregate;
-import dev.quorate.sql.expression.Scalar;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.expression.Compare;
-import dev.quorate.sql.executor.TakeWhile;
-import dev.quorate.sql.executor.RowOrder;
+
 /** Plans the calls over one window. */
 final class WindowPlanner {
   /** Within a partition, the results of these functions never decrease. */
@@ -35,7 +36,10 @@ final class WindowPlanner {
     return planner.planBelowFilter(
         request,
         conjunct -> Planner.readsOnlyKeys(conjunct, window, OrderKey.getValues(partitionKeys)),
-        rest -> runCondition == null ? planCalls(rest, PlanRequirements.ALL_ROWS) : planPrefix(rest, runCondition));
+        rest ->
+            runCondition == null
+                ? planCalls(rest, PlanRequirements.ALL_ROWS)
+                : planPrefix(rest, runCondition));
   }
 
   private Plan planPrefix(PlanRequirements request, Compare runCondition) {

@@ -1,7 +1,6 @@
 package dev.quorate.sql.regex;
 
 import dev.quorate.sql.error.SqlException;
-import java.util.stream.Stream;
 import dev.quorate.sql.type.Collation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled regular expression, which threads may share. */

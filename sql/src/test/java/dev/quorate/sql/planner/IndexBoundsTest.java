@@ -93,9 +93,15 @@ class IndexBoundsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"a, b, c", "a DESC, b DESC, c DESC", "a, b DESC, c", "a NULLS FIRST, b NULLS FIRST"})
+      strings = {
+        "a, b, c",
+        "a DESC, b DESC, c DESC",
+        "a, b DESC, c",
+        "a NULLS FIRST, b NULLS FIRST"
+      })
   void rowComparisonSelectsTheSameRows(String keys) {
-    String triples = "(SELECT nullif(n %% 4, 0) %s, nullif(n / 4 %% 4, 0) %s, nullif(n / 16, 0) %s"
+    String triples =
+        "(SELECT nullif(n %% 4, 0) %s, nullif(n / 4 %% 4, 0) %s, nullif(n / 16, 0) %s"
             + " FROM generate_series(0, 47) n) s";
     createTables("SELECT * FROM " + triples.formatted("a", "b", "c"), keys);
     for (String operator : List.of("<", "<=", ">", ">=")) {

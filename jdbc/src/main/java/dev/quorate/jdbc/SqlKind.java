@@ -34,7 +34,8 @@ enum SqlKind {
       Pattern.compile("\\bwith\\s++hold\\s++for\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern WRITING_FUNCTION =
       Pattern.compile(
-          "\\bquorate_(?:set_idempotency_key|free_temporary_storage)\\b", Pattern.CASE_INSENSITIVE);
+          "\\b(?:pg_notify|quorate_(?:set_idempotency_key|free_temporary_storage))\\b",
+          Pattern.CASE_INSENSITIVE);
 
   /** An administration function counts unless it is known to only read. */
   private static final Pattern IMMEDIATE_FUNCTION =
@@ -106,7 +107,7 @@ enum SqlKind {
       case "select", "values" -> classifyQuery(sql);
       case "with" -> classifyQueryWithTarget(sql);
       case "show", "table" -> READ;
-      case "insert", "update", "delete", "merge", "truncate" -> WRITE;
+      case "insert", "update", "delete", "merge", "truncate", "notify" -> WRITE;
       // Some DDL cannot run in a transaction block, so it is never wrapped in one.
       case "create",
           "alter",

@@ -94,6 +94,15 @@ public final class BackendEncoder {
     endMessage(output, lengthIndex);
   }
 
+  public static void writeNotification(
+      ByteBuf output, int processId, String channel, String payload) {
+    int lengthIndex = beginMessage(output, 'A');
+    output.writeInt(processId);
+    WireStrings.write(output, channel);
+    WireStrings.write(output, payload);
+    endMessage(output, lengthIndex);
+  }
+
   public static void writeBackendKeyData(ByteBuf output, int processId, int secretKey) {
     output.writeByte('K').writeInt(3 * Integer.BYTES).writeInt(processId).writeInt(secretKey);
   }

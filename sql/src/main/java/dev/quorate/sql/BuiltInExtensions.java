@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.builtin.AdvisoryLockFunctions;
 import dev.quorate.sql.builtin.IdempotencyKeys;
+import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.builtin.SessionFunctions;
 import dev.quorate.sql.builtin.TransactionFunctions;
@@ -28,6 +29,7 @@ final class BuiltInExtensions {
     all.add(new SessionFunctions());
     all.add(new SequenceFunctions());
     all.add(new TransactionFunctions());
+    all.add(new Notifications());
     all.add(new AdvisoryLockFunctions());
     all.add(new IdempotencyKeys());
     all.add(new TemporaryStorageFunctions());

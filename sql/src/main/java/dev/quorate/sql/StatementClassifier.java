@@ -10,6 +10,7 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.function.FunctionDefinition;
@@ -83,6 +84,9 @@ final class StatementClassifier {
       case DdlStatement.CreateIndex index when index.concurrently() ->
           SCHEMA_CHANGE.with(Effect.COMMITS_IN_STEPS);
       case DdlStatement _ -> SCHEMA_CHANGE.union(findCallEffects(statement));
+      case UtilityStatement.Listen _ ->
+          PlanEffects.of(Effect.READS_RELATIONS, Effect.CHANGES_SETTINGS);
+      case UtilityStatement.Notify _ -> Notifications.NOTIFY_EFFECTS;
       case UtilityStatement.Explain explain -> findEffects(explain.statement());
       case UtilityStatement.CopyTableTo _ ->
           PlanEffects.of(Effect.READS_RELATIONS, Effect.PREVENTS_REPLAY);

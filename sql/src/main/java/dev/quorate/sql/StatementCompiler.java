@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
@@ -177,6 +178,10 @@ final class StatementCompiler {
       case UtilityStatement.Explain explain -> planExplain(explain, binder);
       case UtilityStatement.Analyze analyze ->
           (execution, _) -> Maintenance.analyze(execution, catalogs, analyze.tables());
+      case UtilityStatement.Listen(String channel) ->
+          (execution, _) -> Notifications.listen(execution, channel);
+      case UtilityStatement.Notify(String channel, String payload) ->
+          (execution, _) -> Notifications.sendNotification(execution, channel, payload);
       case UtilityStatement.Vacuum vacuum ->
           (execution, _) -> Maintenance.vacuum(execution, catalogs, vacuum);
       case UtilityStatement.LockTables lock ->

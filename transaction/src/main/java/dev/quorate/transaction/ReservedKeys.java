@@ -27,6 +27,19 @@ public final class ReservedKeys {
     return encode('K', sessionBucket);
   }
 
+  /**
+   * A value that is written under this key is a message: each replica passes it to its listener
+   * when it applies the commit, and stores nothing. A transaction's later writes of one key are
+   * ignored.
+   */
+  public static byte[] forMessage(byte[] id) {
+    return ByteBuffer.allocate(2 + id.length).put((byte) 0).put((byte) 'M').put(id).array();
+  }
+
+  public static boolean isMessage(byte[] key) {
+    return isReserved(key) && key[1] == 'M';
+  }
+
   public static byte[] forSequence(long sequenceId) {
     return encode('S', sequenceId);
   }

@@ -9,11 +9,13 @@ import dev.quorate.sql.settings.RoleOids;
 import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ final class SettingsCodec {
   /** An optional sign for ALL, and then {@code <OID>} and a sign for each named constraint. */
   static final String CONSTRAINT_MODES = "Constraint modes";
 
+  /** The channels of LISTEN, each in Base64, with commas between them. */
+  static final String CHANNELS = "Channels";
+
   // NAME=OID. An older release changes the role's name and leaves this, which then does not apply.
   static final String AUTHENTICATED_USER_OID = "Authenticated user OID";
   static final String SESSION_USER_OID = "Session user OID";
@@ -41,6 +46,7 @@ final class SettingsCodec {
       Set.of(
           TEMPORARY_OBJECTS,
           CONSTRAINT_MODES,
+          CHANNELS,
           AUTHENTICATED_USER_OID,
           SESSION_USER_OID,
           CURRENT_USER_OID);
@@ -66,11 +72,21 @@ final class SettingsCodec {
   private SettingsCodec() {}
 
   static List<Map<String, String>> toMaps(SessionSettings settings) {
+    Map<String, String> current =
+        toMap(settings.current(), settings.temporaryObjects(), settings.constraintModes());
+    if (!settings.channels().isEmpty()) {
+      current.put(
+          CHANNELS,
+          settings.channels().stream()
+              .map(channel ->
+                  Base64.getEncoder().encodeToString(channel.getBytes(StandardCharsets.UTF_8)))
+              .collect(Collectors.joining(",")));
+    }
     return List.of(
         toMap(settings.initial(), TemporaryObjects.NONE, ConstraintModes.DEFAULT),
         toMap(
             settings.session(), settings.sessionScopedTemporaryObjects(), ConstraintModes.DEFAULT),
-        toMap(settings.current(), settings.temporaryObjects(), settings.constraintModes()));
+        current);
   }
 
   /** Is the inverse of {@link #toMaps}, for a session that has authenticated as {@code user}. */
@@ -88,7 +104,10 @@ final class SettingsCodec {
         decodeSettings(user, current, session),
         decodeTemporaryObjects(current.get(TEMPORARY_OBJECTS)),
         decodeTemporaryObjects(maps.get(1).get(TEMPORARY_OBJECTS)),
-        decodeConstraintModes(current.getOrDefault(CONSTRAINT_MODES, "")));
+        decodeConstraintModes(current.getOrDefault(CONSTRAINT_MODES, "")),
+        splitList(current.getOrDefault(CHANNELS, ""))
+            .map(channel -> new String(Base64.getDecoder().decode(channel), StandardCharsets.UTF_8))
+            .collect(Collectors.toCollection(TreeSet::new)));
   }
 
   private static Map<String, String> toMap(

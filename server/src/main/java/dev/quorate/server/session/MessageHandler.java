@@ -156,6 +156,7 @@ final class MessageHandler {
     if (!keepsCancel) {
       session.clearCancel();
     }
+    session.writeNotifications();
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();
     return Steps.DONE;

@@ -19,6 +19,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +74,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private long busyStartNanos;
 
   private boolean isClosed;
+
+  /** Null until the first LISTEN. */
+  private @Nullable NotificationQueue notifications;
 
   /**
    * A cancel that came too late for one statement of a pipeline or script fails the next, if that
@@ -257,6 +261,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       output.handleWritable();
+      sendNotificationsIfIdle();
     }
   }
 
@@ -309,6 +314,35 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     return isAvailable;
   }
 
+  void sendNotificationsIfIdle() {
+    if (notifications != null
+        && !isBusy
+        && !isClosed
+        && !messages.isCycleOpen()
+        && !block.isOpen()) {
+      notifications.writeNotifications();
+      output.flush();
+    }
+  }
+
+  /** Precedes ReadyForQuery, when the client's statements have taken effect. */
+  void writeNotifications() {
+    followChannels();
+    if (notifications != null && !block.isOpen()) {
+      notifications.writeNotifications();
+    }
+  }
+
+  private void followChannels() {
+    SortedSet<String> channels = state.getSessionSettings().channels();
+    if (notifications == null && !channels.isEmpty()) {
+      notifications = new NotificationQueue(this);
+    }
+    if (notifications != null) {
+      notifications.setChannels(channels);
+    }
+  }
+
   private void runStepsIfIdle() {
     if (isBusy || isClosed) {
       return;
@@ -329,6 +363,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       if (meter.isRunning()) {
         meter.finish(null);
         endStatement();
+        followChannels();
       }
       output.flushIfFull();
       boolean yields = stepCount == MAX_STEPS_PER_TASK || output.needsDrain();
@@ -339,6 +374,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         clearCancel();
         reserveSettings();
         output.flushIfRequested();
+        sendNotificationsIfIdle();
         timer.startIdle(output.hasBufferedMessages());
         if (terminationReason != null) {
           terminate(terminationReason);
@@ -489,6 +525,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       timer.close();
       transaction.close();
       block.releaseMemory();
+      if (notifications != null) {
+        notifications.close();
+      }
       portals.closeAll();
       statements.close();
       input.close();

@@ -13,6 +13,7 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -81,7 +82,10 @@ final class SessionCommands {
       case SessionStatement.Discard discard -> discard(discard.target());
       case SessionStatement.DeclareCursor declare -> declareCursor(declare, portal, options);
       case SessionStatement.CloseCursor close -> closeCursor(close.name());
-      default -> session.output.complete("UNLISTEN");
+      default -> {
+        Notifications.unlisten(session.state, ((SessionStatement.Unlisten) statement).channel());
+        yield session.output.complete("UNLISTEN");
+      }
     };
   }
 

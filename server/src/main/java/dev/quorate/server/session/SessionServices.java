@@ -17,5 +17,6 @@ record SessionServices(
     SessionMemory memory,
     KeepAlivePacer keepAlives,
     DeferredLockPacer deferredLocks,
+    NotificationDispatcher notifications,
     Diagnostics diagnostics,
     MeterRegistry meters) {}

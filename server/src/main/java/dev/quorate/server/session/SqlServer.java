@@ -47,6 +47,8 @@ import java.util.concurrent.CompletableFuture;
 public final class SqlServer implements AutoCloseable {
   private static final int MAX_ACTIVE_TRANSACTIONS = 4_096;
 
+  private static final int NOTIFICATION_HEAP_DIVISOR = 32;
+
   /** The kernel lowers this to net.core.somaxconn. */
   private static final int ACCEPT_BACKLOG = 65_535;
 
@@ -186,6 +188,13 @@ public final class SqlServer implements AutoCloseable {
             ReplayCounters.register(node.getMeterRegistry()),
             diagnostics.getBackends());
 
+    NotificationDispatcher notifications =
+        new NotificationDispatcher(Runtime.getRuntime().maxMemory() / NOTIFICATION_HEAP_DIVISOR);
+    node.getDatabase().addMessageListener(notifications);
+    Gauge.builder("quorate.notifications.queued", notifications::getQueuedBytes)
+        .description("Notifications that wait for the sessions of this node")
+        .baseUnit("bytes")
+        .register(node.getMeterRegistry());
     return new SessionServices(
         execution,
         registry,
@@ -193,6 +202,7 @@ public final class SqlServer implements AutoCloseable {
         new SessionMemory(MemoryBudget.PROCESS),
         new KeepAlivePacer(),
         new DeferredLockPacer(),
+        notifications,
         diagnostics,
         node.getMeterRegistry());
   }

@@ -26,6 +26,11 @@ public final class WireMessages {
                       field.startsWith("C") ? field.substring(1) : "@" + field.substring(1))
                   .reduce(type + "(", String::concat)
               + ")";
+      case 'A' ->
+          "A("
+              + new String(body, Integer.BYTES, body.length - Integer.BYTES - 1, UTF_8)
+                  .replace('\0', ',')
+              + ")";
       case 'D' -> "D(" + renderValues(ByteBuffer.wrap(body)) + ")";
       default -> String.valueOf(type);
     };

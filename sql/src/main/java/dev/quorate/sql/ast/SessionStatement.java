@@ -65,9 +65,6 @@ public sealed interface SessionStatement extends Statement {
   /** {@code CLOSE}; {@code name} is null for {@code ALL}. */
   record CloseCursor(@Nullable String name) implements SessionStatement {}
 
-  /**
-   * {@code UNLISTEN}, which connection pools send. It has no effect, since {@code LISTEN} is
-   * refused.
-   */
-  record Unlisten() implements SessionStatement {}
+  /** {@code UNLISTEN}, whose {@code channel} is null for {@code *}. */
+  record Unlisten(@Nullable String channel) implements SessionStatement {}
 }

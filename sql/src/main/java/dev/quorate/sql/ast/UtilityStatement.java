@@ -46,6 +46,10 @@ public sealed interface UtilityStatement extends Statement {
   /** {@code DO}; {@code body} is the text of a {@link BlockStatement.Block}. */
   record Do(String body) implements UtilityStatement {}
 
+  record Listen(String channel) implements UtilityStatement {}
+
+  record Notify(String channel, String payload) implements UtilityStatement {}
+
   /** {@code CALL}. */
   record Call(Expr.FunctionCall call) implements UtilityStatement {}
 

@@ -19,7 +19,7 @@ import java.util.Locale;
 import java.util.UUID;
 
 /** The functions of bytea and uuid: digests, encodings and byte access. */
-final class BinaryFunctions {
+public final class BinaryFunctions {
   private BinaryFunctions() {}
 
   static void register(FunctionRegistry.Builder registry) {
@@ -195,7 +195,7 @@ final class BinaryFunctions {
     }
   }
 
-  private static MessageDigest createDigest(String algorithm) {
+  public static MessageDigest createDigest(String algorithm) {
     try {
       return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException e) {

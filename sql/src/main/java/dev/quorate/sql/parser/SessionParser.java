@@ -36,12 +36,8 @@ final class SessionParser {
                   : tokens.expectKeywords(SessionStatement.DiscardTarget.values()));
       case "declare" -> parseDeclare(tokens);
       case "close" -> new SessionStatement.CloseCursor(parseNameOrAll(tokens));
-      case "unlisten" -> {
-        if (!tokens.accept("*")) {
-          tokens.parseName();
-        }
-        yield new SessionStatement.Unlisten();
-      }
+      case "unlisten" ->
+          new SessionStatement.Unlisten(tokens.accept("*") ? null : tokens.parseName());
       default -> parseFetch(tokens, keyword.equals("move"));
     };
   }

@@ -29,6 +29,7 @@ final class StatementParser {
           "unlisten" ->
           SessionParser.parseStatement(tokens);
       case "copy" -> CopyParser.parseCopy(tokens);
+      case "listen", "notify" -> UtilityParser.parseListenOrNotify(tokens);
       case "explain" -> UtilityParser.parseExplain(tokens);
       case "lock" -> UtilityParser.parseLock(tokens);
       case "vacuum", "analyze", "analyse" -> UtilityParser.parseVacuumOrAnalyze(tokens);
@@ -41,7 +42,7 @@ final class StatementParser {
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
       case "do" -> BlockParser.parseDo(tokens);
       case "call" -> RoutineParser.parseCall(tokens);
-      case "checkpoint", "cluster", "listen", "load", "notify" ->
+      case "checkpoint", "cluster", "load" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
       case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
       case "reassign" -> RoleParser.parseReassignOwned(tokens);

@@ -80,4 +80,11 @@ final class UtilityParser {
     }
     return List.copyOf(options);
   }
+
+  static UtilityStatement parseListenOrNotify(TokenStream tokens) {
+    return tokens.expectEither("listen", "notify")
+        ? new UtilityStatement.Listen(tokens.parseName())
+        : new UtilityStatement.Notify(
+            tokens.parseName(), tokens.accept(",") ? tokens.parseString() : "");
+  }
 }

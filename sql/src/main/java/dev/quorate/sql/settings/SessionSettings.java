@@ -2,8 +2,10 @@ package dev.quorate.sql.settings;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param current those in force, which include SET LOCAL
  * @param temporaryObjects those in force
  * @param sessionScopedTemporaryObjects those that outlast the transaction
+ * @param channels those of LISTEN. The set is never modified
  */
 public record SessionSettings(
     Settings initial,
@@ -23,7 +26,8 @@ public record SessionSettings(
     Settings current,
     TemporaryObjects temporaryObjects,
     TemporaryObjects sessionScopedTemporaryObjects,
-    ConstraintModes constraintModes) {
+    ConstraintModes constraintModes,
+    SortedSet<String> channels) {
   /** Returns the settings of a new session of {@code user}. Bad values throw, as in SET. */
   public static SessionSettings create(String user, Map<String, String> startupValues) {
     return create(new Settings(user, Map.of(), RoleOids.UNRESOLVED), startupValues);
@@ -92,7 +96,7 @@ public record SessionSettings(
   public SessionSettings withTemporaryObjects(
       TemporaryObjects objects, TemporaryObjects sessionScopedObjects) {
     return new SessionSettings(
-        initial, session, current, objects, sessionScopedObjects, constraintModes);
+        initial, session, current, objects, sessionScopedObjects, constraintModes, channels);
   }
 
   public SessionSettings discardTemporaryObjects() {
@@ -102,7 +106,24 @@ public record SessionSettings(
   /** Sets the constraint modes until the end of the transaction. */
   public SessionSettings withConstraintModes(ConstraintModes modes) {
     return new SessionSettings(
-        initial, session, current, temporaryObjects, sessionScopedTemporaryObjects, modes);
+        initial,
+        session,
+        current,
+        temporaryObjects,
+        sessionScopedTemporaryObjects,
+        modes,
+        channels);
+  }
+
+  public SessionSettings withChannels(SortedSet<String> newChannels) {
+    return new SessionSettings(
+        initial,
+        session,
+        current,
+        temporaryObjects,
+        sessionScopedTemporaryObjects,
+        constraintModes,
+        newChannels);
   }
 
   /** Sets {@code transaction_deferrable} until the end of the transaction. */
@@ -145,7 +166,8 @@ public record SessionSettings(
             session,
             sessionScopedTemporaryObjects,
             sessionScopedTemporaryObjects,
-            ConstraintModes.DEFAULT);
+            ConstraintModes.DEFAULT,
+            channels);
   }
 
   private static SessionSettings startFrom(Settings settings) {
@@ -155,7 +177,8 @@ public record SessionSettings(
         settings,
         TemporaryObjects.NONE,
         TemporaryObjects.NONE,
-        ConstraintModes.DEFAULT);
+        ConstraintModes.DEFAULT,
+        Collections.emptySortedSet());
   }
 
   private SessionSettings withSettings(
@@ -166,7 +189,8 @@ public record SessionSettings(
         newCurrent,
         temporaryObjects,
         sessionScopedTemporaryObjects,
-        constraintModes);
+        constraintModes,
+        channels);
   }
 
   private Settings resetExceptRoles(Settings settings) {

@@ -9,10 +9,15 @@ import dev.quorate.storage.rows.StagedWrites;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +56,11 @@ public final class Applier {
 
   private final TransactionAssembler<ChangeBuffer> assembler =
       new TransactionAssembler<>(new BufferHandler());
+
+  /** Those of the commit that is being added, by key. */
+  private final Map<Key, byte[]> commitMessages = new LinkedHashMap<>();
+
+  private List<byte[]> messages = new ArrayList<>();
 
   private long unstagedCost;
 
@@ -94,6 +104,19 @@ public final class Applier {
   /** Returns the term of the event before the last opening event that was added, or 0. */
   public long getPreviousTerm() {
     return previousTerm;
+  }
+
+  /**
+   * Returns the messages of the commits since the last call, in order. See {@link
+   * ReservedKeys#forMessage}.
+   */
+  public List<byte[]> takeMessages() {
+    if (messages.isEmpty()) {
+      return List.of();
+    }
+    List<byte[]> taken = messages;
+    messages = new ArrayList<>();
+    return taken;
   }
 
   public DeletionStamps getDeletionStamps() {
@@ -227,11 +250,19 @@ public final class Applier {
     }
     buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, changeWriter);
+    if (!commitMessages.isEmpty()) {
+      messages.addAll(commitMessages.values());
+      commitMessages.clear();
+    }
     outcomes.record(event.getTransactionId(), true, snapshot.rows());
     commitCount++;
   }
 
   private void writeChange(Change change) {
+    if (ReservedKeys.isMessage(change.key())) {
+      commitMessages.putIfAbsent(new Key(change.key()), Objects.requireNonNull(change.value()));
+      return;
+    }
     change.addTo(batch);
     if (change.kind() == Change.Kind.DELETE) {
       deletions.addDeletion(new Key(change.key()), lastLsn + 1);

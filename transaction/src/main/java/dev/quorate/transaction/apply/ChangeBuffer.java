@@ -2,6 +2,7 @@ package dev.quorate.transaction.apply;
 
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.StagedWrites;
+import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * staged: decoded and sorted ahead of the commit record.
  */
 final class ChangeBuffer {
-  private record RangeDeletion(int changeIndex, Change change) {}
+  private record PostponedChange(int changeIndex, Change change) {}
 
   /** Sorting one change takes about as long as copying this many bytes of it. */
   private static final int CHANGE_COST_BYTES = 128;
@@ -25,8 +26,11 @@ final class ChangeBuffer {
   /** The events after the staged ones. */
   private final List<ByteBuffer> payloads = new ArrayList<>();
 
-  /** Those of the staged events. They apply after all other changes, so they need no staging. */
-  private final List<RangeDeletion> rangeDeletions = new ArrayList<>();
+  /**
+   * The range deletions and messages of the staged events. They apply after all other changes, so
+   * they need no staging.
+   */
+  private final List<PostponedChange> postponedChanges = new ArrayList<>();
 
   private @Nullable StagedWrites staged;
   private int stagedChangeCount;
@@ -57,8 +61,8 @@ final class ChangeBuffer {
     if (staged != null && stagedEventCount > eventCount) {
       stagedEventCount = eventCount;
       stagedChangeCount = logged.getCount();
-      rangeDeletions.removeIf(deletion -> deletion.changeIndex() >= stagedChangeCount);
-      staged.truncate(stagedChangeCount - rangeDeletions.size());
+      postponedChanges.removeIf(postponed -> postponed.changeIndex() >= stagedChangeCount);
+      staged.truncate(stagedChangeCount - postponedChanges.size());
     }
   }
 
@@ -87,8 +91,8 @@ final class ChangeBuffer {
       Payload.decodeChanges(
           payload,
           change -> {
-            if (change.kind() == Change.Kind.DELETE_RANGE) {
-              rangeDeletions.add(new RangeDeletion(stagedChangeCount, change));
+            if (change.kind() == Change.Kind.DELETE_RANGE || ReservedKeys.isMessage(change.key())) {
+              postponedChanges.add(new PostponedChange(stagedChangeCount, change));
             } else {
               change.addTo(batch);
               hasStagedDeletion |= change.kind() == Change.Kind.DELETE;
@@ -112,8 +116,8 @@ final class ChangeBuffer {
   }
 
   void forEachUnstagedChange(Consumer<Change> action) {
-    for (int index = 0; index < rangeDeletions.size(); index++) {
-      action.accept(rangeDeletions.get(index).change());
+    for (int index = 0; index < postponedChanges.size(); index++) {
+      action.accept(postponedChanges.get(index).change());
     }
     for (int index = 0; index < payloads.size(); index++) {
       Payload.decodeChanges(payloads.get(index), action);

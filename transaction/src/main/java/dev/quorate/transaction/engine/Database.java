@@ -25,11 +25,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One node's replica of the data: it applies the committed log, and starts transactions. */
 public final class Database implements AutoCloseable {
+  /** Receives the messages of commits, on the apply thread. It must not block. */
+  public interface MessageListener {
+    /** Precedes every snapshot that has the commits of {@code messages}, which are in log order. */
+    void onMessages(List<byte[]> messages);
+
+    /** Reports that the replica has skipped commits, whose messages it never gets. */
+    void onMessagesLost();
+  }
+
   /** Receives the rows at the LSN of a checksum request, on the apply thread. */
   @FunctionalInterface
   public interface ChecksumListener {
@@ -71,6 +81,7 @@ public final class Database implements AutoCloseable {
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
   private volatile boolean writesSeparatorRows;
   private volatile boolean closed;
+  private final List<MessageListener> messageListeners = new CopyOnWriteArrayList<>();
 
   @GuardedBy("this")
   private Applier applier;
@@ -277,6 +288,7 @@ public final class Database implements AutoCloseable {
     }
     try (previous) {
       applier = new Applier(store, maxUnstagedCost);
+      messageListeners.forEach(MessageListener::onMessagesLost);
       publishSnapshot();
     }
   }
@@ -285,6 +297,10 @@ public final class Database implements AutoCloseable {
   public void enableSeparatorRows() {
     writesSeparatorRows = true;
     store.enableSeparatorRows();
+  }
+
+  public void addMessageListener(MessageListener listener) {
+    messageListeners.add(listener);
   }
 
   public void setChecksumListener(ChecksumListener listener) {
@@ -321,6 +337,10 @@ public final class Database implements AutoCloseable {
   @GuardedBy("this")
   private void writeBatch() {
     if (applier.write()) {
+      List<byte[]> messages = applier.takeMessages();
+      if (!messages.isEmpty()) {
+        messageListeners.forEach(listener -> listener.onMessages(messages));
+      }
       publishSnapshot();
       if (coordinator != null && !coordinator.onApplied(snapshot)) {
         closeCoordinator();

@@ -40,7 +40,7 @@ Events had no time, and the commit path was to pay nothing for one.
 | A thread that samples the last commit each millisecond | 1,000 wake-ups a second | Still inexact, and a failover loses the samples |
 | 8 bytes in each commit record, only while there is an archive (chosen) | 40 to 47 ns in a loop, outside the commit mutex | Exact |
 
-Only the last was built. Without an archive it is one volatile read. With one it is 0.05% of a core at 12,000 commits a
+Only the last was built, and from cluster version 4 it is always on, for [disaster recovery](disaster-recovery.md). It is 0.05% of a core at 12,000 commits a
 second, and 0.6% of the ledger's log. The time is taken after the client sent `COMMIT` and before it gets the reply, so
 stopping at the first later time keeps every commit acknowledged before the target, and none sent after it.
 

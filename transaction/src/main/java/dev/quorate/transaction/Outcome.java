@@ -5,7 +5,7 @@ public enum Outcome {
   COMMITTED,
   ABORTED,
   IN_PROGRESS,
-  /** Older than the retention period. */
+  /** Older than the retention period, or in log that a disaster recovery has lost. */
   EXPIRED,
   /** Of a term that has not begun. */
   FUTURE

@@ -8,6 +8,7 @@ public final class ReservedKeys {
   public static final byte[] APPLIED_STATE = {0, 'A'};
   public static final byte[] LAST_BACKUP = {0, 'B'};
   public static final byte[] LOG_ARCHIVE = {0, 'L'};
+  public static final byte[] LOST_TERMS = {0, 'X'};
   public static final byte[] OUTCOME_RETENTION = {0, 'R'};
   public static final byte[] RETENTION_MARK_COUNT = {0, 'U'};
   public static final byte[] SCHEMA_VERSION = {0, 'V'};

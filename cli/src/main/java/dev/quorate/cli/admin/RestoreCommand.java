@@ -1,5 +1,6 @@
 package dev.quorate.cli.admin;
 
+import dev.quorate.transaction.engine.Database;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.replication.Configuration;
@@ -38,12 +39,6 @@ import picocli.CommandLine.Parameters;
           + " the cluster ID that the first run prints to the others."
     })
 public final class RestoreCommand implements Callable<Integer> {
-  /**
-   * The new cluster skips between one and two times this many terms. The original may have held
-   * elections after the backup, and the transaction IDs of those terms must not be reused.
-   */
-  private static final int TERM_GAP = 1 << 15;
-
   @Parameters(paramLabel = "BACKUP", description = "The directory that quorate backup wrote.")
   Path backupDirectory = Path.of("");
 
@@ -125,11 +120,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Configuration configuration =
         new Configuration(
             clusterId, memberIds.stream().map(id -> new Member(id, "", true)).toList());
-    long term = end.term() + TERM_GAP + Math.floorMod(clusterId >> Integer.SIZE, TERM_GAP);
-    if (term > TransactionIds.MAX_TERM - TERM_GAP) {
-      throw new IOException(
-          "the backup's term " + end.term() + " leaves no terms for a new cluster; use pg_dump");
-    }
+    long term = OfflineDisk.chooseFirstTerm(end.term(), clusterId);
     try (OutputDirectory output =
         new OutputDirectory(dataDirectory, RestoreCommand::isOutputName)) {
       restoreNodes(backup, archive, end.lsn(), configuration, term);
@@ -227,8 +218,9 @@ public final class RestoreCommand implements Callable<Integer> {
       int clusterVersion)
       throws IOException {
     // A second restore with one cluster ID must not issue the transaction IDs of the first.
-    long currentTerm = term + new SecureRandom().nextInt(TERM_GAP / 2);
-    OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term, currentTerm);
+    long currentTerm = term + new SecureRandom().nextInt(OfflineDisk.TERM_GAP / 2);
+    // A restore discards the later commits on purpose, so it has no lost terms and they are aborted.
+    OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term, term, currentTerm);
     OfflineDisk.raiseFormatVersion(directory, clusterVersion);
   }
 

@@ -1,5 +1,8 @@
 package dev.quorate.replication.simulation;
 
+import dev.quorate.replication.TransactionIds;
+import java.util.HashSet;
+import java.util.Set;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -31,6 +34,7 @@ public final class SafetyChecker {
   private final Map<Long, SimulatedProcess> coordinatorsByTerm = new HashMap<>();
   private final Map<SyncKey, Long> highestSyncedLsns = new HashMap<>();
   private final Map<Long, Long> checksumsByLsn = new HashMap<>();
+  private final Set<Long> openedTerms = new HashSet<>();
   private Configuration committedConfiguration;
 
   private Promise electionPromise;
@@ -83,6 +87,14 @@ public final class SafetyChecker {
     }
   }
 
+  /** Disaster recovery takes a transaction's event in any log as proof that its term has opened. */
+  void checkLogged(LogEvent event) {
+    check(
+        event.getTransactionId() == TransactionIds.NONE || openedTerms.contains(event.getTerm()),
+        "%s is logged before the opening event of its term is committed",
+        event);
+  }
+
   void recordSync(int nodeId, SimulatedDisk disk) {
     if (disk.log.contains(disk.syncedLsn)) {
       SyncKey key = new SyncKey(nodeId, disk.log.get(disk.syncedLsn).getTerm());
@@ -113,6 +125,7 @@ public final class SafetyChecker {
       } else {
         history.append(event);
         commitTerms.add(term);
+        openedTerms.add(event.getTerm());
         if (event.getStatus() == EventStatus.CONFIGURATION) {
           adoptConfiguration(Configuration.decode(event.getPayload()));
         }

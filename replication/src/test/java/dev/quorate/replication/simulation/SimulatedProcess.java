@@ -271,6 +271,7 @@ public final class SimulatedProcess implements Effects {
     beginEffect();
     long bytes = 0;
     for (LogEvent event : events) {
+      checker.checkLogged(event);
       issuedLog.append(event);
       bytes += event.getEncodedSize();
     }

@@ -83,6 +83,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startListeners() throws IOException {
+    directory.checkRecoveryComplete();
     directory.claimForNode(config.nodeId());
     watchdog.start();
     resources.add(

@@ -32,12 +32,12 @@ public final class DataDirectory implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String TRUST_FILE = "trust-disk";
+  private static final String RECOVERY_FILE = "recovery-incomplete";
   private static final Set<String> ENTRY_NAMES =
       Set.of(
           LOCK_FILE,
           NODE_FILE,
-          TRUST_FILE,
-          "log",
+          TRUST_FILE, RECOVERY_FILE, "log",
           "rows",
           "metadata",
           "tmp",
@@ -223,6 +223,24 @@ public final class DataDirectory implements Closeable {
   public void markTrusted() throws IOException {
     Files.write(root.resolve(TRUST_FILE), new byte[0]);
     DurableFiles.syncPath(root);
+  }
+
+  /** Not {@link #INCOMPLETE_FILE}, which permits a restore to delete what may be the last copy. */
+  void markRecoveryIncomplete() throws IOException {
+    Files.write(root.resolve(RECOVERY_FILE), new byte[0]);
+    DurableFiles.syncPath(root);
+  }
+
+  void markRecoveryComplete() throws IOException {
+    Files.delete(root.resolve(RECOVERY_FILE));
+    DurableFiles.syncPath(root);
+  }
+
+  /** Refuses a directory whose metadata and rows may belong to different clusters. */
+  public void checkRecoveryComplete() throws IOException {
+    if (Files.exists(root.resolve(RECOVERY_FILE))) {
+      throw new IOException("`quorate recover --new-cluster` was interrupted in " + root + "; repeat it");
+    }
   }
 
   boolean takeTrustMark() throws IOException {

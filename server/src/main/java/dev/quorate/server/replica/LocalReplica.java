@@ -199,6 +199,8 @@ public final class LocalReplica {
     if (version.isAtLeast(ClusterVersion.V4)) {
       // No earlier release can now open this directory or receive a snapshot of it.
       storage.database().enableSeparatorRows();
+      // Disaster recovery shows the time of the last commit.
+      storage.database().enableCommitTimes();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.replica;
 
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogEvent;
@@ -23,13 +24,40 @@ public final class OfflineDisk {
   private static final long ROW_STORE_BYTES = 64 << 20;
   private static final long REPLAY_ROW_STORE_BYTES = 512 << 20;
 
+  /**
+   * A new cluster skips between one and two times this many terms. The original may have held
+   * further elections, and the transaction IDs of those terms must not be reused.
+   */
+  public static final int TERM_GAP = 1 << 15;
+
   private OfflineDisk() {}
+
+  /** Returns the term in which cluster {@code clusterId} continues rows of {@code lastTerm}. */
+  public static long chooseFirstTerm(long lastTerm, long clusterId) throws IOException {
+    long term = lastTerm + TERM_GAP + Math.floorMod(clusterId >> Integer.SIZE, TERM_GAP);
+    if (term > TransactionIds.MAX_TERM - TERM_GAP) {
+      throw new IOException("term " + lastTerm + " leaves no terms for a new cluster; use pg_dump");
+    }
+    return term;
+  }
 
   /** What a data directory holds; disks rank by {@code logEnd}. */
   public record Summary(long clusterId, long term, LogPosition logEnd) {}
 
   /** Opens the storage as a start would, and reads its positions. */
   public static Summary readSummary(DataDirectory directory) throws IOException {
+    return readStorage(
+        directory,
+        (metadata, _, log) -> new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition()));
+  }
+
+  /** Reads a node's storage, whose log continues its rows. */
+  @FunctionalInterface
+  interface StorageReader<T> {
+    T read(Metadata metadata, Database database, SegmentedLog log) throws IOException;
+  }
+
+  static <T> T readStorage(DataDirectory directory, StorageReader<T> reader) throws IOException {
     int nodeId = directory.readNodeId();
     try (RecordFile file = RecordFile.open(directory.getMetadataFile());
         Database database = openDatabase(directory);
@@ -42,28 +70,26 @@ public final class OfflineDisk {
                     MetadataStore.recordLostEvents(file, nodeId);
                   }
                 })) {
-      Metadata metadata = MetadataStore.readMetadata(file);
-      return new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition());
+      return reader.read(MetadataStore.readMetadata(file), database, log);
     }
   }
 
   /**
    * Makes a node of a new cluster out of {@code checkpoint}, which moves into {@code directory}.
-   * The cluster starts in {@code term}, so transactions that were undecided in the checkpoint are
-   * aborted. Only {@code currentTerm}, after which the elections continue, may differ between
-   * nodes.
+   * The cluster starts in {@code term}, so transactions that were undecided in the checkpoint have
+   * no effect. From {@code firstLostTerm} on, their outcome is unknown. Only {@code currentTerm},
+   * after which the elections continue, may differ between nodes.
    */
   public static void initializeNode(
       DataDirectory directory,
       int nodeId,
       Path checkpoint,
       Configuration configuration,
-      long term,
-      long currentTerm)
+      long firstLostTerm, long term, long currentTerm)
       throws IOException {
     long lsn = Database.readCheckpointState(checkpoint).appliedLsn() + 1;
     Database.writeCheckpointState(
-        checkpoint, new AppliedState(lsn, term, lsn + 1, term, lsn, configuration.encode()));
+        checkpoint, new AppliedState(lsn, term, lsn + 1, term, lsn, configuration.encode()), firstLostTerm);
     directory.claimForNode(nodeId);
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
       file.writeRecord(

@@ -56,8 +56,14 @@ final class OutcomeBitmaps {
     if ((bits & COMMITTED_BIT) != 0) {
       return Outcome.COMMITTED;
     }
+    if ((bits & ABORTED_BIT) != 0) {
+      return Outcome.ABORTED;
+    }
+    if (term == appliedTerm) {
+      return Outcome.IN_PROGRESS;
+    }
     // A later term's opening event has aborted whatever had no commit record before it.
-    return (bits & ABORTED_BIT) != 0 || term < appliedTerm ? Outcome.ABORTED : Outcome.IN_PROGRESS;
+    return LostTerms.containsTerm(rows, term, policy) ? Outcome.EXPIRED : Outcome.ABORTED;
   }
 
   static long getChunkIndex(long transactionId) {

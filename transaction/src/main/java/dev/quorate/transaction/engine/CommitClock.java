@@ -5,8 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
 /**
- * The time in commit records. Only a log archive uses it, so a cluster without one reads no clock
- * and logs no time. See journal/point-in-time-recovery.md.
+ * The time in commit records. Below cluster version 4, only a cluster with a log archive has it. See journal/point-in-time-recovery.md.
  */
 final class CommitClock {
   private volatile boolean enabled;

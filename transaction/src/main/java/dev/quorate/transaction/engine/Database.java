@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.apply.LostTerms;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -262,11 +263,19 @@ public final class Database implements AutoCloseable {
     return AppliedState.decode(RowStore.getFromCheckpoint(checkpoint, ReservedKeys.APPLIED_STATE));
   }
 
-  /** Moves a checkpoint to the start of another log, for a restore into a new cluster. */
-  public static void writeCheckpointState(Path checkpoint, AppliedState state) {
+  /**
+   * Moves a checkpoint to the start of a new cluster's log.
+   *
+   * @param firstLostTerm the {@link LostTerms} extend from this to the term of {@code state}
+   */
+  public static void writeCheckpointState(Path checkpoint, AppliedState state, long firstLostTerm) {
     try (RowStore rows = RowStore.open(checkpoint, 0)) {
       RowBatch batch = new RowBatch();
       batch.put(ReservedKeys.APPLIED_STATE, state.encode());
+      if (firstLostTerm < state.appliedTerm()) {
+        byte[] stored = rows.getFlushed(ReservedKeys.LOST_TERMS);
+        batch.put(ReservedKeys.LOST_TERMS, LostTerms.addRange(stored, firstLostTerm, state.appliedTerm()));
+      }
       // These name positions in the original log.
       batch.delete(ReservedKeys.LAST_BACKUP);
       batch.delete(ReservedKeys.LOG_ARCHIVE);

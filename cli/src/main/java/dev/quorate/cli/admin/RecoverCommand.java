@@ -1,23 +1,24 @@
 package dev.quorate.cli.admin;
 
-import dev.quorate.server.archive.CommitTimes;
-import dev.quorate.server.replica.DisasterRecovery;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.replication.Configuration;
+import dev.quorate.server.archive.CommitTimes;
 import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.DisasterRecovery;
 import dev.quorate.server.replica.OfflineDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Lets a node vote without proof that its disk is current, or makes it a new cluster. */
 @Command(
     name = "recover",
-    description = "Shows a stopped node's log position, and optionally lets it vote without proof or makes it a new cluster.")
+    description =
+        "Shows a stopped node's log position, and optionally lets it vote without proof or makes it a new cluster.")
 public final class RecoverCommand implements Callable<Integer> {
   private static final String RISK =
       """
@@ -45,13 +46,16 @@ public final class RecoverCommand implements Callable<Integer> {
   @Option(names = "--trust-disk", description = "Vote at the next start. This can lose commits.")
   boolean trustDisk;
 
-  @Option(names = "--new-cluster", description = "Show what a new cluster of only this node would keep.")
+  @Option(
+      names = "--new-cluster",
+      description = "Show what a new cluster of only this node would keep.")
   boolean createsCluster;
 
   @Option(
       names = "--confirm-lsn",
       paramLabel = "LSN",
-      description = "With --new-cluster: create it, if the data ends at this LSN. This can lose commits.")
+      description =
+          "With --new-cluster: create it, if the data ends at this LSN. This can lose commits.")
   @Nullable Long confirmedLsn;
 
   @Override
@@ -107,14 +111,17 @@ public final class RecoverCommand implements Callable<Integer> {
         commit == null
             ? "The last commit and its time are unknown, since the retained log does not hold it."
             : "The last commit is transaction %d at LSN %d, at %s."
-                .formatted(commit.transactionId(), commit.lsn(), CommitTimes.formatTime(commit.micros())));
+                .formatted(
+                    commit.transactionId(), commit.lsn(), CommitTimes.formatTime(commit.micros())));
     System.out.printf("%n%s%n%n", NEW_CLUSTER_RISK);
     if (confirmedLsn == null) {
-      throw new IOException("no cluster was created; to accept the loss, add --confirm-lsn " + plan.endLsn());
+      throw new IOException(
+          "no cluster was created; to accept the loss, add --confirm-lsn " + plan.endLsn());
     }
     if (confirmedLsn != plan.endLsn()) {
       throw new IOException(
-          "no cluster was created: --confirm-lsn is %d, but the data ends at LSN %d".formatted(confirmedLsn, plan.endLsn()));
+          "no cluster was created: --confirm-lsn is %d, but the data ends at LSN %d"
+              .formatted(confirmedLsn, plan.endLsn()));
     }
     System.out.printf(
         "New cluster ID: %016x%nStart the node, with every planned member in --cluster. Then add and promote"

@@ -1,12 +1,10 @@
 package dev.quorate.cli.admin;
 
-import dev.quorate.transaction.engine.Database;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
-import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.Json;
 import dev.quorate.server.archive.ArchiveReader;
 import dev.quorate.server.archive.CommitTimes;
@@ -219,8 +217,10 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     // A second restore with one cluster ID must not issue the transaction IDs of the first.
     long currentTerm = term + new SecureRandom().nextInt(OfflineDisk.TERM_GAP / 2);
-    // A restore discards the later commits on purpose, so it has no lost terms and they are aborted.
-    OfflineDisk.initializeNode(directory, memberId, checkpoint, configuration, term, term, currentTerm);
+    // A restore discards the later commits on purpose, so it has no lost terms and they are
+    // aborted.
+    OfflineDisk.initializeNode(
+        directory, memberId, checkpoint, configuration, term, term, currentTerm);
     OfflineDisk.raiseFormatVersion(directory, clusterVersion);
   }
 

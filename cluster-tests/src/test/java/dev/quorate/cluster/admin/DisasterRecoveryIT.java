@@ -1,6 +1,5 @@
 package dev.quorate.cluster.admin;
 
-import java.util.stream.Stream;
 import static dev.quorate.cluster.CommandResult.runQuorate;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
@@ -18,6 +17,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(400)
 class DisasterRecoveryIT {
   private static final int LEARNER_ID = 4;
-  private static final String INSERT = "INSERT INTO item VALUES (pg_current_xact_id()::text::int8) RETURNING id";
+  private static final String INSERT =
+      "INSERT INTO item VALUES (pg_current_xact_id()::text::int8) RETURNING id";
 
   @TempDir Path directory;
 
@@ -49,9 +50,12 @@ class DisasterRecoveryIT {
 
       CommandResult preview = runRecover(cluster);
       assertThat(preview.exitCode()).isNotZero();
-      assertThat(Instant.parse(findGroup("transaction " + keptId + " at LSN \\d+, at (\\S+)\\.", preview)))
+      assertThat(
+              Instant.parse(
+                  findGroup("transaction " + keptId + " at LSN \\d+, at (\\S+)\\.", preview)))
           .isBetween(startTime, endTime);
-      assertThat(runRecover(cluster, "--confirm-lsn=1").output()).contains("no cluster was created");
+      assertThat(runRecover(cluster, "--confirm-lsn=1").output())
+          .contains("no cluster was created");
       createCluster(cluster);
 
       // This is the state after an interruption just before the last step.
@@ -65,11 +69,14 @@ class DisasterRecoveryIT {
       cluster.start(LEARNER_ID);
       cluster.waitUntilCaughtUp();
       assertThat(cluster.getStatus(LEARNER_ID).orElseThrow().clusterId()).isEqualTo(clusterId);
-      assertThat(runSql(cluster, LEARNER_ID, "SELECT string_agg(id::text, ',') FROM item")).isEqualTo(keptId);
-      assertThat(Long.parseLong(runSql(cluster, LEARNER_ID, INSERT))).isGreaterThan(Long.parseLong(lostIdOfLaterTerm));
+      assertThat(runSql(cluster, LEARNER_ID, "SELECT string_agg(id::text, ',') FROM item"))
+          .isEqualTo(keptId);
+      assertThat(Long.parseLong(runSql(cluster, LEARNER_ID, INSERT)))
+          .isGreaterThan(Long.parseLong(lostIdOfLaterTerm));
 
       addMember(cluster, 1);
-      waitUntil(() -> AdminCommands.readLog(cluster, 1).contains("belongs to cluster " + clusterId));
+      waitUntil(
+          () -> AdminCommands.readLog(cluster, 1).contains("belongs to cluster " + clusterId));
       assertThat(cluster.getStatus(1).orElseThrow().ready()).isFalse();
       cluster.kill(1);
       runOnSurvivor(cluster, "member", "remove", "1");
@@ -102,7 +109,8 @@ class DisasterRecoveryIT {
     }
   }
 
-  private static String queryOutcome(LocalCluster cluster, String transactionId) throws SQLException {
+  private static String queryOutcome(LocalCluster cluster, String transactionId)
+      throws SQLException {
     return runSql(cluster, 2, "SELECT pg_xact_status('" + transactionId + "')");
   }
 
@@ -112,9 +120,12 @@ class DisasterRecoveryIT {
     return findGroup("New cluster ID: (\\w+)", runRecover(cluster, "--confirm-lsn=" + lsn));
   }
 
-  private static CommandResult runRecover(LocalCluster cluster, String... options) throws Exception {
+  private static CommandResult runRecover(LocalCluster cluster, String... options)
+      throws Exception {
     String dataOption = "--data-dir=" + cluster.getDataDirectory(LEARNER_ID);
-    return runQuorate(Stream.concat(Stream.of("recover", "--new-cluster", dataOption), Stream.of(options)).toArray(String[]::new));
+    return runQuorate(
+        Stream.concat(Stream.of("recover", "--new-cluster", dataOption), Stream.of(options))
+            .toArray(String[]::new));
   }
 
   private static void addMember(LocalCluster cluster, int nodeId) throws Exception {
@@ -124,7 +135,8 @@ class DisasterRecoveryIT {
 
   private static void runOnSurvivor(LocalCluster cluster, String... arguments) throws Exception {
     String hostsOption = "--hosts=127.0.0.1:" + cluster.getSqlPort(LEARNER_ID);
-    runQuorate(Stream.concat(Stream.of(arguments), Stream.of(hostsOption)).toArray(String[]::new)).assertSuccess();
+    runQuorate(Stream.concat(Stream.of(arguments), Stream.of(hostsOption)).toArray(String[]::new))
+        .assertSuccess();
   }
 
   private static String findGroup(String pattern, CommandResult result) {

@@ -63,7 +63,15 @@ enum Fault {
    * Lets the node run for a tenth of the time, until it has handed over and reports itself slow.
    */
   THROTTLE_COORDINATOR(Election.EXPECTED),
-  THROTTLE_FOLLOWER(Election.FORBIDDEN);
+  THROTTLE_FOLLOWER(Election.FORBIDDEN),
+  /** Puts 30 ms between the zones, and kills or isolates that of the coordinator. */
+  LOSE_COORDINATOR_ZONE(Election.EXPECTED),
+  /** Restarts a follower with a higher priority until it coordinates, and then without it. */
+  RAISE_FOLLOWER_PRIORITY(Election.EXPECTED),
+  /** Kills the coordinator until a spare has replaced it, and then exchanges the two again. */
+  REPLACE_COORDINATOR_WITH_SPARE(Election.EXPECTED),
+  /** Kills all nodes, makes the best log a new cluster, and adds the others with empty disks. */
+  RECOVER_FROM_ONE_DISK(Election.EXPECTED);
 
   enum Election {
     EXPECTED,
@@ -79,6 +87,11 @@ enum Fault {
 
   /** Returns whether the coordinator lets open transactions finish before it is replaced. */
   boolean isHandover() {
-    return this == SWITCH_OVER || this == STOP_COORDINATOR;
+    return this == SWITCH_OVER || this == STOP_COORDINATOR || this == RAISE_FOLLOWER_PRIORITY;
+  }
+
+  /** Returns whether it adds a node again at its own port, where no later network fault applies. */
+  boolean bypassesProxies() {
+    return this == REPLACE_COORDINATOR_WITH_SPARE || this == RECOVER_FROM_ONE_DISK;
   }
 }

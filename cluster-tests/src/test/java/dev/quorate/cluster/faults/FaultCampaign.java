@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -97,6 +98,7 @@ public final class FaultCampaign implements Callable<Integer> {
       Collections.shuffle(
           shuffledFaults.subList(0, Math.min(faults.size(), MAX_SHUFFLED_FAULT_COUNT)),
           new SplittableRandom(seed));
+      shuffledFaults.sort(Comparator.comparing(Fault::bypassesProxies));
       Files.createDirectories(outputDirectory);
       Path directory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
       FaultRun run = FaultRun.execute(directory, sqlPort, seed, workloadOptions, shuffledFaults);

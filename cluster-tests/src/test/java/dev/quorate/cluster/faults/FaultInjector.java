@@ -4,6 +4,7 @@ import static dev.quorate.cluster.faults.Timing.sleepMillis;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cli.local.PeerNetwork;
+import dev.quorate.cli.local.StatusClient;
 import dev.quorate.cluster.faults.FaultShim.DiskState;
 import dev.quorate.cluster.faults.History.BlockingStall;
 import dev.quorate.cluster.faults.History.QuorumLoss;
@@ -38,6 +39,7 @@ final class FaultInjector {
   private static final int HANG_MILLIS = 10_000;
   private static final int MAX_SUCCESSOR_DELAY_MILLIS = 100;
   private static final int SLOW_ROUND_TRIP_MILLIS = 300;
+  private static final int ZONE_ROUND_TRIP_MILLIS = 30;
   private static final int HALT_EXIT_CODE = 70;
   private static final List<Duration> CLOCK_JUMPS =
       List.of(Duration.ofSeconds(2), Duration.ofHours(1), Duration.ofDays(30));
@@ -48,8 +50,7 @@ final class FaultInjector {
   private final Workload workload;
   private final History history;
   private final SplittableRandom seeds;
-  private final String clusterId;
-  private int highestNodeId;
+  private final MembershipFaults membership;
 
   // The state of the current round.
   private final Set<Integer> faultyNodeIds = new TreeSet<>();
@@ -72,8 +73,12 @@ final class FaultInjector {
     this.history = history;
     this.seeds = seeds;
     this.random = seeds;
-    this.highestNodeId = cluster.getNodeIds().getLast();
-    this.clusterId = String.valueOf(cluster.getStatus(1).orElseThrow().clusterId());
+    this.membership = new MembershipFaults(cluster, shim, history);
+  }
+
+  /** The five members are placed 2+2+1, and every further node joins the single one. */
+  static String getZone(int nodeId) {
+    return List.of("a", "b", "c", "a", "b", "c").get(Math.min(nodeId, 6) - 1);
   }
 
   /** Runs one fault during a batch, and records the round even if the cluster does not recover. */
@@ -170,6 +175,20 @@ final class FaultInjector {
       case DELAY_FOLLOWER_LINKS -> delayLinks(followerIds.getFirst());
       case THROTTLE_COORDINATOR -> throttleProcess(coordinatorId);
       case THROTTLE_FOLLOWER -> throttleProcess(followerIds.getFirst());
+      case LOSE_COORDINATOR_ZONE -> loseZone(getZone(coordinatorId));
+      case RAISE_FOLLOWER_PRIORITY -> raisePriority(followerIds.getFirst());
+      case REPLACE_COORDINATOR_WITH_SPARE -> {
+        int spareId = membership.addSpare();
+        kill(coordinator);
+        waitForHealthyWriters();
+        membership.waitForReplacement(coordinatorId, spareId);
+        waitForHealthyWriters();
+        membership.reverseReplacement(coordinatorId, spareId);
+      }
+      case RECOVER_FROM_ONE_DISK -> {
+        kill(cluster.getNodeIds());
+        membership.recoverFromBestDisk();
+      }
       case SWITCH_OVER -> SqlAddresses.of(cluster).runCommand("switchover");
       case STOP_COORDINATOR -> {
         faultyNodeIds.add(coordinatorId);
@@ -178,6 +197,32 @@ final class FaultInjector {
         cluster.start(coordinatorId);
       }
     }
+  }
+
+  private void loseZone(String zone) throws IOException {
+    network.setRoundTrips(
+        (source, target) -> getZone(source).equals(getZone(target)) ? 0 : ZONE_ROUND_TRIP_MILLIS);
+    sleepMillis(SHORT_FAULT_MILLIS);
+    List<Integer> nodeIds =
+        cluster.getNodeIds().stream().filter(nodeId -> getZone(nodeId).equals(zone)).toList();
+    if (random.nextBoolean()) {
+      isolate(nodeIds);
+    } else {
+      crashAndRestart(nodeIds);
+    }
+    network.setRoundTrips((_, _) -> 0);
+  }
+
+  private void raisePriority(int nodeId) throws IOException, InterruptedException {
+    faultyNodeIds.add(nodeId);
+    cluster.stop(nodeId);
+    cluster.start(nodeId, "--coordinator-priority=1");
+    Timing.waitUntil(
+        "node " + nodeId + " coordinates",
+        () -> cluster.getStatus(nodeId).filter(StatusClient::isCoordinator).isPresent());
+    waitForHealthyWriters();
+    cluster.stop(nodeId);
+    cluster.start(nodeId);
   }
 
   private void delayLinks(int nodeId) {
@@ -227,12 +272,8 @@ final class FaultInjector {
 
   private void crashCoordinatorOfSix() throws IOException, InterruptedException {
     SqlAddresses addresses = SqlAddresses.of(cluster);
-    int nodeId = ++highestNodeId;
+    int nodeId = membership.addLearner();
     String nodeIdText = String.valueOf(nodeId);
-    shim.addNode(nodeId);
-    cluster.start(nodeId);
-    addresses.runCommand("member", "add", nodeIdText, "127.0.0.1:" + cluster.getPeerPort(nodeId));
-    cluster.waitUntilCaughtUp();
     workload.runReads(nodeId, cluster.getJdbcUrl(nodeId));
     addresses.runCommand("member", "promote", nodeIdText);
     crashAndRestart(List.of(coordinatorId));
@@ -485,9 +526,8 @@ final class FaultInjector {
     return cluster.getDataDirectory(nodeId).resolveSibling("node" + nodeId + ".image");
   }
 
-  /** Deletes the file with which a node proves its disk current, as a reboot would. */
   void deleteMemoryMark(int nodeId) throws IOException {
-    Files.deleteIfExists(Path.of("/dev/shm/quorate-" + clusterId + "-" + nodeId));
+    membership.deleteMemoryMark(nodeId);
   }
 
   /** Signals all the nodes before it waits for any, so that they fail together. */

@@ -106,7 +106,11 @@ record FaultRun(Path directory, History history, String failure) {
         .peerRouter(network)
         .nodeEnvironment(shim::getEnvironment)
         .environment("QUORATE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4")
-        .serverArguments(_ -> List.of("--log-retention=1"))
+        .serverArguments(nodeId ->
+            List.of(
+                "--log-retention=1",
+                "--replacement-timeout=4",
+                "--zone=" + FaultInjector.getZone(nodeId)))
         .start();
   }
 

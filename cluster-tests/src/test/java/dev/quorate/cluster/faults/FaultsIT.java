@@ -65,6 +65,15 @@ class FaultsIT {
         Fault.THROTTLE_COORDINATOR);
   }
 
+  @Test
+  void keepsPromisesThroughZoneLossAndRepair() throws Exception {
+    assertPromisesKept(
+        Fault.LOSE_COORDINATOR_ZONE,
+        Fault.RAISE_FOLLOWER_PRIORITY,
+        Fault.REPLACE_COORDINATOR_WITH_SPARE,
+        Fault.RECOVER_FROM_ONE_DISK);
+  }
+
   private void assertPromisesKept(Fault... faults) throws Exception {
     WorkloadOptions options = new WorkloadOptions();
     options.coreCount = Capacity.getSharedCoreCount();

@@ -27,6 +27,7 @@ final class History {
   final Collection<StatusQuery> idempotencyQueries = new ConcurrentLinkedQueue<>();
   final Collection<Round> rounds = new ConcurrentLinkedQueue<>();
   final Collection<QuorumLoss> quorumLosses = new ConcurrentLinkedQueue<>();
+  final Collection<DisasterRecovery> disasterRecoveries = new ConcurrentLinkedQueue<>();
   final Collection<ValueCheck> valueChecks = new ConcurrentLinkedQueue<>();
 
   /** By term, each stall in which the coordinator resigned because statements were blocked. */
@@ -60,6 +61,9 @@ final class History {
 
   /** By node ID, every list as that node returned it after the last fault and the last write. */
   final Map<Integer, Map<Long, List<Long>>> finalStates = new ConcurrentSkipListMap<>();
+
+  /** A new cluster, which cannot know that a transaction of {@code lastTerm} did not commit. */
+  record DisasterRecovery(long lastTerm, long startNanos) {}
 
   /** The part of a disk stall before the coordinator's resignation. */
   record BlockingStall(long startNanos, long resignationNanos) {}

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.quorate.cluster.faults.Attempt.Result;
 import dev.quorate.cluster.faults.History.StatusQuery;
+import dev.quorate.replication.TransactionIds;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,23 @@ final class OutcomeChecker {
       violations.add(Promise.SINGLE_OUTCOME, "ID %s was reused: %s", id, attempts);
     }
     String outcome = attempts.stream().anyMatch(isCommitted) ? COMMITTED : ABORTED;
-    checkAnswers(Promise.SINGLE_OUTCOME, attempts, queries, outcome, Set.of(IN_PROGRESS));
+    List<StatusQuery> knownQueries =
+        queries.stream()
+            .filter(query -> !(outcome.equals(ABORTED) && isUnknownAfterRecovery(query)))
+            .toList();
+    checkAnswers(Promise.SINGLE_OUTCOME, attempts, knownQueries, outcome, Set.of(IN_PROGRESS));
     if (!queries.isEmpty() && queries.stream().allMatch(q -> IN_PROGRESS.equals(q.answer()))) {
       violations.add(Promise.SINGLE_OUTCOME, "ID %s was never resolved: %s", id, attempts);
     }
+  }
+
+  private boolean isUnknownAfterRecovery(StatusQuery query) {
+    return query.answer() == null
+        && history.disasterRecoveries.stream()
+            .anyMatch(recovery ->
+                query.endNanos() > recovery.startNanos()
+                    && TransactionIds.getTerm(Long.parseLong(query.subject()))
+                        == recovery.lastTerm());
   }
 
   private void checkKey(String key, List<Attempt> attempts, List<StatusQuery> queries) {

@@ -1,17 +1,17 @@
 package dev.quorate.replication.simulation;
 
-import dev.quorate.replication.TransactionIds;
-import java.util.HashSet;
-import java.util.Set;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.TransactionIds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**

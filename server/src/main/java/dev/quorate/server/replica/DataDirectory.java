@@ -37,7 +37,9 @@ public final class DataDirectory implements Closeable {
       Set.of(
           LOCK_FILE,
           NODE_FILE,
-          TRUST_FILE, RECOVERY_FILE, "log",
+          TRUST_FILE,
+          RECOVERY_FILE,
+          "log",
           "rows",
           "metadata",
           "tmp",
@@ -239,7 +241,8 @@ public final class DataDirectory implements Closeable {
   /** Refuses a directory whose metadata and rows may belong to different clusters. */
   public void checkRecoveryComplete() throws IOException {
     if (Files.exists(root.resolve(RECOVERY_FILE))) {
-      throw new IOException("`quorate recover --new-cluster` was interrupted in " + root + "; repeat it");
+      throw new IOException(
+          "`quorate recover --new-cluster` was interrupted in " + root + "; repeat it");
     }
   }
 

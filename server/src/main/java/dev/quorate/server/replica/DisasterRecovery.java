@@ -36,18 +36,21 @@ public final class DisasterRecovery {
    * @param lastOpenedTerm the highest term whose opening event is known to be committed. That
    *     decided every transaction of an earlier term.
    */
-  public record Plan(long endLsn, @Nullable Commit lastCommit, long highestTerm, long lastOpenedTerm) {}
+  public record Plan(
+      long endLsn, @Nullable Commit lastCommit, long highestTerm, long lastOpenedTerm) {}
 
   private DisasterRecovery() {}
 
   /** Changes no more than a start of the node would. */
   public static Plan createPlan(DataDirectory directory) throws IOException {
     if (directory.readNodeId() == Member.NO_NODE) {
-      throw new IOException("the file " + DataDirectory.NODE_FILE + " in " + directory.getRoot() + " has no node ID");
+      throw new IOException(
+          "the file " + DataDirectory.NODE_FILE + " in " + directory.getRoot() + " has no node ID");
     }
     Plan plan =
         OfflineDisk.readStorage(
-            directory, (metadata, database, log) -> scanLog(log, database.getAppliedState(), metadata.term()));
+            directory,
+            (metadata, database, log) -> scanLog(log, database.getAppliedState(), metadata.term()));
     if (plan.endLsn() == 0) {
       throw new IOException(directory.getRoot() + " has no data; use another replica, or a backup");
     }
@@ -55,7 +58,8 @@ public final class DisasterRecovery {
   }
 
   /** Reads backward to the last commit record, but no old segment that may be damaged. */
-  private static Plan scanLog(SegmentedLog log, AppliedState state, long currentTerm) throws IOException {
+  private static Plan scanLog(SegmentedLog log, AppliedState state, long currentTerm)
+      throws IOException {
     Commit lastCommit = null;
     long lastOpenedTerm = state.appliedTerm();
     long toLsn = log.getLastLsn();
@@ -69,20 +73,27 @@ public final class DisasterRecovery {
         break;
       }
       OfflineDisk.EventSource source = openSource(log, fromLsn, toLsn);
-      for (List<LogEvent> batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
+      for (List<LogEvent> batch = source.readBatch();
+          !batch.isEmpty();
+          batch = source.readBatch()) {
         for (LogEvent event : batch) {
           // A coordinator logs no transaction before its opening event is committed.
           if (event.getTransactionId() != TransactionIds.NONE) {
             lastOpenedTerm = Math.max(lastOpenedTerm, event.getTerm());
           }
           if (event.getStatus() == EventStatus.COMMITTED) {
-            lastCommit = new Commit(event.getTransactionId(), event.getLsn(), Payload.getCommitMicros(event.getPayload()));
+            lastCommit =
+                new Commit(
+                    event.getTransactionId(),
+                    event.getLsn(),
+                    Payload.getCommitMicros(event.getPayload()));
           }
         }
       }
       toLsn = fromLsn - 1;
     }
-    long highestTerm = Math.max(currentTerm, Math.max(state.appliedTerm(), log.getEndPosition().term()));
+    long highestTerm =
+        Math.max(currentTerm, Math.max(state.appliedTerm(), log.getEndPosition().term()));
     // Damage can cut the log below the rows, whose last commit is then a later one.
     return log.getLastLsn() < state.appliedLsn()
         ? new Plan(state.appliedLsn(), null, highestTerm, lastOpenedTerm)
@@ -90,8 +101,8 @@ public final class DisasterRecovery {
   }
 
   /**
-   * Returns the new cluster ID. The log's tail may be uncommitted, so it is applied to a copy of the
-   * rows, and a failure until then leaves a valid member of the old cluster.
+   * Returns the new cluster ID. The log's tail may be uncommitted, so it is applied to a copy of
+   * the rows, and a failure until then leaves a valid member of the old cluster.
    */
   public static long createCluster(DataDirectory directory, Plan plan) throws IOException {
     int nodeId = directory.readNodeId();
@@ -111,8 +122,10 @@ public final class DisasterRecovery {
     directory.markRecoveryIncomplete();
     // An earlier release would report the lost transactions as aborted.
     OfflineDisk.raiseFormatVersion(directory, ClusterVersion.V4.getNumber());
-    Configuration configuration = new Configuration(clusterId, List.of(new Member(nodeId, "", true)));
-    OfflineDisk.initializeNode(directory, nodeId, checkpoint, configuration, plan.lastOpenedTerm(), term, term);
+    Configuration configuration =
+        new Configuration(clusterId, List.of(new Member(nodeId, "", true)));
+    OfflineDisk.initializeNode(
+        directory, nodeId, checkpoint, configuration, plan.lastOpenedTerm(), term, term);
     // The first start would otherwise wait for the planned members in --cluster.
     directory.markTrusted();
     directory.markRecoveryComplete();
@@ -125,7 +138,8 @@ public final class DisasterRecovery {
 
       @Override
       public List<LogEvent> readBatch() throws IOException {
-        List<LogEvent> events = nextLsn > toLsn ? List.of() : log.readEvents(nextLsn, toLsn, READ_BYTES);
+        List<LogEvent> events =
+            nextLsn > toLsn ? List.of() : log.readEvents(nextLsn, toLsn, READ_BYTES);
         nextLsn += events.size();
         return events;
       }

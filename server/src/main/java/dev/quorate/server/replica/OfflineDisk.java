@@ -1,12 +1,12 @@
 package dev.quorate.server.replica;
 
-import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.Metadata;
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.log.RecordFile;
 import dev.quorate.storage.log.SegmentedLog;
@@ -48,7 +48,8 @@ public final class OfflineDisk {
   public static Summary readSummary(DataDirectory directory) throws IOException {
     return readStorage(
         directory,
-        (metadata, _, log) -> new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition()));
+        (metadata, _, log) ->
+            new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition()));
   }
 
   /** Reads a node's storage, whose log continues its rows. */
@@ -85,11 +86,15 @@ public final class OfflineDisk {
       int nodeId,
       Path checkpoint,
       Configuration configuration,
-      long firstLostTerm, long term, long currentTerm)
+      long firstLostTerm,
+      long term,
+      long currentTerm)
       throws IOException {
     long lsn = Database.readCheckpointState(checkpoint).appliedLsn() + 1;
     Database.writeCheckpointState(
-        checkpoint, new AppliedState(lsn, term, lsn + 1, term, lsn, configuration.encode()), firstLostTerm);
+        checkpoint,
+        new AppliedState(lsn, term, lsn + 1, term, lsn, configuration.encode()),
+        firstLostTerm);
     directory.claimForNode(nodeId);
     try (RecordFile file = RecordFile.open(directory.getMetadataFile())) {
       file.writeRecord(

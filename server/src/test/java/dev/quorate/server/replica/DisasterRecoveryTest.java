@@ -57,7 +57,8 @@ class DisasterRecoveryTest {
     assertThat(readOutcome(2, 3)).isEqualTo(Outcome.EXPIRED);
     assertThat(readOutcome(3, 1)).isEqualTo(Outcome.EXPIRED);
     assertThat(readOutcome(OfflineDisk.TERM_GAP, 1)).isEqualTo(Outcome.EXPIRED);
-    byte[] value = OfflineDisk.readStorage(directory, (_, database, _) -> database.readReservedKey(KEY));
+    byte[] value =
+        OfflineDisk.readStorage(directory, (_, database, _) -> database.readReservedKey(KEY));
     assertThat(value).isNull();
   }
 
@@ -72,7 +73,9 @@ class DisasterRecoveryTest {
     writeLog();
 
     assertThat(DisasterRecovery.createPlan(directory))
-        .isEqualTo(new DisasterRecovery.Plan(3_003, new DisasterRecovery.Commit(TransactionIds.of(1, 2), 3, 2_000), 1, 1));
+        .isEqualTo(
+            new DisasterRecovery.Plan(
+                3_003, new DisasterRecovery.Commit(TransactionIds.of(1, 2), 3, 2_000), 1, 1));
   }
 
   @Test
@@ -99,7 +102,8 @@ class DisasterRecoveryTest {
 
   @Test
   void refusesAnEmptyNode() {
-    assertThatThrownBy(() -> DisasterRecovery.createPlan(directory)).hasMessageContaining("has no data");
+    assertThatThrownBy(() -> DisasterRecovery.createPlan(directory))
+        .hasMessageContaining("has no data");
   }
 
   private void addOpening(long term) {

@@ -19,7 +19,11 @@ public final class LostTerms {
   /** Returns {@code stored} with the terms from {@code firstTerm} to before {@code endTerm}. */
   public static byte[] addRange(byte @Nullable [] stored, long firstTerm, long endTerm) {
     byte[] ranges = Objects.requireNonNullElse(stored, new byte[0]);
-    return ByteBuffer.allocate(ranges.length + 2 * Long.BYTES).put(ranges).putLong(firstTerm).putLong(endTerm).array();
+    return ByteBuffer.allocate(ranges.length + 2 * Long.BYTES)
+        .put(ranges)
+        .putLong(firstTerm)
+        .putLong(endTerm)
+        .array();
   }
 
   static boolean containsTerm(RowSnapshot rows, long term, DiskPolicy policy) {

@@ -5,7 +5,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
 /**
- * The time in commit records. Below cluster version 4, only a cluster with a log archive has it. See journal/point-in-time-recovery.md.
+ * The time in commit records. Below cluster version 4, only a cluster with a log archive has it.
+ * See journal/point-in-time-recovery.md.
  */
 final class CommitClock {
   private volatile boolean enabled;

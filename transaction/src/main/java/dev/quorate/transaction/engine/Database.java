@@ -1,6 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.apply.LostTerms;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -20,6 +19,7 @@ import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.apply.AppliedSnapshot;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.apply.Applier;
+import dev.quorate.transaction.apply.LostTerms;
 import dev.quorate.transaction.control.MemoryLimits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -274,7 +274,9 @@ public final class Database implements AutoCloseable {
       batch.put(ReservedKeys.APPLIED_STATE, state.encode());
       if (firstLostTerm < state.appliedTerm()) {
         byte[] stored = rows.getFlushed(ReservedKeys.LOST_TERMS);
-        batch.put(ReservedKeys.LOST_TERMS, LostTerms.addRange(stored, firstLostTerm, state.appliedTerm()));
+        batch.put(
+            ReservedKeys.LOST_TERMS,
+            LostTerms.addRange(stored, firstLostTerm, state.appliedTerm()));
       }
       // These name positions in the original log.
       batch.delete(ReservedKeys.LAST_BACKUP);

@@ -6,6 +6,7 @@ import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.builtin.SessionFunctions;
 import dev.quorate.sql.builtin.TransactionFunctions;
+import dev.quorate.sql.plpgsql.PlpgsqlLanguage;
 import dev.quorate.sql.routine.SqlLanguage;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ObjectNames;
@@ -20,7 +21,7 @@ import java.util.List;
 final class BuiltInExtensions {
   static final ObjectNames OBJECT_NAMES = new SystemObjectNames();
 
-  static final List<RoutineLanguage> LANGUAGES = List.of(new SqlLanguage());
+  static final List<RoutineLanguage> LANGUAGES = List.of(new SqlLanguage(), new PlpgsqlLanguage());
 
   private BuiltInExtensions() {}
 

@@ -18,6 +18,7 @@ import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.NestedStatements;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -91,6 +92,23 @@ final class EngineStatements implements NestedStatements {
     }
 
     @Override
+    public String getText() {
+      return statement.getText();
+    }
+
+    @Override
+    public StatementPlan getPlan(ExecutionContext caller) {
+      return engine
+          .getPlan(statement, caller.createNested(readCatalog(caller), SqlEngine.NO_PARAMETERS))
+          .plan();
+    }
+
+    @Override
+    public boolean isSingleExpression() {
+      return statement.isSingleExpression();
+    }
+
+    @Override
     public boolean isQueryWithoutWrites() {
       return statement.isQueryWithoutWrites();
     }
@@ -112,6 +130,7 @@ final class EngineStatements implements NestedStatements {
             if (engine.findTransactionModes(statement, session) != null) {
               throw SqlException.unsupported("a transaction mode in a routine or a DO block");
             }
+            caller.chargeWork(1);
             yield engine.executeSetting(statement, session, sink);
           }
           case TRANSACTION_CONTROL, SESSION_CONTROL ->
@@ -147,12 +166,7 @@ final class EngineStatements implements NestedStatements {
     @Override
     public @Nullable List<ResultColumn> describe(ExecutionContext caller) {
       return switch (statement.getKind()) {
-        case READ, WRITE ->
-            engine
-                .getPlan(
-                    statement, caller.createNested(readCatalog(caller), SqlEngine.NO_PARAMETERS))
-                .description()
-                .columns();
+        case READ, WRITE -> getPlan(caller).getColumns();
         case SETTING -> engine.describeSetting(statement).columns();
         case TRANSACTION_CONTROL, SESSION_CONTROL -> null;
       };

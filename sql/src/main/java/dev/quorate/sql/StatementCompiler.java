@@ -24,6 +24,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.QueryPlan;
+import dev.quorate.sql.plpgsql.DoPlan;
 import dev.quorate.sql.routine.CallPlan;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -142,7 +143,8 @@ final class StatementCompiler {
     }
     QueryPlan query = ((DataPlan) plan).getQueryPlan();
     return query.outputs().size() == 1 && Scalars.getSlots(query.outputs()).isEmpty()
-        ? new InlineExpression(query.outputs().getFirst(), query.frameSize())
+        ? new InlineExpression(
+            query.outputs().getFirst(), query.columns().getFirst().type(), query.frameSize())
         : null;
   }
 
@@ -173,7 +175,7 @@ final class StatementCompiler {
             catalogs, create, binder.getParameterTypes(statement.getParameterCount()));
       }
       case DdlStatement ddl -> new DdlPlan(catalogs, ddl, List.of());
-      case UtilityStatement.Do block -> BlockExecutor.createPlan(engine, block);
+      case UtilityStatement.Do block -> new DoPlan(block.body());
       case UtilityStatement.Call call -> new CallPlan(binder, call);
       case UtilityStatement.Explain explain -> planExplain(explain, binder);
       case UtilityStatement.Analyze analyze ->

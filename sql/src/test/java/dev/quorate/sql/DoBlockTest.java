@@ -27,12 +27,9 @@ class DoBlockTest extends DatabaseTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE EXTENSION citext",
-        "COMMIT",
-        "COPY (SELECT 1) TO STDOUT",
-        "DO 'BEGIN END'",
-        "DECLARE total int; BEGIN END",
-        "LOOP END LOOP"
+        "CREATE RULE silent AS ON INSERT TO item DO NOTHING",
+        "SAVEPOINT inner_work",
+        "COPY (SELECT 1) TO STDOUT"
       })
   void handlerDoesNotHideARefusedFeature(String statement) {
     assertThat(

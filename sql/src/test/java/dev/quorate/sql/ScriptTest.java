@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.Notice;
 import dev.quorate.transaction.TransactionException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,8 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs scripts whose results were recorded from PostgreSQL 15. A line is a statement, and the
- * indented lines after it are its rows and its count, or its SQLSTATE.
+ * Runs scripts whose results were recorded from PostgreSQL 15. A line is a statement, unless it
+ * ends within {@code $$}. The indented lines after it are its INFO messages, its rows and its
+ * count, or its SQLSTATE.
  */
 class ScriptTest {
   private static final Path SCRIPTS = Path.of("src/test/resources/dev/quorate/sql/scripts");
@@ -39,6 +41,9 @@ class ScriptTest {
         if (sql.startsWith("--") || sql.startsWith(INDENT)) {
           continue;
         }
+        while (sql.split("\\$\\$", -1).length % 2 == 0) {
+          sql = String.join("\n", sql, lines.get(++index));
+        }
         List<String> expected =
             lines.stream()
                 .skip(index + 1L)
@@ -60,7 +65,11 @@ class ScriptTest {
   private static List<String> run(TestSession session, String sql) {
     try {
       TestSession.Result result = session.execute(sql);
-      List<String> output = new ArrayList<>(result.formatRows());
+      List<String> output = new ArrayList<>();
+      result.notices.stream()
+          .filter(notice -> notice.severity() == Notice.Severity.INFO)
+          .forEach(notice -> output.addAll(("INFO " + notice.message()).lines().toList()));
+      output.addAll(result.formatRows());
       if (result.tag.matches("(INSERT|UPDATE|DELETE|MERGE) .*")
           || (result.tag.startsWith("SELECT") && result.columns.isEmpty())) {
         output.add(result.tag);

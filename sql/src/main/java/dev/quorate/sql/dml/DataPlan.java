@@ -83,7 +83,7 @@ public final class DataPlan implements StatementPlan {
     Object[] row = returnsRows ? new Object[outputs.length] : null;
     long rowCount = 0;
     try (Cursor cursor = plan.root().open(frame, context)) {
-      while (cursor.next()) {
+      while (consumer.needsRows() && cursor.next()) {
         rowCount++;
         if (row != null) {
           sendRow(frame, row, context, consumer);

@@ -90,7 +90,7 @@ final class Lexer {
       }
       case '$' -> scanParameterOrDollarString();
       case '(', ')', ',', ';', '[', ']', '.' -> {
-        index++;
+        index += first == '.' && charAt(index + 1) == '.' ? 2 : 1;
         yield Kind.PUNCTUATION;
       }
       case ':' -> {

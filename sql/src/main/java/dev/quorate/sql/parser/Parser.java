@@ -1,6 +1,5 @@
 package dev.quorate.sql.parser;
 
-import dev.quorate.sql.ast.BlockStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.RoutineStatement;
@@ -55,9 +54,14 @@ public final class Parser {
     return parseFragment(sql, ExpressionParser::parseExpression);
   }
 
-  /** Parses the body of a {@code DO} statement. */
-  public static BlockStatement.Block parseBlock(String body) {
-    return parseFragment(body, BlockParser::parseOutermostBlock);
+  /** Returns the tokens of a procedural body. The last has the kind {@code END}. */
+  public static List<Token> tokenize(String source) {
+    TokenStream stream = new TokenStream(source, true);
+    List<Token> tokens = new ArrayList<>();
+    do {
+      tokens.add(stream.next());
+    } while (tokens.getLast().kind() != Token.Kind.END);
+    return tokens;
   }
 
   /**

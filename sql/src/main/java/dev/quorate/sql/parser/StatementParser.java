@@ -40,7 +40,7 @@ final class StatementParser {
       case "reindex" -> ObjectParser.parseReindex(tokens);
       case "comment" -> ObjectParser.parseComment(tokens);
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
-      case "do" -> BlockParser.parseDo(tokens);
+      case "do" -> UtilityParser.parseDo(tokens);
       case "call" -> RoutineParser.parseCall(tokens);
       case "checkpoint", "cluster", "load" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));

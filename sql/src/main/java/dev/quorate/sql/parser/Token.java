@@ -9,8 +9,8 @@ import dev.quorate.sql.ast.Position;
  * @param start the index of its first character in the source
  * @param end the index after its last character
  */
-record Token(Kind kind, String text, int start, int end) {
-  enum Kind {
+public record Token(Kind kind, String text, int start, int end) {
+  public enum Kind {
     /** A keyword or an unquoted identifier. */
     WORD,
     QUOTED_IDENTIFIER,
@@ -26,7 +26,7 @@ record Token(Kind kind, String text, int start, int end) {
   }
 
   /** Returns whether this is the keyword, operator or punctuation {@code syntax}. */
-  boolean is(String syntax) {
+  public boolean is(String syntax) {
     return text.equals(syntax)
         && kind != Kind.STRING
         && kind != Kind.BIT_STRING
@@ -34,12 +34,12 @@ record Token(Kind kind, String text, int start, int end) {
   }
 
   /** Returns the text of a keyword, operator or punctuation; otherwise the empty string. */
-  String getSyntax() {
+  public String getSyntax() {
     return kind == Kind.WORD || kind == Kind.OPERATOR || kind == Kind.PUNCTUATION ? text : "";
   }
 
   /** Returns whether this is an identifier or any keyword. */
-  boolean isLabel() {
+  public boolean isLabel() {
     return kind == Kind.WORD || kind == Kind.QUOTED_IDENTIFIER;
   }
 
@@ -63,7 +63,7 @@ record Token(Kind kind, String text, int start, int end) {
     return kind == Kind.INTEGER || kind == Kind.DECIMAL;
   }
 
-  Position getPosition() {
+  public Position getPosition() {
     return new Position(start);
   }
 }

@@ -14,6 +14,26 @@ import java.util.Set;
 final class UtilityParser {
   private UtilityParser() {}
 
+  static UtilityStatement parseDo(TokenStream tokens) {
+    tokens.expect("do");
+    boolean hasLanguage = acceptLanguage(tokens);
+    String body = tokens.parseString();
+    if (!hasLanguage) {
+      acceptLanguage(tokens);
+    }
+    return new UtilityStatement.Do(body);
+  }
+
+  private static boolean acceptLanguage(TokenStream tokens) {
+    if (!tokens.accept("language")) {
+      return false;
+    }
+    if (!tokens.parseWordOrString().equals("plpgsql")) {
+      throw tokens.createUnsupportedError("DO in a language other than plpgsql");
+    }
+    return true;
+  }
+
   static UtilityStatement parseExplain(TokenStream tokens) {
     tokens.expect("explain");
     boolean hasOptionList =

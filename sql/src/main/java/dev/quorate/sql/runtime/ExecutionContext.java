@@ -30,7 +30,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one attempt at a statement works with. One thread at a time uses it. */
@@ -41,7 +45,7 @@ public final class ExecutionContext implements QueryContext {
   private final EngineEnvironment environment;
   private final SessionState session;
   private final Transaction transaction;
-  private final Object[] parameters;
+  private Object[] parameters;
   final Settings initialSettings;
 
   private Catalog catalog;
@@ -66,6 +70,7 @@ public final class ExecutionContext implements QueryContext {
   private ClusterVersion bindingVersion = ClusterVersion.NEWEST;
   private @Nullable List<Notice> notices;
   private @Nullable ResultSink clientSink;
+  private @Nullable Supplier<String> callDescription;
 
   /** The number of routines that are running in this context and its callers. */
   private int routineDepth;
@@ -144,7 +149,7 @@ public final class ExecutionContext implements QueryContext {
   }
 
   /** Returns the context of a routine that this one calls, for {@code event} if a trigger does. */
-  ExecutionContext createForRoutine(boolean isNonVolatile, @Nullable TriggerData event) {
+  public ExecutionContext createForRoutine(boolean isNonVolatile, @Nullable TriggerData event) {
     if (routineDepth >= RoutineInvoker.MAX_DEPTH) {
       throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
           .with(
@@ -172,6 +177,35 @@ public final class ExecutionContext implements QueryContext {
    */
   public boolean isNonVolatileRoutine() {
     return isNonVolatileRoutine;
+  }
+
+  /**
+   * Gives the context of a routine to its body, which may change {@code expressionParameters}
+   * between evaluations.
+   *
+   * @param description gives the body's lines of {@link #describeCallStack}
+   */
+  public void startRoutineBody(Object[] expressionParameters, Supplier<String> description) {
+    parameters = expressionParameters;
+    callDescription = description;
+  }
+
+  /** Returns the running routines, innermost first, without {@code skippedCount} of those. */
+  public String describeCallStack(int skippedCount) {
+    return Stream.iterate(this, Objects::nonNull, context -> context.caller)
+        .flatMap(context -> Stream.ofNullable(context.callDescription))
+        .skip(skippedCount)
+        .map(Supplier::get)
+        .collect(Collectors.joining("\n"));
+  }
+
+  /** Returns the context of the statement that a conflict would run again. */
+  public ExecutionContext getOutermost() {
+    ExecutionContext outermost = this;
+    while (outermost.caller != null && outermost.clientSink == null) {
+      outermost = outermost.caller;
+    }
+    return outermost;
   }
 
   /** Returns the event of the innermost routine, if a trigger has called it. */
@@ -277,7 +311,9 @@ public final class ExecutionContext implements QueryContext {
     openingCatalog = getOpeningCatalog();
     catalog = newCatalog;
     storedContext = null;
+    Role assumedRole = security == null ? null : security.assumedRole;
     security = null;
+    getSecurity().assumedRole = assumedRole;
   }
 
   public Catalog getOpeningCatalog() {
@@ -354,13 +390,17 @@ public final class ExecutionContext implements QueryContext {
       return parent.getWorkspace();
     }
     if (workspace == null) {
-      workspace =
-          new Workspace(
-              session.getSettings().getWorkMemoryBytes(),
-              MemoryBudget.PROCESS,
-              environment.temporaryDirectory());
+      workspace = createWorkspace();
     }
     return workspace;
+  }
+
+  /** Returns a workspace that the caller must close. */
+  public Workspace createWorkspace() {
+    return new Workspace(
+        session.getSettings().getWorkMemoryBytes(),
+        MemoryBudget.PROCESS,
+        environment.temporaryDirectory());
   }
 
   /** Deletes the statement's temporary files. */
@@ -484,10 +524,7 @@ public final class ExecutionContext implements QueryContext {
    * has no reply, such as a migration, discards it.
    */
   public void sendNotice(Notice notice) {
-    ExecutionContext outermost = this;
-    while (outermost.caller != null) {
-      outermost = outermost.caller;
-    }
+    ExecutionContext outermost = getOutermost();
     if (outermost.clientSink != null
         && (notice.severity() == Notice.Severity.INFO
             || session.getSettings().isMessageLevelEnabled(notice.severity().name()))) {

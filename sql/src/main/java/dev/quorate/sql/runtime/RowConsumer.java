@@ -8,4 +8,9 @@ public interface RowConsumer {
 
   /** Is called when a query has found another row, before it computes that row's outputs. */
   default void startRow() {}
+
+  /** Returns false to end a query after the last row so far. A modification must get true. */
+  default boolean needsRows() {
+    return true;
+  }
 }

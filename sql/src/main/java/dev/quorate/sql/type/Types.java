@@ -97,6 +97,18 @@ public final class Types {
           Representation.STRING,
           TextFormat.NAME);
 
+  /** The name of a cursor. */
+  public static final DataType REFCURSOR =
+      define(
+          1790,
+          2201,
+          "refcursor",
+          "refcursor",
+          TypeCategory.USER,
+          -1,
+          Representation.STRING,
+          TextFormat.TEXT);
+
   /** The catalog type {@code "char"}: one byte, held in its text format. */
   public static final DataType CHAR =
       define(
@@ -333,7 +345,6 @@ public final class Types {
           "circle",
           "pg_lsn",
           "tid",
-          "refcursor",
           "pg_snapshot",
           "txid_snapshot");
 

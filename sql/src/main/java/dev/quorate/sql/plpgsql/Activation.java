@@ -1,0 +1,156 @@
+package dev.quorate.sql.plpgsql;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.NestedStatement;
+import dev.quorate.sql.runtime.RoutineCall;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.transaction.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one call of a routine, or of one attempt at a DO block. */
+final class Activation {
+  /** The state to which a handler rolls back. */
+  record Savepoint(int writePosition, SessionState.Checkpoint checkpoint) {}
+
+  final RoutineCall call;
+  final Object[] values;
+
+  /** The running statement, or null while parameters or the result are handled. */
+  @Nullable Step step;
+
+  /** ROW_COUNT. */
+  long rowCount;
+
+  @Nullable Object result;
+
+  /** The error of the innermost running handler, with this call in its context. */
+  @Nullable SqlException handledError;
+
+  private final Program program;
+
+  /** Its parameters are those of the inline expression that is being evaluated. */
+  private final ExecutionContext context;
+
+  private boolean isCatalogCurrent;
+  private @Nullable Command runningCommand;
+
+  /** The last error that has this call in its context. */
+  private @Nullable SqlException describedError;
+
+  Activation(Program program, RoutineCall call) {
+    this.program = program;
+    this.call = call;
+    values = new Object[program.slotCount()];
+    context = call.context();
+    context.startRoutineBody(new Object[program.maxParameterCount()], this::describeCall);
+  }
+
+  /** Returns the context for conversions and inline expressions. */
+  ExecutionContext getContext() {
+    if (!isCatalogCurrent) {
+      Catalog catalog = context.getEnvironment().statements().readCatalog(context);
+      if (!catalog.equals(context.getCatalog())) {
+        context.updateCatalog(catalog);
+      }
+      isCatalogCurrent = true;
+    }
+    return context;
+  }
+
+  void setFound(boolean isFound) {
+    values[program.foundSlot()] = isFound;
+  }
+
+  /** Lets a cancel or a timeout end a loop, and moves a long one off the event loop. */
+  void countIteration() {
+    context.chargeWork(1);
+  }
+
+  NestedStatement.@Nullable InlineExpression findInlineExpression(NestedStatement statement) {
+    return statement.findInlineExpression(getContext());
+  }
+
+  CommandResult execute(Command command, RowSink sink) {
+    // The errors of a loop's body are not those of its query.
+    boolean isInContext = !sink.runsStatements() && !command.isSimpleExpression();
+    runningCommand = isInContext ? command : null;
+    isCatalogCurrent = false;
+    try {
+      return command.statement().execute(context, command.parameters(), sink);
+    } catch (SqlException e) {
+      throwInterrupt();
+      throw isInContext || e.getFields().containsKey(SqlException.Field.POSITION)
+          ? command.addContext(e)
+          : e;
+    } finally {
+      runningCommand = null;
+      isCatalogCurrent = false;
+    }
+  }
+
+  /** Throws a pending interrupt unchanged. No handler may catch it, whatever its SQLSTATE. */
+  void throwInterrupt() {
+    context.chargeWork(0);
+  }
+
+  Savepoint createSavepoint() {
+    SessionState session = context.getSession();
+    if (session.getSettings().getLockTimeoutMillis() != 0) {
+      // Otherwise a lock wait would end the attempt, and time out where no handler sees it.
+      context.requireBlocking();
+    }
+    return new Savepoint(context.getTransaction().getWritePosition(), session.createCheckpoint());
+  }
+
+  void rollBackTo(Savepoint savepoint) {
+    Transaction transaction = context.getTransaction();
+    transaction.undoWritesSince(savepoint.writePosition());
+    context.getSession().rollBackTo(savepoint.checkpoint());
+    transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
+    isCatalogCurrent = false;
+  }
+
+  /** Returns {@code error} with the running statement in its context, unless it has this call. */
+  SqlException addContext(SqlException error) {
+    SqlException described =
+        error.equals(describedError) ? error : error.addContext(describeStep());
+    describedError = described;
+    return described;
+  }
+
+  /** Returns the error of the running handler for RAISE to throw again, with its first context. */
+  SqlException prepareRethrow(SqlException error) {
+    describedError = error;
+    return error;
+  }
+
+  private String describeStep() {
+    return "PL/pgSQL function "
+        + program.signatureText()
+        + (step == null ? "" : " line " + step.line() + " " + step.description());
+  }
+
+  private String describeCall() {
+    return runningCommand == null
+        ? describeStep()
+        : runningCommand.describe() + "\n" + describeStep();
+  }
+
+  SqlException requireHandledError(String statementName) {
+    if (handledError == null) {
+      throw new SqlException(
+          SqlState.STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER,
+          statementName + " cannot be used outside an exception handler");
+    }
+    return handledError;
+  }
+
+  /** Returns whether other statements can run between the rows of {@code command}. */
+  boolean mayStreamRows(Command command) {
+    return command.statement().isQueryWithoutWrites();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.quorate.sql.plpgsql;
+
+import dev.quorate.sql.catalog.CatalogReads;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.CompiledRoutine;
+import dev.quorate.sql.runtime.RoutineCall;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compiled body.
+ *
+ * @param parameters the variables of the routine's parameters, in order
+ * @param catalogReadIds the parts of the catalog that its declarations use
+ * @param maxParameterCount the most variables that one of its statements names
+ */
+record Program(
+    String signatureText,
+    List<Variable> parameters,
+    @Nullable TriggerVariables triggerVariables,
+    ReturnStatements returns,
+    Action body,
+    int slotCount,
+    int foundSlot,
+    int maxParameterCount,
+    long[] catalogReadIds)
+    implements CompiledRoutine {
+  @Override
+  public @Nullable Object invoke(RoutineCall call) {
+    if (catalogReadIds.length > 0) {
+      CatalogReads.record(call.context().getTransaction(), catalogReadIds);
+    }
+    Activation activation = new Activation(this, call);
+    try {
+      for (int index = 0; index < parameters.size(); index++) {
+        activation.values[parameters.get(index).slot()] = call.arguments()[index];
+      }
+      if (triggerVariables != null) {
+        triggerVariables.initialize(activation.values, Objects.requireNonNull(call.trigger()));
+      }
+      activation.setFound(false);
+      return returns.computeResult(activation, Jump.RETURN.equals(body.execute(activation)));
+    } catch (SqlException e) {
+      activation.throwInterrupt();
+      throw activation.addContext(e);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.quorate.sql.plpgsql;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The cursors that routines have opened in a session's transaction, by name. */
+final class RoutineCursors implements SessionState.Resource {
+  private static final int MAX_COUNT = 1_000;
+
+  /** {@code opener} is the outermost statement that opened {@code cursor}. */
+  private record Entry(RoutineCursor cursor, ExecutionContext opener) {}
+
+  private final Map<String, Entry> entriesByName = new HashMap<>();
+  private long lastUnnamedNumber;
+
+  static RoutineCursors get(ExecutionContext context) {
+    return context.getSession().getResource(RoutineCursors.class, RoutineCursors::new);
+  }
+
+  /** Returns a name for a cursor whose variable is null. A discarded attempt uses up none. */
+  String generateName(SessionState session) {
+    long previous = lastUnnamedNumber;
+    session.addUndoAction(() -> lastUnnamedNumber = previous);
+    String name;
+    do {
+      name = "<unnamed portal " + ++lastUnnamedNumber + ">";
+    } while (entriesByName.containsKey(name));
+    return name;
+  }
+
+  /** Opens a cursor, which a rollback or a discarded attempt closes. */
+  RoutineCursor open(String name, ExecutionContext context, Supplier<RoutineCursor> opening) {
+    // A replay would not restore the cursor on another node.
+    context.forbidReplay();
+    checkCapacity(name);
+    RoutineCursor cursor = opening.get();
+    Entry entry = new Entry(cursor, context.getOutermost());
+    context
+        .getSession()
+        .addUndoAction(() -> {
+          entriesByName.remove(name, entry);
+          cursor.close();
+        });
+    // The query may have opened cursors too.
+    checkCapacity(name);
+    entriesByName.put(name, entry);
+    return cursor;
+  }
+
+  private void checkCapacity(String name) {
+    if (entriesByName.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already in use");
+    }
+    if (entriesByName.size() >= MAX_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "routines cannot have more than " + MAX_COUNT + " open cursors in a session");
+    }
+  }
+
+  /** Returns a cursor that the running statement is about to move or close. */
+  RoutineCursor acquire(String name, ExecutionContext context) {
+    Entry entry = entriesByName.get(name);
+    if (entry == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+    }
+    if (!entry.opener().equals(context.getOutermost())) {
+      // As in PostgreSQL, no rollback restores its position.
+      context.forbidReplay();
+      context.startIrreversibleEffect();
+    }
+    return entry.cursor();
+  }
+
+  void close(RoutineCursor cursor) {
+    if (cursor.isPinned()) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_STATE, "cannot close the cursor of a running FOR loop");
+    }
+    entriesByName.values().removeIf(entry -> entry.cursor().equals(cursor));
+    cursor.close();
+  }
+
+  @Override
+  public void resetTransactionState() {
+    List.copyOf(entriesByName.values()).stream()
+        .map(Entry::cursor)
+        .filter(cursor -> !cursor.isPinned())
+        .forEach(this::close);
+  }
+
+  @Override
+  public void close() {
+    entriesByName.values().forEach(entry -> entry.cursor().close());
+    entriesByName.clear();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.quorate.sql.plpgsql;
+
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.RecordValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A variable or a parameter.
+ *
+ * @param slot its index in {@link Activation#values}
+ * @param cursor the query of a bound cursor variable
+ */
+record Variable(
+    String name,
+    int slot,
+    DataType type,
+    boolean isConstant,
+    boolean isNotNull,
+    @Nullable BoundCursor cursor) {
+  record BoundCursor(List<Variable> parameters, SqlFragment query, boolean isScrollable) {}
+
+  /** Returns the type of {@code value}, which for a {@code record} variable has the fields. */
+  DataType getTypeOf(@Nullable Object value) {
+    return value instanceof RecordValue row ? row.type() : type;
+  }
+
+  /** Returns the index of {@code fieldName} in {@code rowType}, a result of {@link #getTypeOf}. */
+  int resolveField(DataType rowType, String fieldName) {
+    requireAssigned(rowType);
+    int index = rowType.findField(fieldName);
+    if (index >= 0) {
+      return index;
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_COLUMN, "record \"%s\" has no field \"%s\"".formatted(name, fieldName));
+  }
+
+  void requireAssigned(DataType rowType) {
+    if (Conversion.isUntypedRecord(rowType)) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "record \"" + name + "\" is not assigned yet")
+          .with(
+              SqlException.Field.DETAIL,
+              "The tuple structure of a not-yet-assigned record is indeterminate.");
+    }
+  }
+}

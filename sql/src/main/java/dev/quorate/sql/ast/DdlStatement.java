@@ -21,10 +21,12 @@ public sealed interface DdlStatement extends Statement {
     TABLE,
     INDEX,
     VIEW,
+    MATERIALIZED_VIEW,
     SEQUENCE,
     SCHEMA,
     TYPE,
     DOMAIN,
+    EXTENSION,
     ROLE,
     DATABASE,
     COLUMN,
@@ -37,6 +39,11 @@ public sealed interface DdlStatement extends Statement {
 
     public boolean isRoutine() {
       return this == FUNCTION || this == PROCEDURE || this == AGGREGATE || this == ROUTINE;
+    }
+
+    @Override
+    public String toString() {
+      return name().replace('_', ' ');
     }
   }
 
@@ -103,7 +110,8 @@ public sealed interface DdlStatement extends Statement {
       implements DdlStatement {}
 
   /**
-   * {@code CREATE INDEX}; {@code method} defaults to {@code btree}. Operator classes are dropped.
+   * {@code CREATE INDEX}; {@code method} defaults to {@code btree}. A key without an operator class
+   * has the empty string in {@code operatorClasses}.
    */
   record CreateIndex(
       @Nullable String name,
@@ -113,6 +121,7 @@ public sealed interface DdlStatement extends Statement {
       QualifiedName table,
       String method,
       List<SortKey> keys,
+      List<String> operatorClasses,
       List<String> includedColumns,
       boolean nullsNotDistinct,
       @Nullable Expr where)
@@ -190,8 +199,9 @@ public sealed interface DdlStatement extends Statement {
   /** {@code DROP ... IF EXISTS} of a kind of object that cannot be created, such as a TRIGGER. */
   record DropUnsupportedKind(String kind, List<QualifiedName> names) implements DdlStatement {}
 
-  /** {@code CREATE} or {@code COMMENT} for a built-in extension, which changes nothing. */
-  record BuiltInExtensionCommand(String commandTag) implements DdlStatement {}
+  /** {@code CREATE EXTENSION}; the version has no effect. */
+  record CreateExtension(String name, boolean ifNotExists, @Nullable String schema)
+      implements DdlStatement {}
 
   record DropOwned(List<String> roles, boolean cascade) implements DdlStatement {}
 
@@ -199,6 +209,16 @@ public sealed interface DdlStatement extends Statement {
 
   /** {@code REINDEX} of a table or an index. */
   record Reindex(ObjectKind kind, QualifiedName name) implements DdlStatement {}
+
+  /**
+   * {@code CLUSTER}. Rows stay in the order of the primary key, so it only checks its arguments.
+   */
+  record Cluster(@Nullable QualifiedName table, @Nullable String index) implements DdlStatement {}
+
+  record CreateMaterializedView(CreateTableAs definition) implements DdlStatement {}
+
+  record RefreshMaterializedView(QualifiedName name, boolean concurrently, boolean withData)
+      implements DdlStatement {}
 
   record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
       implements DdlStatement {}

@@ -39,6 +39,14 @@ public sealed interface TableConstraint {
       Deferral deferral)
       implements TableConstraint {}
 
+  /** {@code EXCLUDE}, with an operator for each key of {@code index}, which names no table. */
+  record Exclusion(
+      @Nullable String name,
+      DdlStatement.CreateIndex index,
+      List<String> operators,
+      Deferral deferral)
+      implements TableConstraint {}
+
   /** A foreign key; an empty {@code referencedColumns} means the primary key. */
   record ForeignKey(
       @Nullable String name,

@@ -101,6 +101,18 @@ final class FromBinder {
     String referenceName = item.getReferenceName();
     Result result =
         switch (relation) {
+          case Table table
+              when table.materialization() != null && !table.materialization().isPopulated() ->
+              bindComputed(
+                  table,
+                  referenceName,
+                  _ -> {
+                    throw new SqlException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "materialized view \"" + table.name() + "\" has not been populated")
+                        .with(
+                            SqlException.Field.HINT, "Use the REFRESH MATERIALIZED VIEW command.");
+                  });
           case Table table -> {
             BoundTable bound = statement.binder.bindTableWithPartitions(table, item);
             yield new Result(

@@ -2,7 +2,9 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.catalog.Schema;
@@ -12,6 +14,7 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.function.BundledExtension;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.PolymorphicTypes;
@@ -153,12 +156,28 @@ final class RoutineBinder {
     if (resultType.equals(Types.RECORD) && !definedColumns.isEmpty()) {
       resultType = DataType.createRecord(definedColumns);
     }
+    if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
+      return bindExtensionCall(inputs, parameterTypes);
+    }
     statement.effects.addAll(RoutineInvoker.getEffects(routine));
     List<RoutineDefinition.Parameter> outputs = routine.listOutputs();
     return new BoundCall(
         createRoutine(parameterTypes, inputs, resultType),
         inputs,
         outputs.size() == 1 ? outputs.getFirst().name() : "");
+  }
+
+  /** The function runs as a built-in one does. A plan is specific to a role. */
+  private BoundCall bindExtensionCall(List<Scalar> inputs, List<DataType> parameterTypes) {
+    if (!catalog.hasPrivilege(
+        statement.context.getCurrentRole(), routine.acl(), Privilege.EXECUTE)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for function " + routine.name());
+    }
+    return new BoundCall(
+        Routine.of(BundledExtension.resolveFunction(routine.body().source(), parameterTypes)),
+        inputs,
+        "");
   }
 
   private Routine createRoutine(

@@ -59,7 +59,10 @@ record Source(
             table.getName(),
             table.getTable(),
             table.getColumns(),
-            new Lockable(List.of(table), List.of(), null).withRelation(table.getTable(), resolver));
+            table.getTable().isMaterializedView()
+                ? Lockable.forbid("a materialized view")
+                : new Lockable(List.of(table), List.of(), null)
+                    .withRelation(table.getTable(), resolver));
     PartitionTree partitions = table.getPartitions();
     return partitions == null
         ? source

@@ -52,6 +52,7 @@ public record Acl(
       case RoutineDefinition routine -> routine.acl();
       case DatabaseDefinition database -> database.acl();
       case DefaultPrivileges defaults -> defaults.acl();
+      case InstalledExtension extension -> ownedBy(extension.ownerOid());
       case UserType type -> ownedBy(type.ownerOid());
       default -> null;
     };

@@ -100,6 +100,17 @@ public final class Catalog {
         .toList();
   }
 
+  /** Returns {@code relation} if it is a view, or as a view if it is a materialized one. */
+  public @Nullable ViewDefinition findQuery(@Nullable Relation relation) {
+    if (relation instanceof Table table && table.materialization() != null) {
+      return get(ViewDefinition.class, table.materialization().queryOid())
+          .withName(table.schemaOid(), table.name())
+          .withAcl(table.acl())
+          .withColumns(table.columns());
+    }
+    return relation instanceof ViewDefinition view ? view : null;
+  }
+
   /** Returns the version that this one overlays with temporary objects, or else this one. */
   public Catalog getPermanent() {
     return permanent == null ? this : permanent;
@@ -207,6 +218,10 @@ public final class Catalog {
     return TemporaryObjects.isSchemaName(name)
         ? find(Schema.class, TEMPORARY_SCHEMA_OID)
         : findByName(Schema.class, CatalogMaps.GLOBAL_SCOPE, name);
+  }
+
+  public @Nullable InstalledExtension findExtension(String name) {
+    return findByName(InstalledExtension.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
   public @Nullable Role findRole(String name) {

@@ -59,7 +59,8 @@ final class CatalogCodec {
           TimeZoneData.class,
           CompositeType.class,
           DomainType.class,
-          RoutineDefinition.class);
+          RoutineDefinition.class,
+          InstalledExtension.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

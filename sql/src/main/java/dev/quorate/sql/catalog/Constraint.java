@@ -37,7 +37,7 @@ public sealed interface Constraint extends CatalogObject {
     }
   }
 
-  /** A PRIMARY KEY or UNIQUE constraint, enforced by the index of the same name. */
+  /** A PRIMARY KEY, UNIQUE or EXCLUDE constraint, enforced by the index of the same name. */
   record Unique(int oid, String name, List<Integer> columns, int indexOid, boolean primary)
       implements Constraint {
     @Override

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param includedColumns the positions of the INCLUDE columns, which are recorded but not stored
  * @param predicate the SQL text of a partial index's condition
  * @param valid false while a concurrent build runs: writers maintain the index, readers ignore it
- * @param deferral null unless the index is that of a deferrable unique constraint
+ * @param deferral null unless the index is that of a deferrable constraint
+ * @param method null for a B-tree
  */
 public record Index(
     int oid,
@@ -26,7 +27,8 @@ public record Index(
     List<Integer> includedColumns,
     @Nullable String predicate,
     boolean valid,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Constraint.@Nullable Timing deferral)
+    @JsonInclude(JsonInclude.Include.NON_NULL) Constraint.@Nullable Timing deferral,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IndexMethod method)
     implements Relation {
 
   public enum Kind {
@@ -57,6 +59,21 @@ public record Index(
   /** Returns whether the index has neither a predicate nor an expression. */
   public boolean coversPlainColumns() {
     return predicate == null && keys.stream().allMatch(key -> key.expression() == null);
+  }
+
+  public String getMethodName() {
+    return method == null ? IndexMethod.BTREE : method.name();
+  }
+
+  /**
+   * Returns whether a row has an entry for each token of its keys, in place of one ordered entry.
+   */
+  public boolean isInverted() {
+    return getMethodName().equals(IndexMethod.GIN);
+  }
+
+  public boolean isExclusion() {
+    return method != null && !method.exclusionOperators().isEmpty();
   }
 
   public boolean isPrimary() {
@@ -98,7 +115,8 @@ public record Index(
         includedColumns,
         predicate,
         valid,
-        deferral);
+        deferral,
+        method);
   }
 
   public Index withDefinition(List<Key> newKeys, @Nullable String newPredicate) {
@@ -113,7 +131,8 @@ public record Index(
         includedColumns,
         newPredicate,
         valid,
-        deferral);
+        deferral,
+        method);
   }
 
   public Index withStorageId(int newStorageId) {
@@ -141,6 +160,23 @@ public record Index(
         includedColumns,
         predicate,
         newValid,
-        newDeferral);
+        newDeferral,
+        method);
+  }
+
+  public Index withMethod(@Nullable IndexMethod newMethod) {
+    return new Index(
+        oid,
+        schemaOid,
+        name,
+        tableOid,
+        storageId,
+        kind,
+        keys,
+        includedColumns,
+        predicate,
+        valid,
+        deferral,
+        newMethod);
   }
 }

@@ -211,6 +211,16 @@ public final class NameResolver {
     return relation;
   }
 
+  /** Is {@link #resolveTable}, but refuses a materialized view. */
+  public Table resolvePlainTable(QualifiedName name) {
+    Table table = resolveTable(name);
+    if (table.isMaterializedView()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is a materialized view");
+    }
+    return table;
+  }
+
   /** Returns the stored table called {@code name}, without checking its privileges. */
   public Table resolveTable(QualifiedName name) {
     if (resolveRelation(name) instanceof Table table) {
@@ -248,6 +258,7 @@ public final class NameResolver {
       case ViewDefinition _ -> "view";
       case Sequence _ -> "sequence";
       case CompositeType _ -> "type";
+      case Table table when table.isMaterializedView() -> "materialized view";
       default -> "table";
     };
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedRowCount what the last ANALYZE found, or -1
  * @param partitionKey null unless the table is partitioned. Its own storage then stays empty
  * @param partition null unless the table is a partition
+ * @param materialization null unless the table is a materialized view
  */
 public record Table(
     int oid,
@@ -29,13 +30,25 @@ public record Table(
     List<Constraint> constraints,
     long estimatedRowCount,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Materialization materialization)
     implements Relation {
 
   /** Returns a table that has no storage and is in no catalog. */
   public static Table createTransient(int oid, int schemaOid, String name, List<Column> columns) {
     return new Table(
-        oid, schemaOid, name, Acl.PUBLIC_READ, 0, columns, List.of(), List.of(), -1, null, null);
+        oid,
+        schemaOid,
+        name,
+        Acl.PUBLIC_READ,
+        0,
+        columns,
+        List.of(),
+        List.of(),
+        -1,
+        null,
+        null,
+        null);
   }
 
   @Override
@@ -100,7 +113,8 @@ public record Table(
         constraints,
         estimatedRowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   public Table withAcl(Acl newAcl) {
@@ -115,7 +129,8 @@ public record Table(
         constraints,
         estimatedRowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   public Table withStorageId(int newStorageId) {
@@ -130,7 +145,8 @@ public record Table(
         constraints,
         estimatedRowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   public Table withColumns(List<Column> newColumns) {
@@ -145,7 +161,8 @@ public record Table(
         constraints,
         estimatedRowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   public Table withIndexes(List<Index> newIndexes) {
@@ -160,7 +177,8 @@ public record Table(
         constraints,
         estimatedRowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   public Table withConstraints(List<Constraint> newConstraints) {
@@ -175,7 +193,8 @@ public record Table(
         List.copyOf(newConstraints),
         estimatedRowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   public Table withEstimatedRowCount(long rowCount) {
@@ -190,7 +209,8 @@ public record Table(
         constraints,
         rowCount,
         partitionKey,
-        partition);
+        partition,
+        materialization);
   }
 
   /** Returns the PRIMARY KEY or UNIQUE constraint that {@code index} enforces. */
@@ -250,7 +270,28 @@ public record Table(
         constraints,
         estimatedRowCount,
         newKey,
-        newPartition);
+        newPartition,
+        materialization);
+  }
+
+  public boolean isMaterializedView() {
+    return materialization != null;
+  }
+
+  public Table withMaterialization(Materialization newMaterialization) {
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        columns,
+        indexes,
+        constraints,
+        estimatedRowCount,
+        partitionKey,
+        partition,
+        newMaterialization);
   }
 
   /** Returns the OID of the parent's index or constraint that {@code object} implements, or 0. */

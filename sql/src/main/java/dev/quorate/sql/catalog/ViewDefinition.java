@@ -40,6 +40,26 @@ public record ViewDefinition(
         oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of(), null);
   }
 
+  /** Returns this view as the query of the materialized view {@code tableOid}. */
+  public ViewDefinition asQueryOf(int tableOid) {
+    // An identifier is shorter, so no statement can name it.
+    String hiddenName =
+        "the query of the materialized view whose row in pg_class has the OID " + tableOid;
+    return withName(Catalog.PG_CATALOG_OID, hiddenName)
+        .withAcl(Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID));
+  }
+
+  public boolean isMaterializedQuery() {
+    return schemaOid == Catalog.PG_CATALOG_OID && oid >= Catalog.FIRST_USER_OID;
+  }
+
+  /** Returns the OID of the view, or of the materialized view whose query it is. */
+  public int getRelationOid() {
+    return isMaterializedQuery()
+        ? Integer.parseInt(name.substring(name.lastIndexOf(' ') + 1))
+        : oid;
+  }
+
   public boolean isSecurityBarrier() {
     return securityBarrier != null && securityBarrier;
   }

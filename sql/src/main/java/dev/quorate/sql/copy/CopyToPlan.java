@@ -40,7 +40,7 @@ public final class CopyToPlan implements StatementPlan {
 
   /** Returns the query that selects what {@code statement} copies. */
   public static Query toQuery(NameResolver resolver, UtilityStatement.CopyTableTo statement) {
-    Table table = resolver.resolveTable(statement.table());
+    Table table = resolver.resolvePlainTable(statement.table());
     List<SelectItem> items =
         CopyFromPlan.resolveColumns(table, statement.columns()).stream()
             .map(position ->

@@ -157,8 +157,8 @@ final class BulkWriter {
   void addIndexEntries(byte[] rowKey, Object[] row, long lineNumber) {
     for (int number = 0; number < secondaryIndexes.size(); number++) {
       byte[] locator = TableLayout.toLocator(rowKey);
-      IndexWriter.Entry entry = secondaryIndexes.get(number).computeEntry(context, row, locator);
-      if (entry != null) {
+      for (IndexWriter.Entry entry :
+          secondaryIndexes.get(number).computeEntries(context, row, locator)) {
         addEntry(number, entry.key(), locator, lineNumber);
       }
     }
@@ -172,7 +172,9 @@ final class BulkWriter {
     sorter.close();
     flush();
     for (IndexWriter index : secondaryIndexes) {
-      if (index.getIndex().deferral() != null) {
+      if (index.getIndex().isExclusion()) {
+        checkExclusion(index);
+      } else if (index.getIndex().deferral() != null) {
         checkDeferrableIndex(index, reporter);
       }
     }
@@ -240,6 +242,19 @@ final class BulkWriter {
           }
         }
         previousValues = values;
+      }
+    }
+  }
+
+  private void checkExclusion(IndexWriter index) {
+    int storageId = index.getIndex().storageId();
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(
+            KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1), false)) {
+      while (cursor.next()) {
+        byte[] value = transaction.getWithoutValidation(layout.toRowKey(cursor.getValue()));
+        index.checkBuiltExclusion(
+            context, layout.getRowCodec().decode(Objects.requireNonNull(value)));
       }
     }
   }

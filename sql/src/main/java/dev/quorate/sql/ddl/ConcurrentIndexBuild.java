@@ -206,17 +206,15 @@ final class ConcurrentIndexBuild {
               : transaction.lockAndReread(rowKey, scannedValue, LockMode.SHARE, ColumnMasks.NONE);
       byte[] locator = TableLayout.toLocator(rowKey);
       Object[] row = new Object[table.columns().size()];
-      IndexWriter.Entry entry = null;
+      List<IndexWriter.Entry> entries = List.of();
       if (value != null) {
         layout.getRowCodec().decodeColumns(value, positions, row, 0);
-        entry = writer.computeEntry(execution, row, locator);
+        entries = writer.computeEntries(execution, row, locator);
       }
       byte[] entryKey = task.entryKey();
       if (entryKey == null) {
-        if (entry != null) {
-          addEntry(task, entry, row, locator);
-        }
-      } else if (entry == null || !Arrays.equals(entry.key(), entryKey)) {
+        entries.forEach(entry -> addEntry(task, entry, row, locator));
+      } else if (entries.stream().noneMatch(entry -> Arrays.equals(entry.key(), entryKey))) {
         deleteEntry(task, entryKey, locator);
       }
     }

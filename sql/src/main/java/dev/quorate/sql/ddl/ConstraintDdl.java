@@ -36,6 +36,7 @@ final class ConstraintDdl {
                 switch (constraint) {
                   case TableConstraint.Check _ -> 0;
                   case TableConstraint.Key key -> key.primary() ? 1 : 2;
+                  case TableConstraint.Exclusion _ -> 2;
                   case TableConstraint.ForeignKey _ -> 3;
                 }))
         .forEachOrdered(constraint -> add(context, context.getTable(tableOid), constraint));
@@ -65,6 +66,8 @@ final class ConstraintDdl {
     switch (constraint) {
       case TableConstraint.Check check -> addCheck(context, table, check);
       case TableConstraint.Key key -> addKey(context, table, key);
+      case TableConstraint.Exclusion exclusion ->
+          IndexMethods.addExclusion(context, table, exclusion);
       case TableConstraint.ForeignKey foreignKey -> addForeignKey(context, table, foreignKey);
     }
   }
@@ -267,13 +270,14 @@ final class ConstraintDdl {
         index.includedColumns(),
         null,
         true,
+        null,
         null);
   }
 
   private static void addForeignKey(
       DdlContext context, Table table, TableConstraint.ForeignKey definition) {
     NameResolver resolver = context.createResolver();
-    Table parent = resolver.resolveTable(definition.referencedTable());
+    Table parent = resolver.resolvePlainTable(definition.referencedTable());
     resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
     TemporaryDdl.checkForeignKey(context, table, parent);
     // Writers usually insert a parent before its children, so the other order would deadlock.

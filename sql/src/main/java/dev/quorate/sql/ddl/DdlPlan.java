@@ -109,8 +109,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateDomain create -> DomainDdl.create(context, create);
       case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
 
-      case DdlStatement.BuiltInExtensionCommand _ ->
-          execution.requireSuperuser("create or comment on an extension");
+      case DdlStatement.CreateExtension create -> ExtensionDdl.create(context, create);
       case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
       case DdlStatement.AlterSettings alter -> SettingDdl.alter(context, alter);
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
@@ -119,8 +118,17 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.DropUnsupportedKind drop -> Dropper.dropUnsupportedKind(context, drop);
       case DdlStatement.DropOwned drop -> OwnedObjects.drop(context, drop);
       case DdlStatement.ReassignOwned reassign -> OwnedObjects.reassign(context, reassign);
+      case DdlStatement.CreateMaterializedView create ->
+          result = MaterializedViewDdl.create(context, create.definition());
+      case DdlStatement.RefreshMaterializedView refresh ->
+          MaterializedViewDdl.refresh(context, refresh);
+      case DdlStatement.Cluster cluster -> IndexDdl.cluster(context, cluster);
       case DdlStatement.Reindex reindex -> IndexDdl.rebuild(context, reindex);
       case DdlStatement.Truncate truncate -> Truncation.truncate(context, truncate);
+      case DdlStatement.Comment comment
+          when comment.kind() == ObjectKind.EXTENSION
+              && ExtensionDdl.isBuiltIn(context.getCatalog(), comment.name().name()) ->
+          execution.requireSuperuser("comment on a built-in extension");
       case DdlStatement.Comment comment -> setComment(context, comment);
       case DdlStatement.Grant grant -> Grants.apply(context, grant);
       case DdlStatement.AlterDefaultPrivileges alter -> Grants.alterDefaults(context, alter);
@@ -196,7 +204,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateDomain _ -> "CREATE DOMAIN";
       case DdlStatement.CreateDatabase _ -> "CREATE DATABASE";
       case DdlStatement.CreateRole _ -> "CREATE ROLE";
-      case DdlStatement.BuiltInExtensionCommand command -> command.commandTag();
+      case DdlStatement.CreateExtension _ -> "CREATE EXTENSION";
       case DdlStatement.AlterRole _ -> "ALTER ROLE";
       case DdlStatement.AlterSettings alter -> "ALTER " + alter.kind();
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();
@@ -204,6 +212,9 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.DropUnsupportedKind drop -> "DROP " + drop.kind();
       case DdlStatement.DropOwned _ -> "DROP OWNED";
       case DdlStatement.ReassignOwned _ -> "REASSIGN OWNED";
+      case DdlStatement.CreateMaterializedView _ -> "CREATE MATERIALIZED VIEW";
+      case DdlStatement.RefreshMaterializedView _ -> "REFRESH MATERIALIZED VIEW";
+      case DdlStatement.Cluster _ -> "CLUSTER";
       case DdlStatement.Reindex _ -> "REINDEX";
       case DdlStatement.Truncate _ -> "TRUNCATE TABLE";
       case DdlStatement.AlterDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -75,12 +76,18 @@ final class Dependencies {
   List<Item> findOwnedItems(Item item) {
     List<Item> owned = new ArrayList<>();
     if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
+      if (catalog.get(CatalogObject.class, item.oid()) instanceof InstalledExtension extension) {
+        extension.memberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
+      }
       if (catalog.find(Schema.class, item.oid()) != null) {
         catalog.list(DefaultPrivileges.class).stream()
             .filter(defaults -> defaults.schemaOid() == item.oid())
             .forEach(defaults -> owned.add(Item.of(defaults)));
       }
       return owned;
+    }
+    if (table.materialization() != null && item.part() == Part.WHOLE) {
+      owned.add(new Item(table.materialization().queryOid(), Part.WHOLE, 0));
     }
     boolean isColumn = item.part() == Part.COLUMN;
     catalog
@@ -146,7 +153,9 @@ final class Dependencies {
     if (object instanceof Schema) {
       for (CatalogObject member : catalog.list(CatalogObject.class)) {
         if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
-            || (member instanceof UserType type && type.schemaOid() == item.oid())) {
+            || (member instanceof UserType type && type.schemaOid() == item.oid())
+            || (member instanceof InstalledExtension extension
+                && extension.schemaOid() == item.oid())) {
           dependents.add(Item.of(member));
         }
       }
@@ -207,7 +216,31 @@ final class Dependencies {
         }
       }
     }
+    if (object instanceof InstalledExtension) {
+      for (Table table : catalog.list(Table.class)) {
+        table.indexes().stream()
+            .filter(index -> IndexMethods.needsExtension(index, object.name()))
+            .forEach(index -> dependents.add(Item.ofIndex(index)));
+      }
+    }
+    dependents.replaceAll(this::findOwner);
     return dependents;
+  }
+
+  /** A materialized view stands for its query and its columns, and an extension for its members. */
+  Item findOwner(Item item) {
+    return switch (catalog.get(CatalogObject.class, item.oid())) {
+      case ViewDefinition view -> new Item(view.getRelationOid(), Part.WHOLE, 0);
+      case Table table when table.isMaterializedView() && item.part() == Part.COLUMN ->
+          Item.of(table);
+      case RoutineDefinition _ ->
+          catalog.list(InstalledExtension.class).stream()
+              .filter(extension -> extension.memberOids().contains(item.oid()))
+              .map(Item::of)
+              .findFirst()
+              .orElse(item);
+      default -> item;
+    };
   }
 
   /** Returns {@code item} as error messages name it. */
@@ -215,6 +248,9 @@ final class Dependencies {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
     if (object instanceof RoutineDefinition routine) {
       return "function " + RoutineInvoker.formatSignature(routine, context);
+    }
+    if (object instanceof InstalledExtension) {
+      return "extension " + object.name();
     }
     if (object instanceof CompositeType type && item.part() == Part.COLUMN) {
       return "column "

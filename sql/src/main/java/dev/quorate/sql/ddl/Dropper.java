@@ -73,6 +73,16 @@ final class Dropper {
   static void drop(DdlContext context, List<Item> targets, boolean cascade) {
     Dropper dropper = new Dropper(context);
     targets.forEach(dropper::addWithOwnedItems);
+    for (Item target : targets) {
+      Item owner = dropper.dependencies.findOwner(target);
+      if (!dropper.items.contains(owner)) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because %s requires it"
+                .formatted(
+                    dropper.dependencies.describe(target), dropper.dependencies.describe(owner)));
+      }
+    }
     dropper.addDependents(targets, cascade);
     for (Item item : dropper.items) {
       CatalogObject object =
@@ -87,11 +97,7 @@ final class Dropper {
   /** No such object exists, so each name is skipped unless an object of a related kind has it. */
   static void dropUnsupportedKind(DdlContext context, DdlStatement.DropUnsupportedKind statement) {
     String kind = statement.kind().toLowerCase(Locale.ROOT);
-    NameResolver resolver = context.createResolver();
     for (QualifiedName name : statement.names()) {
-      if (kind.equals("materialized view") && resolver.findRelation(name) != null) {
-        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a " + kind);
-      }
       context.addNotice(
           SqlState.SUCCESSFUL_COMPLETION, kind + " \"" + name + "\" does not exist, skipping");
     }

@@ -7,6 +7,8 @@ import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexMethod;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
@@ -41,7 +43,13 @@ final class IndexDdl {
   static void rebuild(DdlContext context, DdlStatement.Reindex statement) {
     CatalogObject target =
         Objects.requireNonNull(
-            ObjectLookup.findOwned(context, statement.kind(), statement.name(), false));
+            ObjectLookup.findOwned(
+                context,
+                context.createResolver().findRelation(statement.name()) instanceof Table
+                    ? ObjectLookup.getActualKind(context, statement.kind(), statement.name())
+                    : statement.kind(),
+                statement.name(),
+                false));
     List<Index> indexes =
         (target instanceof Table table
             ? context.getCatalog().listSubtree(table).stream()
@@ -56,6 +64,23 @@ final class IndexDdl {
         context.lockTable(index.tableOid(), TableLockMode.EXCLUSIVE);
         StorageBuilder.rebuildIndex(context, index.withValid(true));
       }
+    }
+  }
+
+  static void cluster(DdlContext context, DdlStatement.Cluster statement) {
+    if (statement.table() == null) {
+      return;
+    }
+    Table table = context.createResolver().resolveTable(statement.table());
+    context.requireOwner(table);
+    if (statement.index() == null) {
+      return;
+    }
+    Relation index = context.getCatalog().findRelation(table.schemaOid(), statement.index());
+    if (!(index instanceof Index named && named.tableOid() == table.oid())) {
+      throw new SqlException(
+          index == null ? SqlState.UNDEFINED_OBJECT : SqlState.WRONG_OBJECT_TYPE,
+          "table \"%s\" has no index \"%s\"".formatted(table.name(), statement.index()));
     }
   }
 
@@ -89,16 +114,19 @@ final class IndexDdl {
   /** Returns the index that {@code statement} describes, or null if IF NOT EXISTS skips it. */
   static @Nullable Index define(
       DdlContext context, Table table, DdlStatement.CreateIndex statement) {
+    return define(context, table, statement, "idx");
+  }
+
+  /** {@code label} ends a generated name. */
+  static @Nullable Index define(
+      DdlContext context, Table table, DdlStatement.CreateIndex statement, String label) {
     if (statement.concurrently() && table.isPartitioned()) {
       throw SqlException.unsupported("CREATE INDEX CONCURRENTLY on a partitioned table");
     }
     context.requireCreateOnSchemaOf(table, context.getCurrentRole());
-    // A hash index serves equality alone, so an ordered one does all that it does.
-    if (!statement.method().equals("btree") && !statement.method().equals("hash")) {
-      throw SqlException.unsupported("index access method \"" + statement.method() + "\"");
-    }
     List<Index.Key> keys =
         statement.keys().stream().map(key -> defineKey(context, table, key)).toList();
+    IndexMethod method = IndexMethods.defineMethod(context, statement, keys);
     String predicate = null;
     if (statement.where() != null) {
       Expr condition =
@@ -113,13 +141,14 @@ final class IndexDdl {
     String name =
         statement.name() != null
             ? statement.name()
-            : GeneratedNames.chooseRelationName(context.getCatalog(), table, columnNames, "idx");
+            : GeneratedNames.chooseRelationName(context.getCatalog(), table, columnNames, label);
     if (!context.checkRelationNameIsFree(table.schemaOid(), name, statement.ifNotExists())) {
       return null;
     }
     Index.Kind kind =
         statement.unique() ? getUniqueKind(statement.nullsNotDistinct()) : Index.Kind.NON_UNIQUE;
-    return createRecord(context, table, name, kind, keys, statement.includedColumns(), predicate);
+    return createRecord(context, table, name, kind, keys, statement.includedColumns(), predicate)
+        .withMethod(method);
   }
 
   /**
@@ -145,9 +174,12 @@ final class IndexDdl {
             original.isPrimary() ? List.of() : nameParts,
             original.isPrimary()
                 ? "pkey"
-                : source.findConstraintOf(original) == null ? "idx" : "key");
+                : source.findConstraintOf(original) == null
+                    ? "idx"
+                    : original.isExclusion() ? "excl" : "key");
     return createRecord(context, table, name, original.kind(), keys, included, original.predicate())
-        .withDeferral(original.deferral());
+        .withDeferral(original.deferral())
+        .withMethod(original.method());
   }
 
   static List<Index.Key> mapKeys(Index index, Table source, Table table) {
@@ -196,6 +228,7 @@ final class IndexDdl {
         included,
         predicate,
         true,
+        null,
         null);
   }
 

@@ -88,7 +88,7 @@ public final class Maintenance {
       Relation relation =
           resolver.resolveRelation(name) instanceof ViewDefinition view
               ? view
-              : resolver.resolveTable(name);
+              : resolver.resolvePlainTable(name);
       lockRecursively(
           context, statement, relation, name.isOnly(), context.getCurrentRole(), new HashSet<>());
     }

@@ -14,6 +14,7 @@ import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -55,6 +56,7 @@ final class ObjectAlteration {
       if (object instanceof Table table) {
         PartitionAlteration.checkAction(context, table, action, statement.name().isOnly());
       }
+      MaterializedViewDdl.checkAction(object, action);
       lockObject(context, object, TableAlteration.chooseLockMode(action));
       switch (action) {
         case AlterAction.AddColumn _,
@@ -305,6 +307,14 @@ final class ObjectAlteration {
       case Index _ -> {}
       case UserType type ->
           context.editor.put(type.withIdentity(type.schemaOid(), type.name(), owner.oid()));
+      case InstalledExtension extension ->
+          context.editor.put(
+              new InstalledExtension(
+                  extension.oid(),
+                  extension.schemaOid(),
+                  extension.name(),
+                  owner.oid(),
+                  extension.memberOids()));
       default -> changeAcl(context, object, acl -> acl.withOwner(owner.oid()));
     }
     context

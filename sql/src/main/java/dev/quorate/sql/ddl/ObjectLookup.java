@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DomainType;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -72,6 +73,8 @@ final class ObjectLookup {
       case DatabaseDefinition database ->
           context.requireOwner(database.acl().ownerOid(), "database", database);
       case UserType type -> context.requireOwner(type.ownerOid(), "type", type);
+      case InstalledExtension extension ->
+          context.requireOwner(extension.ownerOid(), "extension", extension);
       default -> RoleDdl.requireAdministrator(context, (Role) object);
     }
   }
@@ -84,11 +87,12 @@ final class ObjectLookup {
       SqlState missingState) {
     Catalog catalog = context.getCatalog();
     NameResolver resolver = context.createResolver();
-    String kindName = kind.name().toLowerCase(Locale.ROOT);
+    String kindName = kind.toString().toLowerCase(Locale.ROOT);
     CatalogObject object =
         switch (kind) {
           case SCHEMA -> catalog.findSchema(name.name());
           case ROLE -> catalog.findRole(name.name());
+          case EXTENSION -> catalog.findExtension(name.name());
           case TYPE, DOMAIN -> resolver.findTypeDefinition(name);
           case DATABASE ->
               name.name().equals(context.createExecutionContext().getSession().getDatabaseName())
@@ -125,12 +129,13 @@ final class ObjectLookup {
         writtenKind == ObjectKind.TABLE ? context.createResolver().findRelation(name) : null;
     return relation == null || relation instanceof CompositeType
         ? writtenKind
-        : ObjectKind.valueOf(NameResolver.getKindName(relation).toUpperCase(Locale.ROOT));
+        : ObjectKind.valueOf(
+            NameResolver.getKindName(relation).toUpperCase(Locale.ROOT).replace(' ', '_'));
   }
 
   private static SqlState getMissingState(ObjectKind kind) {
     return switch (kind) {
-      case TABLE, VIEW, SEQUENCE, INDEX -> SqlState.UNDEFINED_TABLE;
+      case TABLE, VIEW, MATERIALIZED_VIEW, SEQUENCE, INDEX -> SqlState.UNDEFINED_TABLE;
       case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
       case DATABASE -> SqlState.INVALID_CATALOG_NAME;
       default -> SqlState.UNDEFINED_OBJECT;

@@ -173,6 +173,7 @@ final class PartitionDdl {
     if (!parent.isPartitioned()) {
       throw createNotPartitionedError(parent);
     }
+    context.createResolver().resolvePlainTable(action.partition());
     Table table = context.lockOwnedTable(action.partition(), TableLockMode.EXCLUSIVE);
     if (table.partition() != null) {
       throw new SqlException(

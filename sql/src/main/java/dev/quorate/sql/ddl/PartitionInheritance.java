@@ -185,6 +185,7 @@ final class PartitionInheritance {
         key -> Arrays.asList(key.position(), key.expression(), key.descending(), key.nullsFirst());
     return original.kind() == index.kind()
         && original.deferral() == index.deferral()
+        && Objects.equals(original.method(), index.method())
         && Objects.equals(original.predicate(), index.predicate())
         && IndexDdl.mapKeys(original, parent, table).stream()
             .map(describe)

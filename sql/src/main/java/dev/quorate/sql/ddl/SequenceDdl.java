@@ -250,7 +250,7 @@ final class SequenceDdl {
     if (ownedBy == null) {
       return null;
     }
-    Table table = context.createResolver().resolveTable(ownedBy.table());
+    Table table = context.createResolver().resolvePlainTable(ownedBy.table());
     if (table.schemaOid() != sequence.schemaOid()
         || table.acl().ownerOid() != sequence.acl().ownerOid()) {
       throw new SqlException(

@@ -123,7 +123,7 @@ final class TableCreation {
   }
 
   /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */
-  private static @Nullable Table createEmpty(
+  static @Nullable Table createEmpty(
       DdlContext context,
       QualifiedName name,
       boolean ifNotExists,
@@ -152,6 +152,7 @@ final class TableCreation {
         List.of(),
         List.of(),
         -1,
+        null,
         null,
         null);
   }

@@ -33,7 +33,7 @@ final class Truncation {
               .forEachOrdered(tables::add);
         };
     for (QualifiedName name : statement.tables()) {
-      Table table = resolver.resolveTable(name);
+      Table table = resolver.resolvePlainTable(name);
       if (name.isOnly() && table.isPartitioned()) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");

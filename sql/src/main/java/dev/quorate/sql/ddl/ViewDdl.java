@@ -9,6 +9,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.ViewDeparser;
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
@@ -39,8 +40,8 @@ import java.util.Set;
 final class ViewDdl {
   private ViewDdl() {}
 
-  static void create(DdlContext context, DdlStatement.CreateView statement) {
-    Query query = statement.query();
+  /** Returns a view of {@code query} that has no name or owner yet. */
+  static ViewDefinition defineQuery(DdlContext context, Query query, List<String> columnNames) {
     StoredExpressions.requireNoParameters(query);
     if (Trees.findAll(query, With.Cte.class).stream()
         .anyMatch(cte -> !(cte.statement() instanceof Query))) {
@@ -52,8 +53,7 @@ final class ViewDdl {
     NameResolver resolver = execution.createResolver();
     Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
     List<Column> columns =
-        ColumnDefinitions.fromResult(
-            binder.planViewDefinition(query).columns(), statement.columnNames());
+        ColumnDefinitions.fromResult(binder.planViewDefinition(query).columns(), columnNames);
     if (resolver.getResolvedRelations().values().stream().anyMatch(Relation::isTemporary)) {
       throw SqlException.unsupported("a view of a temporary table");
     }
@@ -76,29 +76,36 @@ final class ViewDdl {
                 binder.findContextualLiterals(query),
                 execution));
 
-    Schema schema = resolver.resolveCreationSchema(statement.name());
+    return new ViewDefinition(
+        context.editor.allocateId(), 0, "", Acl.PUBLIC_READ, columns, text, references, null);
+  }
+
+  static void create(DdlContext context, DdlStatement.CreateView statement) {
+    ViewDefinition query = defineQuery(context, statement.query(), statement.columnNames());
+    Schema schema = context.createResolver().resolveCreationSchema(statement.name());
     String name = statement.name().name();
     Relation existing = context.getCatalog().findRelation(schema.oid(), name);
     ViewDefinition view;
     if (existing != null && statement.orReplace()) {
-      checkReplacement(context, existing, columns, references);
+      checkReplacement(context, existing, query.columns(), query.references());
       context.lockTable(existing.oid(), TableLockMode.EXCLUSIVE);
       view =
           new ViewDefinition(
-              existing.oid(), schema.oid(), name, existing.acl(), columns, text, references, null);
+              existing.oid(),
+              schema.oid(),
+              name,
+              existing.acl(),
+              query.columns(),
+              query.query(),
+              query.references(),
+              null);
     } else {
       context.checkRelationNameIsFree(schema.oid(), name, false);
       context.checkTypeNameIsFree(schema.oid(), name);
       view =
-          new ViewDefinition(
-              context.editor.allocateId(),
-              schema.oid(),
-              name,
-              context.createAcl(schema, DefaultPrivileges.Target.TABLES),
-              columns,
-              text,
-              references,
-              null);
+          query
+              .withName(schema.oid(), name)
+              .withAcl(context.createAcl(schema, DefaultPrivileges.Target.TABLES));
     }
     storeWithOptions(context, view, statement.options(), false);
   }
@@ -219,7 +226,8 @@ final class ViewDdl {
       Catalog catalog, List<ViewDefinition.Reference> references, Set<Integer> oids) {
     for (ViewDefinition.Reference reference : references) {
       if (oids.add(reference.oid())
-          && catalog.get(Relation.class, reference.oid()) instanceof ViewDefinition view) {
+          && catalog.findQuery(catalog.get(Relation.class, reference.oid()))
+              instanceof ViewDefinition view) {
         addReachableOids(catalog, view.references(), oids);
       }
     }

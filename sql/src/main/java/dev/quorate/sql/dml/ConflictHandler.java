@@ -138,6 +138,11 @@ record ConflictHandler(
   private byte @Nullable [] findConflict(ExecutionContext context, Object[] row) {
     Transaction transaction = context.getTransaction();
     for (IndexWriter arbiter : arbiters) {
+      ExclusionCheck exclusion = arbiter.getExclusion();
+      byte[] excludingKey = exclusion == null ? null : exclusion.findConflictingKey(context, row);
+      if (excludingKey != null) {
+        return excludingKey;
+      }
       IndexWriter.Entry entry = arbiter.computeEntry(context, row, NO_LOCATOR);
       if (entry == null || !entry.isUnique()) {
         continue;

@@ -67,7 +67,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
   public static Table requireWritableTable(
       NameResolver resolver, Relation relation, Privilege privilege) {
     return switch (relation) {
-      case Table table -> {
+      case Table table when !table.isMaterializedView() -> {
         resolver.requirePrivilege(table, privilege);
         yield table;
       }

@@ -370,6 +370,7 @@ public final class ForeignKeyMapping {
             .sorted()
             .toArray();
     return index.valid()
+        && !index.isInverted()
         && index.predicate() == null
         && leadingPositions.length == childPositions.length
         && Arrays.equals(leadingPositions, ascendingChildPositions);

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.IndexTokens;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.error.SqlException;
@@ -24,7 +25,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the keys of one index, and writes the entries of a secondary one. */
@@ -53,6 +57,9 @@ public final class IndexWriter {
 
   private final boolean hasOtherTimeZoneRules;
 
+  /** Null unless the index is that of an exclusion constraint. */
+  private final @Nullable ExclusionCheck exclusion;
+
   public IndexWriter(TableExpressions expressions, Index index) {
     this.table = expressions.getTable();
     this.index = index;
@@ -72,6 +79,18 @@ public final class IndexWriter {
     untrusted = state == IndexState.TRUSTED ? null : new UntrustedIndex(this, table, state);
     duplicateFinder =
         untrusted != null || index.valid() ? untrusted : new UntrustedIndex(this, table, state);
+    exclusion = index.isExclusion() ? new ExclusionCheck(expressions, this) : null;
+  }
+
+  @Nullable ExclusionCheck getExclusion() {
+    return exclusion;
+  }
+
+  /**
+   * Throws 23P01 if {@code row} conflicts with another one in an index that has just been built.
+   */
+  public void checkBuiltExclusion(ExecutionContext context, Object[] row) {
+    Objects.requireNonNull(exclusion).checkBuiltRow(context, row);
   }
 
   @Nullable UntrustedIndex getUntrusted() {
@@ -111,12 +130,43 @@ public final class IndexWriter {
     return columns;
   }
 
-  /** Returns the entry of {@code row}, or null if it is outside a partial index. */
-  public @Nullable Entry computeEntry(ExecutionContext context, Object[] row, byte[] locator) {
+  /** Returns whether the index has {@code row}, which a partial one may not. */
+  boolean coversRow(ExecutionContext context, Object[] row) {
     if (hasOtherTimeZoneRules) {
       throw TimeZoneGuard.createError(context, index);
     }
-    if (predicate != null && !predicate.test(row, context.forStoredExpressions())) {
+    return predicate == null || predicate.test(row, context.forStoredExpressions());
+  }
+
+  /** Returns the entries of {@code row} in an index of any kind. */
+  public List<Entry> computeEntries(ExecutionContext context, Object[] row, byte[] locator) {
+    if (!index.isInverted()) {
+      return Stream.ofNullable(computeEntry(context, row, locator)).toList();
+    }
+    if (!coversRow(context, row)) {
+      return List.of();
+    }
+    Object[] values = computeValues(context, row);
+    Set<Long> tokens = new TreeSet<>();
+    for (int number = 0; number < values.length; number++) {
+      new IndexTokens(number, parts.get(number).type())
+          .addStoredTokens(
+              values[number],
+              Objects.requireNonNull(index.method()).indexesJsonKeys(number),
+              tokens);
+    }
+    context.chargeWork(tokens.size());
+    return tokens.stream()
+        .map(token ->
+            new Entry(TableLayout.concatenate(codec.encode(new Object[] {token}), locator), false))
+        .toList();
+  }
+
+  /**
+   * Returns the entry of {@code row} in an ordered index, or null if it is outside a partial one.
+   */
+  @Nullable Entry computeEntry(ExecutionContext context, Object[] row, byte[] locator) {
+    if (!coversRow(context, row)) {
       return null;
     }
     Object[] values = computeValues(context, row);
@@ -131,7 +181,7 @@ public final class IndexWriter {
   }
 
   /** The session that deletes an entry must compute the key that another one inserted. */
-  private Object[] computeValues(ExecutionContext context, Object[] row) {
+  Object[] computeValues(ExecutionContext context, Object[] row) {
     return Scalars.evaluateAll(parts, row, context.forStoredExpressions());
   }
 
@@ -144,6 +194,10 @@ public final class IndexWriter {
    * The lock on the entries' common prefix orders the transactions that check one value.
    */
   void checkDuplicates(ExecutionContext context, List<Object[]> rows) {
+    if (exclusion != null) {
+      rows.forEach(row -> exclusion.checkRow(context, row, true));
+      return;
+    }
     Transaction transaction = context.getTransaction();
     List<byte[]> prefixes = new ArrayList<>();
     for (Object[] row : rows) {
@@ -196,17 +250,32 @@ public final class IndexWriter {
    * computed can precede an invalid index, or come from an earlier release. It has no entry, and
    * {@code errorHandler} gets the reason.
    */
-  public @Nullable Entry computeStoredEntry(
+  @Nullable Entry computeStoredEntry(
       ExecutionContext context, Object[] row, byte[] locator, Consumer<SqlException> errorHandler) {
     try {
       return computeEntry(context, row, locator);
     } catch (SqlException e) {
-      if ((untrusted == null && index.valid()) || !e.getState().isCausedByValue()) {
-        throw e;
-      }
-      errorHandler.accept(e);
+      handleStoredRowError(e, errorHandler);
       return null;
     }
+  }
+
+  /** Is {@link #computeStoredEntry} for an index of any kind. */
+  public List<Entry> computeStoredEntries(
+      ExecutionContext context, Object[] row, byte[] locator, Consumer<SqlException> errorHandler) {
+    try {
+      return computeEntries(context, row, locator);
+    } catch (SqlException e) {
+      handleStoredRowError(e, errorHandler);
+      return List.of();
+    }
+  }
+
+  private void handleStoredRowError(SqlException error, Consumer<SqlException> errorHandler) {
+    if ((untrusted == null && index.valid()) || !error.getState().isCausedByValue()) {
+      throw error;
+    }
+    errorHandler.accept(error);
   }
 
   /** Returns {@code key}, or throws 54000 if it is too long. */
@@ -226,6 +295,10 @@ public final class IndexWriter {
   }
 
   void insert(ExecutionContext context, Object[] row, byte[] locator) {
+    if (index.isInverted()) {
+      replaceEntries(context, List.of(), computeEntries(context, row, locator), locator);
+      return;
+    }
     Entry entry = computeEntry(context, row, locator);
     if (entry != null) {
       insertEntry(context, entry, row, locator);
@@ -238,6 +311,14 @@ public final class IndexWriter {
       byte[] oldLocator,
       Object[] newRow,
       byte[] newLocator) {
+    if (index.isInverted()) {
+      replaceEntries(
+          context,
+          computeStoredEntries(context, oldRow, oldLocator, _ -> {}),
+          computeEntries(context, newRow, newLocator),
+          newLocator);
+      return;
+    }
     Entry oldEntry = computeStoredEntry(context, oldRow, oldLocator, _ -> {});
     Entry newEntry = computeEntry(context, newRow, newLocator);
     if (oldEntry != null
@@ -254,7 +335,25 @@ public final class IndexWriter {
     }
   }
 
+  /** Writes only the entries of an inverted index that differ. */
+  private static void replaceEntries(
+      ExecutionContext context, List<Entry> oldEntries, List<Entry> newEntries, byte[] locator) {
+    Set<byte[]> obsoleteKeys = new TreeSet<>(Arrays::compareUnsigned);
+    oldEntries.forEach(entry -> obsoleteKeys.add(entry.key()));
+    for (Entry entry : newEntries) {
+      if (!obsoleteKeys.remove(entry.key())) {
+        context.getTransaction().put(entry.key(), locator, ColumnMasks.ALL);
+      }
+    }
+    obsoleteKeys.forEach(context.getTransaction()::delete);
+  }
+
   void delete(ExecutionContext context, Object[] row, byte[] locator) {
+    if (index.isInverted()) {
+      replaceEntries(
+          context, computeStoredEntries(context, row, locator, _ -> {}), List.of(), locator);
+      return;
+    }
     Entry entry = computeStoredEntry(context, row, locator, _ -> {});
     if (entry != null) {
       deleteEntry(context.getTransaction(), entry, locator);
@@ -262,7 +361,7 @@ public final class IndexWriter {
   }
 
   /** Returns {@code Key (columns)=(values)} for {@code row}. */
-  private String describeKey(ExecutionContext context, Object[] row) {
+  String describeKey(ExecutionContext context, Object[] row) {
     return Violations.describeKey(
         context,
         index.keys().stream()
@@ -304,6 +403,9 @@ public final class IndexWriter {
       if (duplicate != null) {
         throw createViolation(context, row);
       }
+    }
+    if (exclusion != null && index.deferral() == null) {
+      exclusion.checkRow(context, row, false);
     }
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {

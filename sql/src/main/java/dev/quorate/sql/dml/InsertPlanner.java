@@ -354,6 +354,11 @@ final class InsertPlanner {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
       }
+      if (table.getIndex(unique.indexOid()).isExclusion() && !clause.assignments().isEmpty()) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE,
+            "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+      }
       Index index = table.getIndex(unique.indexOid());
       if (table.isPartitioned() && !index.valid()) {
         throw createNoArbiterError();
@@ -379,7 +384,8 @@ final class InsertPlanner {
     List<IndexWriter> arbiters =
         candidates.stream()
             .filter(index ->
-                keys.equals(Set.copyOf(index.getParts()))
+                !index.getIndex().isExclusion()
+                    && keys.equals(Set.copyOf(index.getParts()))
                     && Implications.implies(
                         predicate, Objects.requireNonNullElse(index.getPredicate(), Constant.TRUE)))
             .toList();
@@ -397,7 +403,7 @@ final class InsertPlanner {
 
   static List<IndexWriter> listUniqueIndexes(TableExpressions expressions) {
     return expressions.getTable().indexes().stream()
-        .filter(index -> index.kind() != Index.Kind.NON_UNIQUE)
+        .filter(index -> index.kind() != Index.Kind.NON_UNIQUE || index.isExclusion())
         .map(index -> new IndexWriter(expressions, index))
         .filter(writer -> writer.getIndex().valid() || writer.getUntrusted() != null)
         .toList();

@@ -17,6 +17,7 @@ import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
@@ -97,6 +98,10 @@ public final class TableExpressions {
 
   public Table getTable() {
     return table;
+  }
+
+  FunctionRegistry getFunctions() {
+    return context.getEnvironment().functions();
   }
 
   public Catalog getCatalog() {

@@ -85,7 +85,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    * rows and the indexes, and queues no event.
    */
   public boolean allowsBulkLoad() {
-    return footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
+    return Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
+        && footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
   }
 
   /** Returns whether a key that a foreign key references can be removed. */

@@ -55,6 +55,10 @@ public record TableScan(
     return new ScanCursor(this, computeSpans(frame, context), isValidated, frame, context);
   }
 
+  Cursor openSpans(List<KeyBounds.Span> spans, Object[] frame, QueryContext context) {
+    return new ScanCursor(this, spans, isValidated, frame, context);
+  }
+
   /** Returns the spans to partition, and records their reads on behalf of the partitions. */
   List<KeyBounds.Span> recordSpans(Object[] frame, QueryContext context) {
     List<KeyBounds.Span> spans = computeSpans(frame, context);

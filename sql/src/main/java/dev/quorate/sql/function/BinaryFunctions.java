@@ -187,7 +187,7 @@ public final class BinaryFunctions {
   }
 
   /** Clones {@code prototype}, which avoids a provider lookup and works on virtual threads too. */
-  private static byte[] computeDigest(MessageDigest prototype, byte[] bytes) {
+  static byte[] computeDigest(MessageDigest prototype, byte[] bytes) {
     try {
       return ((MessageDigest) prototype.clone()).digest(bytes);
     } catch (CloneNotSupportedException e) {
@@ -203,7 +203,7 @@ public final class BinaryFunctions {
     }
   }
 
-  private static UUID generateUuid(FunctionContext context) {
+  static UUID generateUuid(FunctionContext context) {
     UUID generated = UUID.randomUUID();
     return new UUID(
         context.getVolatileValue(VolatileSource.UUID, generated::getMostSignificantBits),

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of functions and operators. */
@@ -84,8 +85,13 @@ public final class FunctionRegistry {
   }
 
   private static FunctionRegistry createVariants(Collation collation) {
+    return create(builder -> BuiltinFunctions.registerCollated(builder, collation));
+  }
+
+  /** Returns a registry that has only {@code definitions}. */
+  static FunctionRegistry create(Consumer<Builder> definitions) {
     Builder builder = new Builder();
-    BuiltinFunctions.registerCollated(builder, collation);
+    definitions.accept(builder);
     return builder.build();
   }
 

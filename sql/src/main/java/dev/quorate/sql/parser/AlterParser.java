@@ -43,6 +43,7 @@ final class AlterParser {
     if (tokens.accept("default", "privileges")) {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
+    tokens.refuse("extension", "ALTER EXTENSION");
     ObjectKind kind = ObjectParser.parseKind(tokens, "ALTER");
     if (kind.isRoutine()) {
       return RoutineParser.parseAlter(tokens, kind);
@@ -75,7 +76,7 @@ final class AlterParser {
       actions = List.of(new AlterAction.AttachIndex(tokens.parseQualifiedName()));
     } else if (kind == ObjectKind.TABLE && (tokens.isAt("attach") || tokens.isAt("detach"))) {
       actions = List.of(PartitionParser.parseAction(tokens));
-    } else if (kind == ObjectKind.TABLE) {
+    } else if (kind == ObjectKind.TABLE || kind == ObjectKind.MATERIALIZED_VIEW) {
       actions = tokens.parseList(() -> parseTableAction(tokens));
     } else if (kind == ObjectKind.TYPE && tokens.peek(1).is("attribute")) {
       actions = tokens.parseList(() -> TypeDdlParser.parseAttributeAction(tokens));
@@ -100,6 +101,7 @@ final class AlterParser {
     tokens.require(
         kind == ObjectKind.TABLE
             || kind == ObjectKind.VIEW
+            || kind == ObjectKind.MATERIALIZED_VIEW
             || kind == ObjectKind.TYPE
             || (kind == ObjectKind.DOMAIN && tokens.isAt("constraint")));
     boolean isConstraint = tokens.acceptEither("constraint", "column");

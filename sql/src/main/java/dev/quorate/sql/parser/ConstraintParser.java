@@ -1,10 +1,13 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.ast.TableConstraint.Deferral;
 import dev.quorate.sql.ast.TableConstraint.ReferentialAction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -42,7 +45,9 @@ final class ConstraintParser {
   static TableConstraint parseTableConstraint(TokenStream tokens) {
     String name = tokens.accept("constraint") ? tokens.parseName() : null;
     ConstraintParser parser = new ConstraintParser(tokens, name, null);
-    tokens.refuse("exclude", "an exclusion constraint");
+    if (tokens.accept("exclude")) {
+      return parser.parseExclusion();
+    }
     if (tokens.accept("foreign")) {
       tokens.expect("key");
       return parser.parseReferences(tokens.parseNameList());
@@ -87,17 +92,58 @@ final class ConstraintParser {
       columns = tokens.parseNameList();
       included = tokens.accept("include") ? tokens.parseNameList() : List.of();
     }
-    OptionParser.parseWithOptions(tokens);
-    if (tokens.accept("using", "index")) {
-      tokens.require(tokens.isAt("tablespace"));
-      CreateParser.parseTablespace(tokens);
-    }
+    parseIndexStorage();
     Attributes attributes = parseAttributes();
     if (attributes.notValid()) {
       throw tokens.createUnsupportedError("NOT VALID for a unique or primary key");
     }
     return new TableConstraint.Key(
         name, primary, columns, included, nullsNotDistinct, existingIndex, attributes.deferral());
+  }
+
+  private TableConstraint parseExclusion() {
+    String method = tokens.accept("using") ? tokens.parseName() : "btree";
+    List<String> operatorClasses = new ArrayList<>();
+    List<String> operators = new ArrayList<>();
+    List<SortKey> keys =
+        tokens.parseParenthesizedList(() -> {
+          SortKey key = CreateParser.parseIndexKey(tokens, method, operatorClasses);
+          tokens.expect("with");
+          tokens.require(tokens.isAt(Token.Kind.OPERATOR));
+          operators.add(tokens.next().text());
+          return key;
+        });
+    List<String> included = tokens.accept("include") ? tokens.parseNameList() : List.of();
+    parseIndexStorage();
+    Expr where = tokens.accept("where") ? ExpressionParser.parseParenthesized(tokens) : null;
+    Attributes attributes = parseAttributes();
+    if (attributes.notValid()) {
+      throw tokens.createUnsupportedError("NOT VALID for an exclusion constraint");
+    }
+    return new TableConstraint.Exclusion(
+        name,
+        new DdlStatement.CreateIndex(
+            name,
+            false,
+            false,
+            false,
+            QualifiedName.of(""),
+            method,
+            keys,
+            List.copyOf(operatorClasses),
+            included,
+            false,
+            where),
+        List.copyOf(operators),
+        attributes.deferral());
+  }
+
+  private void parseIndexStorage() {
+    OptionParser.parseWithOptions(tokens);
+    if (tokens.accept("using", "index")) {
+      tokens.require(tokens.isAt("tablespace"));
+      CreateParser.parseTablespace(tokens);
+    }
   }
 
   private TableConstraint parseReferences(List<String> columns) {

@@ -45,9 +45,7 @@ final class CreateParser {
 
   static DdlStatement parseCreate(TokenStream tokens) {
     tokens.expect("create");
-    if (tokens.isAt("extension")) {
-      return ObjectParser.parseCreateExtension(tokens);
-    }
+
     boolean orReplace = tokens.accept("or", "replace");
     Persistence persistence = parsePersistence(tokens);
     if (tokens.accept("unique")) {
@@ -66,6 +64,12 @@ final class CreateParser {
       case TABLE -> parseTable(tokens, persistence);
       case INDEX -> parseIndex(tokens, false);
       case VIEW -> parseView(tokens, orReplace);
+      case MATERIALIZED_VIEW -> {
+        if (!(parseTable(tokens, persistence) instanceof DdlStatement.CreateTableAs definition)) {
+          throw tokens.createSyntaxError("a materialized view needs AS and a query");
+        }
+        yield new DdlStatement.CreateMaterializedView(definition);
+      }
       case SEQUENCE -> {
         boolean ifNotExists = parseIfNotExists(tokens);
         yield new DdlStatement.CreateSequence(
@@ -74,6 +78,7 @@ final class CreateParser {
             persistence,
             OptionParser.parseSequenceOptions(tokens));
       }
+      case EXTENSION -> ObjectParser.parseCreateExtension(tokens);
       case SCHEMA -> parseSchema(tokens);
       case TYPE -> TypeDdlParser.parseCreateType(tokens);
       case DOMAIN -> TypeDdlParser.parseCreateDomain(tokens);
@@ -98,6 +103,11 @@ final class CreateParser {
 
   /** Parses a column, a function call or a parenthesized expression, with its ordering. */
   static SortKey parseIndexKey(TokenStream tokens) {
+    return parseIndexKey(tokens, "btree", new ArrayList<>());
+  }
+
+  /** Also adds the operator class, or the empty string, to {@code operatorClasses}. */
+  static SortKey parseIndexKey(TokenStream tokens, String method, List<String> operatorClasses) {
     tokens.require(tokens.isAt("(") || tokens.peek().isName() || tokens.peek(1).is("("));
     tokens.require(tokens.isAt("(") || tokens.peek(1).kind() != Token.Kind.STRING);
     Expr key =
@@ -107,15 +117,28 @@ final class CreateParser {
     if (tokens.accept("collate")) {
       key = new Expr.Collate(key, tokens.parseQualifiedName(), key.position());
     }
+    String className = "";
     if (tokens.peek().isName() && !tokens.isAt("nulls")) {
       QualifiedName operatorClass = tokens.parseQualifiedName();
-      if (!ORDERED_OPERATOR_CLASSES.contains(operatorClass.name())) {
+      className = operatorClass.name();
+      if (!isSupportedClass(method, className)) {
         throw operatorClass
             .position()
             .attachTo(SqlException.unsupported("operator class " + operatorClass));
       }
     }
+    operatorClasses.add(className);
     return QueryParser.parseSortOrder(tokens, key);
+  }
+
+  private static boolean isSupportedClass(String method, String name) {
+    return switch (method) {
+      case "gin" ->
+          name.matches("(jsonb|jsonb_path|array)_ops") || ORDERED_OPERATOR_CLASSES.contains(name);
+      case "gist" -> name.matches("(range|multirange|inet|gist_[a-z0-9]+)_ops");
+      case "brin" -> name.matches("[a-z0-9]+_(minmax|minmax_multi|inclusion|bloom)_ops");
+      default -> ORDERED_OPERATOR_CLASSES.contains(name);
+    };
   }
 
   /** Parses an optional {@code TABLESPACE}, which must be the default one. */
@@ -232,7 +255,9 @@ final class CreateParser {
     tokens.expect("on");
     QualifiedName table = tokens.parseTableName();
     String method = tokens.accept("using") ? tokens.parseName() : "btree";
-    List<SortKey> keys = tokens.parseParenthesizedList(() -> parseIndexKey(tokens));
+    List<String> operatorClasses = new ArrayList<>();
+    List<SortKey> keys =
+        tokens.parseParenthesizedList(() -> parseIndexKey(tokens, method, operatorClasses));
     List<String> included = tokens.accept("include") ? tokens.parseNameList() : List.of();
     boolean nullsNotDistinct = parseNullsNotDistinct(tokens);
     OptionParser.parseWithOptions(tokens);
@@ -245,6 +270,7 @@ final class CreateParser {
         table,
         method,
         keys,
+        List.copyOf(operatorClasses),
         included,
         nullsNotDistinct,
         ExpressionParser.parseClause(tokens, "where"));

@@ -4,7 +4,6 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
-import dev.quorate.sql.error.SqlException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,11 +25,9 @@ final class ObjectParser {
               "CONVERSION",
               "DEFAULT PRIVILEGES",
               "EVENT TRIGGER",
-              "EXTENSION",
               "FOREIGN DATA",
               "LANGUAGE",
               "LARGE OBJECT",
-              "MATERIALIZED VIEW",
               "OPERATOR",
               "PARAMETER",
               "POLICY",
@@ -50,10 +47,7 @@ final class ObjectParser {
           .collect(
               Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
 
-  private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS =
-      Set.of("extension", "policy", "trigger");
-
-  private static final Set<String> BUILT_IN_EXTENSIONS = Set.of("pg_stat_statements", "uuid-ossp");
+  private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS = Set.of("policy", "trigger");
 
   private ObjectParser() {}
 
@@ -70,22 +64,20 @@ final class ObjectParser {
     return new DdlStatement.Reindex(kind, tokens.parseQualifiedName());
   }
 
-  /** Parses from {@code EXTENSION} on. The schema and the version have no effect. */
+  /** Parses what follows {@code EXTENSION}. */
   static DdlStatement parseCreateExtension(TokenStream tokens) {
-    SqlException unsupported = tokens.createUnsupportedError("CREATE EXTENSION");
-    tokens.expect("extension");
-    tokens.accept("if", "not", "exists");
-    if (!BUILT_IN_EXTENSIONS.contains(tokens.parseName())) {
-      throw unsupported;
-    }
+    boolean ifNotExists = CreateParser.parseIfNotExists(tokens);
+    String name = tokens.parseName();
+    String schema = null;
     tokens.accept("with");
     while (!tokens.isAtStatementEnd()) {
-      if (!tokens.accept("cascade")) {
-        tokens.expectEither("schema", "version");
+      if (tokens.accept("schema")) {
+        schema = tokens.parseName();
+      } else if (tokens.expectEither("version", "cascade")) {
         tokens.parseWordOrString();
       }
     }
-    return new DdlStatement.BuiltInExtensionCommand("CREATE EXTENSION");
+    return new DdlStatement.CreateExtension(name, ifNotExists, schema);
   }
 
   /** Parses the kind of the object that {@code command} acts on. */
@@ -113,7 +105,7 @@ final class ObjectParser {
     Position position = tokens.getPosition();
     return switch (kind) {
       case ROLE -> new QualifiedName(null, RoleParser.parseRole(tokens), position);
-      case SCHEMA, DATABASE -> new QualifiedName(null, tokens.parseName(), position);
+      case SCHEMA, DATABASE, EXTENSION -> new QualifiedName(null, tokens.parseName(), position);
       default -> tokens.parseQualifiedName();
     };
   }
@@ -127,9 +119,7 @@ final class ObjectParser {
     if (tokens.isAt("owned")) {
       return RoleParser.parseDropOwned(tokens);
     }
-    if (tokens.accept("materialized", "view")) {
-      return parseDropOfUnsupportedKind(tokens, "MATERIALIZED VIEW");
-    }
+
     if (DROPPABLE_UNSUPPORTED_KINDS.contains(tokens.peek().getSyntax())) {
       return parseDropOfUnsupportedKind(tokens, tokens.next().text().toUpperCase(Locale.ROOT));
     }
@@ -161,6 +151,30 @@ final class ObjectParser {
     return new DdlStatement.DropUnsupportedKind(kind, names);
   }
 
+  static DdlStatement parseCluster(TokenStream tokens) {
+    tokens.expect("cluster");
+    if (tokens.isAt("(")) {
+      OptionParser.parseUtilityOptions(tokens);
+    }
+    tokens.accept("verbose");
+    if (tokens.isAtStatementEnd()) {
+      return new DdlStatement.Cluster(null, null);
+    }
+    QualifiedName name = tokens.parseQualifiedName();
+    return tokens.accept("on")
+        ? new DdlStatement.Cluster(tokens.parseQualifiedName(), name.name())
+        : new DdlStatement.Cluster(name, tokens.accept("using") ? tokens.parseName() : null);
+  }
+
+  static DdlStatement parseRefresh(TokenStream tokens) {
+    tokens.expect("refresh", "materialized", "view");
+    boolean concurrently = tokens.accept("concurrently");
+    return new DdlStatement.RefreshMaterializedView(
+        tokens.parseQualifiedName(),
+        concurrently,
+        tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
+  }
+
   static DdlStatement parseTruncate(TokenStream tokens) {
     tokens.expect("truncate");
     tokens.accept("table");
@@ -172,16 +186,6 @@ final class ObjectParser {
 
   static DdlStatement parseComment(TokenStream tokens) {
     tokens.expect("comment", "on");
-    if (tokens.isAt("extension") && BUILT_IN_EXTENSIONS.contains(tokens.peek(1).text())) {
-      tokens.expect("extension");
-      tokens.parseName();
-      tokens.expect("is");
-      if (!tokens.accept("null")) {
-        tokens.parseString();
-      }
-      return new DdlStatement.BuiltInExtensionCommand("COMMENT");
-    }
-
     ObjectKind kind;
     QualifiedName name;
     String member = null;

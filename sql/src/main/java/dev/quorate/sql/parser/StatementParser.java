@@ -42,11 +42,12 @@ final class StatementParser {
       case "grant", "revoke" -> RoleParser.parseGrantOrRevoke(tokens);
       case "do" -> UtilityParser.parseDo(tokens);
       case "call" -> RoutineParser.parseCall(tokens);
-      case "checkpoint", "cluster", "load" ->
+      case "checkpoint", "load" ->
           throw tokens.createUnsupportedError(keyword.toUpperCase(Locale.ROOT));
       case "import" -> throw tokens.createUnsupportedError("IMPORT FOREIGN SCHEMA");
       case "reassign" -> RoleParser.parseReassignOwned(tokens);
-      case "refresh" -> throw tokens.createUnsupportedError("REFRESH MATERIALIZED VIEW");
+      case "refresh" -> ObjectParser.parseRefresh(tokens);
+      case "cluster" -> ObjectParser.parseCluster(tokens);
       case "security" -> throw tokens.createUnsupportedError("SECURITY LABEL");
       default -> parseDataStatementOrSelectInto(tokens);
     };

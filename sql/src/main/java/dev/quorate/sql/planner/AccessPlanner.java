@@ -2,6 +2,7 @@ package dev.quorate.sql.planner;
 
 import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.expression.Coalesce;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Junction;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses how to read a table. */
 final class AccessPlanner {
@@ -124,7 +126,10 @@ final class AccessPlanner {
         bestCost = cost;
       }
     }
-    return appendPlans(bestUnion.stream().map(this::planPath).toList());
+    Plan inverted = tryPlanInvertedScan(table, request, bestCost);
+    return inverted != null
+        ? inverted
+        : appendPlans(bestUnion.stream().map(this::planPath).toList());
   }
 
   private BoundTable getPartition(BoundTable parent, PartitionTree node) {
@@ -211,17 +216,45 @@ final class AccessPlanner {
             _ ->
                 BoundIndex.bindAll(
                     table, indexBinder, ExecutionContext.from(context).getCatalog()))) {
-      // The entries were computed with exact output, which the query's expression may not have.
-      if (index.coversRows(conjuncts)
-          && (context.getExtraFloatDigits() > 0 || !index.mayFormatFloats())) {
+
+      if (!index.isInverted() && isUsable(index, conjuncts)) {
         matches.add(new IndexMatch(index, conjuncts, tableSlots));
       }
     }
     return matches;
   }
 
+  private boolean isUsable(BoundIndex index, List<Scalar> conjuncts) {
+    // The entries were computed with exact output, which the query's expression may not have.
+    return index.coversRows(conjuncts)
+        && (context.getExtraFloatDigits() > 0 || !index.mayFormatFloats());
+  }
+
+  /** Returns a scan of an inverted index that costs less than {@code maxCost}, or null. */
+  private @Nullable Plan tryPlanInvertedScan(
+      BoundTable table, PlanRequirements request, double maxCost) {
+    List<BoundIndex> indexes = indexesByTable.getOrDefault(table, List.of());
+    for (BoundIndex index : indexes) {
+      if (!index.isInverted()
+          || !isUsable(index, request.conjuncts())
+          || unvalidatedTables.contains(table)) {
+        continue;
+      }
+      InvertedPath path =
+          new InvertedPath(table, index, request.conjuncts(), estimateRowCount(table));
+      if (path.isBounded() && path.estimate().getCost(request) < maxCost) {
+        IndexMatch allRows = new IndexMatch(indexes.getFirst(), List.of(), new BitSet());
+        return planner.measure(
+            path.plan(
+                planner,
+                (TableScan) createPath(table, List.of(allRows), request).plan(planner).operator()));
+      }
+    }
+    return null;
+  }
+
   /**
-   * Returns disjoint paths, one for each index that an alternative of an OR uses, or none if an
+   * * Returns disjoint paths, one for each index that an alternative of an OR uses, or none if an
    * alternative needs a full scan.
    */
   private List<AccessPath> matchAlternatives(

@@ -30,7 +30,7 @@ record BoundIndex(
     List<OrderKey> keys,
     List<OrderKey> order,
     List<Scalar> predicate) {
-  /** Returns the usable indexes of {@code table}, starting with the table itself. */
+  /** Returns the usable indexes of both kinds of {@code table}, starting with the table itself. */
   static List<BoundIndex> bindAll(BoundTable table, Planner.IndexBinder binder, Catalog catalog) {
     Index primaryKey = table.getTable().findPrimaryKey();
     List<OrderKey> primaryKeys =
@@ -90,6 +90,10 @@ record BoundIndex(
 
   boolean isTable() {
     return definition == null || definition.isPrimary();
+  }
+
+  boolean isInverted() {
+    return definition != null && definition.isInverted();
   }
 
   boolean isUnique() {

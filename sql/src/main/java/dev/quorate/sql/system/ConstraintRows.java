@@ -33,6 +33,7 @@ final class ConstraintRows {
             .set("indnatts", (long) keys.size() + index.includedColumns().size())
             .set("indnkeyatts", keys.size())
             .set("indisunique", index.kind() != Index.Kind.NON_UNIQUE)
+            .set("indisexclusion", index.isExclusion())
             .set("indimmediate", index.deferral() == null)
             .set("indnullsnotdistinct", index.kind() == Index.Kind.UNIQUE_NULLS_NOT_DISTINCT)
             .set("indisprimary", index.isPrimary())
@@ -85,7 +86,11 @@ final class ConstraintRows {
                   .set("convalidated", check.validated())
                   .set("conbin", check.expression());
           case Constraint.Unique unique ->
-              rows.set("contype", unique.primary() ? "p" : "u")
+              rows.set(
+                      "contype",
+                      unique.primary()
+                          ? "p"
+                          : table.getIndex(unique.indexOid()).isExclusion() ? "x" : "u")
                   .set("convalidated", true)
                   .set("conindid", unique.indexOid());
           case Constraint.ForeignKey key -> {

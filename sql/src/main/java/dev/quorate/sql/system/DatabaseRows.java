@@ -2,6 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Locale;
+import java.util.Map;
 
 /** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
 final class DatabaseRows {
@@ -129,10 +131,13 @@ final class DatabaseRows {
         .set("oid", SystemOids.HEAP_ACCESS_METHOD)
         .set("amname", "heap")
         .set("amtype", "t");
-    rows.addRow()
-        .set("oid", SystemOids.BTREE_ACCESS_METHOD)
-        .set("amname", "btree")
-        .set("amtype", "i");
+    IndexMethod.OIDS.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(method ->
+            rows.addRow()
+                .set("oid", method.getValue().longValue())
+                .set("amname", method.getKey())
+                .set("amtype", "i"));
   }
 
   static void writeCollations(CatalogRowBuilder rows) {

@@ -132,7 +132,9 @@ final class DefinitionFunctions {
   }
 
   private static @Nullable String printView(Call call, @Nullable Relation relation) {
-    return relation instanceof ViewDefinition view ? createPrinter(call, 1).printView(view) : null;
+    return call.getCatalog().findQuery(relation) instanceof ViewDefinition view
+        ? createPrinter(call, 1).printView(view)
+        : null;
   }
 
   /** The only rules are those of views, and each has the OID of its view. */

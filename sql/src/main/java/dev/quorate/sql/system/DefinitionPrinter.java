@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
@@ -21,6 +22,7 @@ import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,10 +60,7 @@ final class DefinitionPrinter {
 
   String printIndex(Index index) {
     Table table = catalog.get(Table.class, index.tableOid());
-    String keys =
-        index.keys().stream()
-            .map(key -> printKey(table, key) + printOrder(key))
-            .collect(Collectors.joining(", ", "(", ")"));
+    String keys = printKeys(table, index, false);
     String predicate = index.predicate();
     return (index.kind() == Index.Kind.NON_UNIQUE ? "CREATE INDEX " : "CREATE UNIQUE INDEX ")
         + Identifiers.quote(index.name())
@@ -69,11 +68,30 @@ final class DefinitionPrinter {
         + (pretty
             ? SystemObjectNames.formatRelation(context, table)
             : SystemObjectNames.formatQualifiedRelation(catalog, table))
-        + " USING btree "
         + keys
         + printIncluded(table, index)
         + printNullTreatment(index)
         + (predicate == null ? "" : " WHERE " + printExpression(predicate));
+  }
+
+  private String printKeys(Table table, Index index, boolean showsOperators) {
+    IndexMethod method = index.method();
+    StringJoiner keys = new StringJoiner(", ", " USING " + index.getMethodName() + " (", ")");
+    if (method == null) {
+      index.keys().forEach(key -> keys.add(printKey(table, key) + printOrder(key)));
+      return keys.toString();
+    }
+    for (int number : method.writtenOrder()) {
+      String operatorClass = method.operatorClasses().get(number);
+      // PostgreSQL omits a default class.
+      boolean showsClass =
+          operatorClass.matches("jsonb_path_ops|inet_ops|.*_(minmax_multi|bloom)_ops");
+      keys.add(
+          printKey(table, index.keys().get(number))
+              + (showsClass ? " " + operatorClass : "")
+              + (showsOperators ? " WITH " + method.exclusionOperators().get(number) : ""));
+    }
+    return keys.toString();
   }
 
   /** Prints the one-based {@code columnNumber} of {@code index}, or nothing if there is none. */
@@ -96,6 +114,15 @@ final class DefinitionPrinter {
                   : printDomainCheck(check.expression()))
               + ")"
               + (check.validated() ? "" : " NOT VALID");
+      case Constraint.Unique unique when table.getIndex(unique.indexOid()).isExclusion() -> {
+        Index index = table.getIndex(unique.indexOid());
+        String predicate = index.predicate();
+        yield "EXCLUDE"
+            + printKeys(table, index, true)
+            + printIncluded(table, index)
+            + (predicate == null ? "" : " WHERE (" + printExpression(predicate) + ")")
+            + printTiming(table.getTiming(unique));
+      }
       case Constraint.Unique unique -> {
         Index index = table.getIndex(unique.indexOid());
         yield (unique.primary() ? "PRIMARY KEY" : "UNIQUE")

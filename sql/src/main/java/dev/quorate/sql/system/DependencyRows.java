@@ -17,6 +17,7 @@ import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -40,6 +41,7 @@ final class DependencyRows {
   private static final char NORMAL = 'n';
   private static final char AUTOMATIC = 'a';
   private static final char INTERNAL = 'i';
+  private static final char EXTENSION_MEMBER = 'e';
 
   private final ExecutionContext context;
   private final NameResolver storedNames;
@@ -66,6 +68,19 @@ final class DependencyRows {
     }
     for (RoutineDefinition routine : catalog.list(RoutineDefinition.class)) {
       writer.writeRoutine(routine);
+    }
+    for (InstalledExtension extension : catalog.list(InstalledExtension.class)) {
+      writer.addDependency(
+          SystemOids.PG_EXTENSION, extension.oid(), NORMAL, PG_NAMESPACE, extension.schemaOid());
+      extension
+          .memberOids()
+          .forEach(oid ->
+              writer.addDependency(
+                  SystemOids.PG_PROC,
+                  oid,
+                  EXTENSION_MEMBER,
+                  SystemOids.PG_EXTENSION,
+                  extension.oid()));
     }
     for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
       writer.addColumnDependencies(
@@ -112,6 +127,10 @@ final class DependencyRows {
   }
 
   private void writeRelation(Relation relation) {
+    if (relation instanceof ViewDefinition view && view.isMaterializedQuery()) {
+      writeView(view);
+      return;
+    }
     if (relation instanceof CompositeType) {
       addDependency(PG_TYPE, relation.oid(), NORMAL, PG_NAMESPACE, relation.schemaOid());
       addDependency(PG_CLASS, relation.oid(), INTERNAL, PG_TYPE, relation.oid());
@@ -165,7 +184,7 @@ final class DependencyRows {
   }
 
   private void writeView(ViewDefinition view) {
-    addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.oid());
+    addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.getRelationOid());
     for (ViewDefinition.Reference reference : view.references()) {
       addColumnDependencies(
           PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns());

@@ -4,20 +4,26 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** The rows that describe relations and their columns. */
@@ -39,7 +45,9 @@ final class RelationRows {
       switch (relation) {
         case Index index ->
             rows.set("relkind", "i")
-                .set("relam", SystemOids.BTREE_ACCESS_METHOD)
+                .set(
+                    "relam",
+                    Objects.requireNonNull(IndexMethod.OIDS.get(index.getMethodName())).longValue())
                 .set("relfilenode", index.storageId());
         case Sequence _ ->
             rows.set("relkind", "S")
@@ -75,6 +83,11 @@ final class RelationRows {
             .set("relhasindex", !table.indexes().isEmpty())
             .set("relhastriggers", hasForeignKeys)
             .set("relchecks", table.getConstraints(Constraint.Check.class).size());
+        if (table.materialization() != null) {
+          rows.set("relkind", "m")
+              .set("relhasrules", true)
+              .set("relispopulated", table.materialization().isPopulated());
+        }
       }
       PartitionRows.addClassColumns(catalog, relation, rows);
     }
@@ -158,12 +171,31 @@ final class RelationRows {
     }
   }
 
+  static void writeMaterializedViews(ExecutionContext context, CatalogRowBuilder rows) {
+    CatalogReads.recordWholeCatalog(context.getTransaction());
+    Catalog catalog = context.getCatalog();
+    for (Table table : catalog.list(Table.class)) {
+      if (table.materialization() != null) {
+        rows.addRow()
+            .set("schemaname", catalog.get(Schema.class, table.schemaOid()).name())
+            .set("matviewname", table.name())
+            .set("matviewowner", catalog.get(Role.class, table.acl().ownerOid()).name())
+            .set("hasindexes", !table.indexes().isEmpty())
+            .set("ispopulated", table.materialization().isPopulated())
+            .set(
+                "definition",
+                new DefinitionPrinter(context, false)
+                    .printView(Objects.requireNonNull(catalog.findQuery(table))));
+      }
+    }
+  }
+
   /** A view's rule has the OID of the view. */
   static void writeViewRules(Catalog catalog, CatalogRowBuilder rows) {
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       rows.addRow()
           .set("oid", view.oid())
-          .set("ev_class", view.oid())
+          .set("ev_class", view.getRelationOid())
           .set("ev_action", view.query());
     }
   }
@@ -178,7 +210,9 @@ final class RelationRows {
   static List<Relation> listRelations(Catalog catalog) {
     List<Relation> relations = new ArrayList<>(catalog.listSystemRelations());
     for (Relation relation : catalog.list(Relation.class)) {
-      relations.add(relation);
+      if (!(relation instanceof ViewDefinition view && view.isMaterializedQuery())) {
+        relations.add(relation);
+      }
       if (relation instanceof Table table) {
         relations.addAll(table.indexes());
       }

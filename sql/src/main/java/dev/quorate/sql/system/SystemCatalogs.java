@@ -44,15 +44,22 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_shdescription", Descriptions::writeSharedDescriptions),
           Map.entry("pg_shdepend", DependencyRows::writeRoleDependencies),
           Map.entry("pg_type", TypeRows::writeTypes),
+          Map.entry("pg_extension", ExtensionRows::writeInstalled),
+          Map.entry("pg_available_extensions", ExtensionRows::writeAvailable),
           Map.entry("pg_range", (_, rows) -> TypeRows.writeRanges(rows)),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
   /** The tables whose rows depend on the session or on the node. */
   private static final Map<String, BiConsumer<ExecutionContext, CatalogRowBuilder>> CONTEXT_TABLES =
       Map.of(
-          "pg_database", DatabaseRows::writeDatabase,
-          "pg_settings", DatabaseRows::writeSettings,
-          "pg_timezone_names", DatabaseRows::writeTimeZones);
+          "pg_database",
+          DatabaseRows::writeDatabase,
+          "pg_matviews",
+          RelationRows::writeMaterializedViews,
+          "pg_settings",
+          DatabaseRows::writeSettings,
+          "pg_timezone_names",
+          DatabaseRows::writeTimeZones);
 
   private static final List<Relation> RELATIONS =
       SystemSchemaLoader.loadRelations(SystemCatalogs::createRowSource);

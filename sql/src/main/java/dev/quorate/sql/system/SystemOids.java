@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -22,6 +23,7 @@ final class SystemOids {
   static final int PG_CONSTRAINT = 2606;
   static final int PG_NAMESPACE = 2615;
   static final int PG_REWRITE = 2618;
+  static final int PG_EXTENSION = 3079;
 
   static final int HEAP_ACCESS_METHOD = 2;
   static final int BTREE_ACCESS_METHOD = 403;
@@ -42,6 +44,7 @@ final class SystemOids {
       case RoutineDefinition _ -> PG_PROC;
       case UserType _ -> PG_TYPE;
 
+      case InstalledExtension _ -> PG_EXTENSION;
       case DefaultPrivileges _ -> PG_DEFAULT_ACL;
       case Role _ -> PG_AUTHID;
       case null, default -> oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;

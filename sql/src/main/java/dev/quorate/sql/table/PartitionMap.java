@@ -54,6 +54,7 @@ public final class PartitionMap {
             List.of(),
             null,
             true,
+            null,
             null);
     codec = TableLayout.createKeyCodec(keyIndex);
     for (Table partition : partitions) {

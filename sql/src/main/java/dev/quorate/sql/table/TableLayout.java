@@ -80,9 +80,11 @@ public final class TableLayout {
   public static KeyCodec createKeyCodec(Index index) {
     return new KeyCodec(
         KeySpace.DATA.getPrefix(index.storageId()),
-        index.keys().stream()
-            .map(key -> new KeyColumn(key.type(), key.descending(), key.nullsFirst()))
-            .toList());
+        index.isInverted()
+            ? List.of(KeyColumn.createAscending(Types.INT8))
+            : index.keys().stream()
+                .map(key -> new KeyColumn(key.type(), key.descending(), key.nullsFirst()))
+                .toList());
   }
 
   /** Returns {@code value} in the form of {@link Column#missingValue}. */

@@ -45,12 +45,11 @@ final class IndexRepair {
 
     boolean hasEntry(
         ExecutionContext context, byte @Nullable [] value, byte[] key, byte[] locator) {
-      IndexWriter.Entry entry =
-          value == null
-              ? null
-              : writer.computeStoredEntry(
-                  context, layout.getRowCodec().decode(value), locator, _ -> {});
-      return entry != null && Arrays.equals(entry.key(), key);
+      return value != null
+          && writer
+              .computeStoredEntries(context, layout.getRowCodec().decode(value), locator, _ -> {})
+              .stream()
+              .anyMatch(entry -> Arrays.equals(entry.key(), key));
     }
   }
 
@@ -100,10 +99,12 @@ final class IndexRepair {
 
   private void addEntryIfMissing(byte[] locator, byte[] value) {
     Object[] row = snapshotCodecs.layout().getRowCodec().decode(value);
-    IndexWriter.Entry entry =
-        snapshotCodecs.writer().computeStoredEntry(snapshot, row, locator, this::recordError);
-    if (entry != null
-        && !Arrays.equals(locator, snapshot.getReader().getWithoutValidation(entry.key()))) {
+    if (snapshotCodecs
+        .writer()
+        .computeStoredEntries(snapshot, row, locator, this::recordError)
+        .stream()
+        .anyMatch(entry ->
+            !Arrays.equals(locator, snapshot.getReader().getWithoutValidation(entry.key())))) {
       SqlException duplicate = changeEntries(context -> addEntry(context, locator));
       if (duplicate != null) {
         recordError(duplicate);
@@ -121,17 +122,15 @@ final class IndexRepair {
       return null;
     }
     Object[] row = layout.getRowCodec().decode(value);
-    IndexWriter.Entry entry =
-        newestCodecs.writer().computeStoredEntry(context, row, locator, _ -> {});
-    if (entry == null) {
-      return null;
+    for (IndexWriter.Entry entry :
+        newestCodecs.writer().computeStoredEntries(context, row, locator, _ -> {})) {
+      byte[] indexed = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
+      if (entry.isUnique() && indexed != null && !Arrays.equals(indexed, locator)) {
+        transaction.put(TableLayout.concatenate(entry.key(), locator), locator, ColumnMasks.ALL);
+        return newestCodecs.writer().createBuildError(context, row);
+      }
+      transaction.put(entry.key(), locator, ColumnMasks.ALL);
     }
-    byte[] indexed = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
-    if (entry.isUnique() && indexed != null && !Arrays.equals(indexed, locator)) {
-      transaction.put(TableLayout.concatenate(entry.key(), locator), locator, ColumnMasks.ALL);
-      return newestCodecs.writer().createBuildError(context, row);
-    }
-    transaction.put(entry.key(), locator, ColumnMasks.ALL);
     return null;
   }
 

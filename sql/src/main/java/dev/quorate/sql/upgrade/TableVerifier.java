@@ -184,8 +184,7 @@ public final class TableVerifier {
       visitRows((locator, value) -> {
         Object[] row = new Object[table.columns().size()];
         layout.getRowCodec().decodeColumns(value, positions, row, 0);
-        IndexWriter.Entry entry = writer.computeEntry(context, row, locator);
-        if (entry != null) {
+        for (IndexWriter.Entry entry : writer.computeEntries(context, row, locator)) {
           expected.addEntry(entry.key(), locator);
         }
       });

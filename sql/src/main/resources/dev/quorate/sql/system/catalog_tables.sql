@@ -201,3 +201,17 @@ CREATE TABLE pg_range (
   rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid,
   rngcanonical regproc, rngsubdiff regproc
 ) WITH (oid = 3541);
+
+CREATE TABLE pg_matviews (
+  schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool,
+  ispopulated bool, definition text
+) WITH (oid = 12038);
+
+CREATE TABLE pg_extension (
+  oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text,
+  extconfig oid[], extcondition text[]
+) WITH (oid = 3079);
+
+CREATE TABLE pg_available_extensions (
+  name name, default_version text, installed_version text, comment text
+) WITH (oid = 12081);

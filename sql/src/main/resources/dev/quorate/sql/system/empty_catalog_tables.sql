@@ -18,10 +18,6 @@ CREATE TABLE pg_amproc (
   oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, amproc regproc
 ) WITH (oid = 2603);
 
-CREATE TABLE pg_available_extensions (
-  name name, default_version text, installed_version text, comment text
-) WITH (oid = 12081);
-
 CREATE TABLE pg_cast (
   oid oid, castsource oid, casttarget oid, castfunc oid, castcontext "char", castmethod "char"
 ) WITH (oid = 2605);
@@ -34,11 +30,6 @@ CREATE TABLE pg_conversion (
 CREATE TABLE pg_event_trigger (
   oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled "char", evttags text[]
 ) WITH (oid = 3466);
-
-CREATE TABLE pg_extension (
-  oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text,
-  extconfig oid[], extcondition text[]
-) WITH (oid = 3079);
 
 CREATE TABLE pg_foreign_data_wrapper (
   oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl aclitem[],
@@ -61,11 +52,6 @@ CREATE TABLE pg_largeobject (
 CREATE TABLE pg_largeobject_metadata (
   oid oid, lomowner oid, lomacl aclitem[]
 ) WITH (oid = 2995);
-
-CREATE TABLE pg_matviews (
-  schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool,
-  ispopulated bool, definition text
-) WITH (oid = 12038);
 
 CREATE TABLE pg_operator (
   oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprcanmerge bool,

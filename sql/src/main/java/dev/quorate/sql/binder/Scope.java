@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -210,11 +211,9 @@ public final class Scope {
             && relation.hasRowType()
             && !statement.context.usesVersion3Results()
             && names.equals(source.relationColumns().stream().map(BoundColumn::name).toList());
-    Scalar row =
-        relation != null && hasRowType
-            ? Constructs.createRow(relation.getRowType(), values)
-            : Constructs.createRow(names, values);
-    return source.presence() == null
+    DataType rowType = relation != null && hasRowType ? relation.getRowType() : statement.rowTypesByColumns.get(values);
+Scalar row = rowType == null ? Constructs.createRow(names, values) : Constructs.createRow(rowType, values);
+return source.presence() == null
         ? row
         : new Case(
             row.type(), null, List.of(source.presence(), row), new Constant(row.type(), null));

@@ -70,7 +70,8 @@ public final class JsonRows {
   }
 
   private Iterator<?> convertRows(DataType type, @Nullable Object base, Object json) {
-    requireKind(json, Jsonb.Kind.ARRAY);
+    resolveRowType(type, base);
+requireKind(json, Jsonb.Kind.ARRAY);
     return dialect.listChildren(json).stream()
         .map(child -> convertRow(type, base, child.value()))
         .iterator();
@@ -79,14 +80,8 @@ public final class JsonRows {
   /** A field without a member keeps its value in {@code base}. */
   private RecordValue convertRow(DataType type, @Nullable Object base, Object json) {
     requireKind(json, Jsonb.Kind.OBJECT);
-    DataType rowType =
-        type.isComposite() || !type.getFields().isEmpty()
-            ? type.getBaseType()
-            : base instanceof RecordValue row ? row.type() : null;
-    if (rowType == null) {
-      throw SqlException.unsupported("converting JSON to a record whose fields are unknown");
-    }
-    List<DataType.Field> fields = rowType.getFields();
+    DataType rowType = resolveRowType(type, base);
+List<DataType.Field> fields = rowType.getFields();
     Object[] values =
         base instanceof RecordValue row ? row.values().clone() : new Object[fields.size()];
     Map<@Nullable String, Object> members = new HashMap<>();
@@ -102,7 +97,13 @@ public final class JsonRows {
     return result;
   }
 
-  private @Nullable Object convertValue(
+  private static DataType resolveRowType(DataType type, @Nullable Object base) {
+  if (type.isComposite() || !type.getFields().isEmpty()) { return type.getBaseType(); }
+  if (base instanceof RecordValue row) { return row.type(); }
+  throw SqlException.unsupported("converting JSON to a record whose fields are unknown");
+}
+
+private @Nullable Object convertValue(
       DataType type, @Nullable Object base, @Nullable Object json) {
     if (json == null || dialect.getKind(json) == Jsonb.Kind.NULL) {
       return type.checkDomain(null, context);

@@ -110,7 +110,7 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
 
   /** Returns whether a call determines the type that {@code declared} stands for. */
   public static boolean isPolymorphic(DataType declared) {
-    return isElementFamily(declared) || declared.is(Types.ANYARRAY) || isCompatibleFamily(declared);
+    return isElementFamily(declared) || declared.is(Types.ANYARRAY) || isRangeFamily(declared) || isCompatibleFamily(declared);
   }
 
   public static boolean isCompatibleFamily(DataType type) {
@@ -121,7 +121,7 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
     return type.is(Types.ANYELEMENT) || type.is(Types.ANYNONARRAY) || type.is(Types.ANYENUM);
   }
 
-  private static boolean isRangeFamily(DataType type) {
+  public static boolean isRangeFamily(DataType type) {
     return type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE);
   }
 }

@@ -211,3 +211,8 @@ INSERT INTO scratch_rows VALUES ('(1,"({a},,n)")')
   INSERT 0 1
 SELECT ((old_row).line).note FROM scratch_rows
   n
+CREATE FUNCTION get_postings() RETURNS SETOF posting LANGUAGE sql AS $$ SELECT '({a},,n)'::posting $$
+SELECT pg_typeof(p), p, p IN ('({a},,n)', ROW(NULL, NULL, NULL)::posting) FROM get_postings() p
+  posting|({a},,n)|t
+SELECT text(ROW(1, 2))
+  ERROR 42883

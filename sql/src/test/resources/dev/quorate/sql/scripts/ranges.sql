@@ -66,3 +66,8 @@ SELECT rngtypid::regtype, rngsubtype::regtype, rngmultitypid::regtype, typtype, 
   tstzrange|timestamp with time zone|tstzmultirange|r|3911
   daterange|date|datemultirange|r|3913
   int8range|bigint|int8multirange|r|3927
+CREATE FUNCTION get_width(anyrange) RETURNS anyelement LANGUAGE sql AS 'SELECT upper($1) - lower($1)'
+SELECT get_width(int4range(1, 4)), get_width(numrange(0.5, 2))
+  3|1.5
+CREATE FUNCTION get_range(anyelement) RETURNS anyrange LANGUAGE sql AS 'SELECT NULL'
+  ERROR 42P13

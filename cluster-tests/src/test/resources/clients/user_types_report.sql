@@ -3,7 +3,7 @@
 \d audit
 \d revenue
 \dD
-\dT
+\dT public.(a*|c*)
 \dm
 SELECT extname FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY 1;
 SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY indexname;

@@ -17,8 +17,8 @@ class UnsupportedSqlTest extends DatabaseTest {
         "SELECT int4pl(id, 1) FROM item",
         "SELECT name IS NOT NFKD NORMALIZED FROM item",
         "SELECT COLLATION FOR (name) FROM item",
-"CREATE TEMP TABLE scratch (a int); CREATE TABLE kept (a scratch)",
-"CREATE TEMP TABLE scratch (a int); CREATE FUNCTION kept(scratch[]) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE TEMP TABLE scratch (a int); CREATE TABLE kept (a scratch)",
+        "CREATE TEMP TABLE scratch (a int); CREATE FUNCTION kept(scratch[]) RETURNS int LANGUAGE sql AS 'SELECT 1'",
         "CREATE TABLE legacy (id int) WITH (oids = true)"
       })
   void refusesStatement(String sql) {

@@ -237,21 +237,21 @@ class ClientsIT {
   }
 
   @Test
-void dumpOfUserTypesRestoresInBothDirections(@TempDir Path directory) throws Exception {
-  String dump = directory.resolve("dump.sql").toString();
-  for (Endpoint source : List.of(postgres, quorate)) {
-    source.dropAllObjects();
-    source.runPsql("-f", "user_types.sql");
-    source.runProgram(PostgresServer.findProgram("pg_dump"), "-f", dump);
-    for (Endpoint endpoint : List.of(postgres, quorate)) {
-      endpoint.dropAllObjects();
-      endpoint.runPsql("-f", dump);
+  void dumpOfUserTypesRestoresInBothDirections(@TempDir Path directory) throws Exception {
+    String dump = directory.resolve("dump.sql").toString();
+    for (Endpoint source : List.of(postgres, quorate)) {
+      source.dropAllObjects();
+      source.runPsql("-f", "user_types.sql");
+      source.runProgram(PostgresServer.findProgram("pg_dump"), "-f", dump);
+      for (Endpoint endpoint : List.of(postgres, quorate)) {
+        endpoint.dropAllObjects();
+        endpoint.runPsql("-f", dump);
+      }
+      assertSameOutput(endpoint -> endpoint.runPsql("-f", "user_types_report.sql"));
     }
-    assertSameOutput(endpoint -> endpoint.runPsql("-f", "user_types_report.sql"));
   }
-}
 
-private static String runSysbench(String command) throws IOException, InterruptedException {
+  private static String runSysbench(String command) throws IOException, InterruptedException {
     return quorate.runProgram(
         "sysbench",
         "oltp_read_write",

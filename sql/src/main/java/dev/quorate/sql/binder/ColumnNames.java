@@ -51,8 +51,10 @@ public final class ColumnNames {
       case Expr.ColumnRef reference -> reference.getColumnName();
       case Expr.FieldSelect select -> select.field();
       // The parser puts a COALESCE between two separate subscripts.
-case Expr.Subscript(Expr.Conditional(_, List<Expr> inner, _), _, _) when inner.size() == 1 && inner.getFirst() instanceof Expr.Subscript -> findStrongName(inner.getFirst());
-case Expr.Subscript subscript -> findStrongName(subscript.operand());
+      case Expr.Subscript(Expr.Conditional(_, List<Expr> inner, _), _, _)
+          when inner.size() == 1 && inner.getFirst() instanceof Expr.Subscript ->
+          findStrongName(inner.getFirst());
+      case Expr.Subscript subscript -> findStrongName(subscript.operand());
       case Expr.Slice slice -> findStrongName(slice.operand());
       case Expr.Cast cast -> findStrongName(cast.operand());
       case Expr.Collate collate -> findStrongName(collate.operand());

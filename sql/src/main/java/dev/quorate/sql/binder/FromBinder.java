@@ -230,10 +230,15 @@ final class FromBinder {
             : JsonRecords.tryBindFunction(item, callScope);
     BoundQuery calls = records == null ? bindCalls(item, callScope) : records;
     BoundQuery rows = QueryBinder.materializeColumns(calls, scope);
-    if (calls.node() instanceof LogicalNode.ProjectSet results && item.calls().size() == 1 && !item.withOrdinality() && results.calls().getFirst().getResultType().isComposite()) {
-  statement.rowTypesByColumns.put(rows.getValues(), results.calls().getFirst().getResultType().getBaseType());
-}
-String name = ColumnNames.deriveName(item.calls().getFirst()); boolean isScalar =
+    if (calls.node() instanceof LogicalNode.ProjectSet results
+        && item.calls().size() == 1
+        && !item.withOrdinality()
+        && results.calls().getFirst().getResultType().isComposite()) {
+      statement.rowTypesByColumns.put(
+          rows.getValues(), results.calls().getFirst().getResultType().getBaseType());
+    }
+    String name = ColumnNames.deriveName(item.calls().getFirst());
+    boolean isScalar =
         rows.columns().size() == 1
             && records == null
             && calls.columns().getFirst().value() instanceof Slot;

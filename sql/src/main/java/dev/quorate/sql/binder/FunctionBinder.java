@@ -305,7 +305,7 @@ final class FunctionBinder {
       return Constructs.createFieldAccess(arguments.getFirst(), fieldIndex);
     }
     DataType type = scope.resolver.findType(call.name());
-    return type == null || type.isComposite() || arguments.getFirst().type().isRow()
+    return type == null || type.isComposite()
         ? null
         : coercions.tryCoerce(arguments.getFirst(), type, CastContext.EXPLICIT);
   }

@@ -197,7 +197,9 @@ final class OperatorBinder {
     List<DataType> types = Scalars.getTypes(values);
     types.addFirst(operand.type());
     DataType type = Casts.findCommonType(types);
-    return type == null || type.isArray() || type.is(Types.RECORD) || type.getArrayOid() == 0 ? null : type;
+    return type == null || type.isArray() || type.is(Types.RECORD) || type.getArrayOid() == 0
+        ? null
+        : type;
   }
 
   Scalar bindQuantifiedArray(Expr.QuantifiedArray expr) {

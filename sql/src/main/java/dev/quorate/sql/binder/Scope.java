@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -15,6 +14,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.planner.BoundTable;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -211,9 +211,15 @@ public final class Scope {
             && relation.hasRowType()
             && !statement.context.usesVersion3Results()
             && names.equals(source.relationColumns().stream().map(BoundColumn::name).toList());
-    DataType rowType = relation != null && hasRowType ? relation.getRowType() : statement.rowTypesByColumns.get(values);
-Scalar row = rowType == null ? Constructs.createRow(names, values) : Constructs.createRow(rowType, values);
-return source.presence() == null
+    DataType rowType =
+        relation != null && hasRowType
+            ? relation.getRowType()
+            : statement.rowTypesByColumns.get(values);
+    Scalar row =
+        rowType == null
+            ? Constructs.createRow(names, values)
+            : Constructs.createRow(rowType, values);
+    return source.presence() == null
         ? row
         : new Case(
             row.type(), null, List.of(source.presence(), row), new Constant(row.type(), null));

@@ -45,8 +45,8 @@ final class StatementState {
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
 
-/** The composite result type of each function in FROM, by the values of its columns. */
-final Map<List<Scalar>, DataType> rowTypesByColumns = new HashMap<>(0);
+  /** The composite result type of each function in FROM, by the values of its columns. */
+  final Map<List<Scalar>, DataType> rowTypesByColumns = new HashMap<>(0);
 
   /** The scans of the data-modifying common table expressions, in order. */
   final List<LogicalNode> modifications = new ArrayList<>();

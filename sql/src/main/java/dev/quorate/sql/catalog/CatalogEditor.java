@@ -173,25 +173,28 @@ public final class CatalogEditor {
       if (type.needsVersion4()) {
         catalog.requireClusterVersion(ClusterVersion.V4, "storing type " + type.getDisplayName());
       }
-      }
-if (!isTemporary) { requirePermanentTypes(object); }
-store(object.oid(), object, isTemporary);
+    }
+    if (!isTemporary) {
+      requirePermanentTypes(object);
+    }
+    store(object.oid(), object, isTemporary);
   }
 
   private void requirePermanentTypes(CatalogObject object) {
-  List<DataType> types = new ArrayList<>(object.listUsedTypes());
-  if (object instanceof RoutineDefinition routine) {
-    types.addAll(RoutineTypes.listParameterTypes(catalog, routine));
-    types.add(RoutineTypes.getType(catalog, routine.resultTypeOid()));
-  }
-  for (DataType type : types) {
-    if (catalog.findTypeDefinition(type) instanceof Relation used && used.isTemporary()) {
-      throw SqlException.unsupported("a temporary table's row type in permanent object \"" + object.name() + "\"");
+    List<DataType> types = new ArrayList<>(object.listUsedTypes());
+    if (object instanceof RoutineDefinition routine) {
+      types.addAll(RoutineTypes.listParameterTypes(catalog, routine));
+      types.add(RoutineTypes.getType(catalog, routine.resultTypeOid()));
+    }
+    for (DataType type : types) {
+      if (catalog.findTypeDefinition(type) instanceof Relation used && used.isTemporary()) {
+        throw SqlException.unsupported(
+            "a temporary table's row type in permanent object \"" + object.name() + "\"");
+      }
     }
   }
-}
 
-/** Removes the object {@code oid} and its comments. */
+  /** Removes the object {@code oid} and its comments. */
   public void remove(int oid) {
     replaceComments(oid, List.of());
     store(oid, null, isTemporary(oid));

@@ -72,7 +72,10 @@ final class RoutineParameters {
     if (PolymorphicTypes.isPolymorphic(type)
         && inputTypes.stream()
             .noneMatch(input ->
-                PolymorphicTypes.isPolymorphic(input) && (PolymorphicTypes.isRangeFamily(input) || !PolymorphicTypes.isRangeFamily(type)) && PolymorphicTypes.isCompatibleFamily(input)
+                PolymorphicTypes.isPolymorphic(input)
+                    && (PolymorphicTypes.isRangeFamily(input)
+                        || !PolymorphicTypes.isRangeFamily(type))
+                    && PolymorphicTypes.isCompatibleFamily(input)
                         == PolymorphicTypes.isCompatibleFamily(type))) {
       throw createError("cannot determine result data type")
           .with(

@@ -225,9 +225,8 @@ final class ViewDdl {
   private static void addReachableOids(
       Catalog catalog, List<ViewDefinition.Reference> references, Set<Integer> oids) {
     for (ViewDefinition.Reference reference : references) {
-      if (oids.add(reference.oid())
-          && catalog.findQuery(catalog.get(Relation.class, reference.oid()))
-              instanceof ViewDefinition view) {
+      ViewDefinition view = catalog.findQuery(catalog.get(Relation.class, reference.oid()));
+      if (oids.add(reference.oid()) && view != null) {
         addReachableOids(catalog, view.references(), oids);
       }
     }

@@ -9,8 +9,8 @@ import dev.quorate.transaction.KeyReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,8 @@ public record InvertedIndexScan(
 
   /** {@code key} reads the row, and {@code operand} does not. */
   public record Condition(Strategy strategy, IndexTokens tokens, Scalar key, Scalar operand) {
-    private SortedSet<Long> listTokens(Object value) {
-      SortedSet<Long> result = new TreeSet<>();
+    private NavigableSet<Long> listTokens(Object value) {
+      NavigableSet<Long> result = new TreeSet<>();
       if (strategy == Strategy.CONTAINS || strategy == Strategy.OVERLAPS) {
         tokens.addContainedTokens(value, result);
       } else {
@@ -63,7 +63,7 @@ public record InvertedIndexScan(
       if (value == null) {
         return indexScan.openSpans(List.of(), frame, context);
       }
-      SortedSet<Long> tokens = condition.listTokens(value);
+      NavigableSet<Long> tokens = condition.listTokens(value);
       context.chargeWork(tokens.size());
       if (condition.strategy() == Strategy.OVERLAPS
           || condition.strategy() == Strategy.HAS_ANY_KEY) {
@@ -122,7 +122,7 @@ public record InvertedIndexScan(
   }
 
   /** Every row for which {@code condition} holds has one of {@code tokens}. */
-  private record Probe(Condition condition, SortedSet<Long> tokens) {}
+  private record Probe(Condition condition, NavigableSet<Long> tokens) {}
 
   /**
    * Returns each row under the least of its tokens in the probe, so it needs no set of seen rows.
@@ -163,14 +163,14 @@ public record InvertedIndexScan(
 
     private boolean hasEarlierToken() {
       Condition condition = probe.condition();
-      SortedSet<Long> own = new TreeSet<>();
+      NavigableSet<Long> own = new TreeSet<>();
       condition
           .tokens()
           .addStoredTokens(
               condition.key().evaluate(frame, context),
               condition.strategy() == Strategy.HAS_ANY_KEY,
               own);
-      return own.headSet(token).stream().anyMatch(probe.tokens()::contains);
+      return own.headSet(token, false).stream().anyMatch(probe.tokens()::contains);
     }
 
     @Override

@@ -71,7 +71,7 @@ public final class JsonRows {
 
   private Iterator<?> convertRows(DataType type, @Nullable Object base, Object json) {
     resolveRowType(type, base);
-requireKind(json, Jsonb.Kind.ARRAY);
+    requireKind(json, Jsonb.Kind.ARRAY);
     return dialect.listChildren(json).stream()
         .map(child -> convertRow(type, base, child.value()))
         .iterator();
@@ -81,7 +81,7 @@ requireKind(json, Jsonb.Kind.ARRAY);
   private RecordValue convertRow(DataType type, @Nullable Object base, Object json) {
     requireKind(json, Jsonb.Kind.OBJECT);
     DataType rowType = resolveRowType(type, base);
-List<DataType.Field> fields = rowType.getFields();
+    List<DataType.Field> fields = rowType.getFields();
     Object[] values =
         base instanceof RecordValue row ? row.values().clone() : new Object[fields.size()];
     Map<@Nullable String, Object> members = new HashMap<>();
@@ -98,12 +98,16 @@ List<DataType.Field> fields = rowType.getFields();
   }
 
   private static DataType resolveRowType(DataType type, @Nullable Object base) {
-  if (type.isComposite() || !type.getFields().isEmpty()) { return type.getBaseType(); }
-  if (base instanceof RecordValue row) { return row.type(); }
-  throw SqlException.unsupported("converting JSON to a record whose fields are unknown");
-}
+    if (type.isComposite() || !type.getFields().isEmpty()) {
+      return type.getBaseType();
+    }
+    if (base instanceof RecordValue row) {
+      return row.type();
+    }
+    throw SqlException.unsupported("converting JSON to a record whose fields are unknown");
+  }
 
-private @Nullable Object convertValue(
+  private @Nullable Object convertValue(
       DataType type, @Nullable Object base, @Nullable Object json) {
     if (json == null || dialect.getKind(json) == Jsonb.Kind.NULL) {
       return type.checkDomain(null, context);

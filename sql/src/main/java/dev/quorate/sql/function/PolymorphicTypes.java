@@ -110,7 +110,10 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
 
   /** Returns whether a call determines the type that {@code declared} stands for. */
   public static boolean isPolymorphic(DataType declared) {
-    return isElementFamily(declared) || declared.is(Types.ANYARRAY) || isRangeFamily(declared) || isCompatibleFamily(declared);
+    return isElementFamily(declared)
+        || declared.is(Types.ANYARRAY)
+        || isRangeFamily(declared)
+        || isCompatibleFamily(declared);
   }
 
   public static boolean isCompatibleFamily(DataType type) {

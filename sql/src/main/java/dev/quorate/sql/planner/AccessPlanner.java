@@ -247,7 +247,10 @@ final class AccessPlanner {
         return planner.measure(
             path.plan(
                 planner,
-                (TableScan) createPath(table, List.of(allRows), request).plan(planner).operator()));
+                (TableScan)
+                    createPath(table, List.of(allRows), request, List.of())
+                        .plan(planner)
+                        .operator()));
       }
     }
     return null;

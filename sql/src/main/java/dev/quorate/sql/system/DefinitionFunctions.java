@@ -132,9 +132,8 @@ final class DefinitionFunctions {
   }
 
   private static @Nullable String printView(Call call, @Nullable Relation relation) {
-    return call.getCatalog().findQuery(relation) instanceof ViewDefinition view
-        ? createPrinter(call, 1).printView(view)
-        : null;
+    ViewDefinition view = call.getCatalog().findQuery(relation);
+    return view != null ? createPrinter(call, 1).printView(view) : null;
   }
 
   /** The only rules are those of views, and each has the OID of its view. */

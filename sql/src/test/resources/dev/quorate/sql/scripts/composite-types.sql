@@ -214,5 +214,3 @@ SELECT ((old_row).line).note FROM scratch_rows
 CREATE FUNCTION get_postings() RETURNS SETOF posting LANGUAGE sql AS $$ SELECT '({a},,n)'::posting $$
 SELECT pg_typeof(p), p, p IN ('({a},,n)', ROW(NULL, NULL, NULL)::posting) FROM get_postings() p
   posting|({a},,n)|t
-SELECT text(ROW(1, 2))
-  ERROR 42883

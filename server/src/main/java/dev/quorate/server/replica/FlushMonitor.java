@@ -5,6 +5,7 @@ import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Tells the state machine how much of the log the flushed row store still needs. It forces a flush
@@ -12,8 +13,11 @@ import java.time.Duration;
  * also fails the replica once a read has met a damaged block.
  */
 final class FlushMonitor {
-  private static final Duration MAX_FLUSH_INTERVAL = Duration.ofSeconds(20);
   private static final Duration REQUESTED_FLUSH_INTERVAL = Duration.ofMillis(500);
+
+  /** Random, so that replicas which started together do not flush together. */
+  private final Duration maxFlushInterval =
+      Duration.ofMillis(ThreadLocalRandom.current().nextLong(16_000, 20_000));
 
   private final Database database;
   private final ProtocolThread protocolThread;
@@ -59,6 +63,6 @@ final class FlushMonitor {
   private Duration chooseInterval(AppliedState flushed) {
     return isFlushRequested && database.getAppliedState().replayLsn() > flushed.replayLsn()
         ? REQUESTED_FLUSH_INTERVAL
-        : MAX_FLUSH_INTERVAL;
+        : maxFlushInterval;
   }
 }

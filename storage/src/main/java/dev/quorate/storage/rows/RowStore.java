@@ -3,6 +3,7 @@ package dev.quorate.storage.rows;
 import dev.quorate.storage.log.DurableFiles;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -84,7 +85,11 @@ public final class RowStore extends ReferenceCounted {
 
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
     long cacheBytes = memoryBytes / 4;
-    long bufferBytes = Math.clamp(memoryBytes / 64, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    // A drain takes a core for a quarter of a second. Equal buffers would fill on all replicas at
+    // once.
+    long maxBufferBytes =
+        ThreadLocalRandom.current().nextLong(MAX_BUFFER_BYTES * 3 / 4, MAX_BUFFER_BYTES);
+    long bufferBytes = Math.clamp(memoryBytes / 64, MIN_BUFFER_BYTES, maxBufferBytes);
     long maxSealedBytes = Math.max(memoryBytes / 4, 16 * bufferBytes);
     RowStoreOptions options =
         new RowStoreOptions(memoryBytes - cacheBytes, DurableFiles.sumFileSizes(directory));

@@ -16,12 +16,18 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /**
- * RocksDB's settings, derived from one memory budget. See journal/row-store.md and
- * journal/large-data.md.
+ * RocksDB's settings, derived from one memory budget. See journal/row-store.md,
+ * journal/large-data.md and journal/row-store-layout.md.
  */
 final class RowStoreOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final long MAX_MEMTABLE_BYTES = 160 * MIB;
+  private static final long MAX_MEMTABLE_BYTES = 256 * MIB;
+
+  /**
+   * The size ratio of adjacent levels. Random updates rewrite this much of each level, and
+   * RocksDB's default of 10 doubles below the first level in use, whose LZ4 holds half the rows.
+   */
+  private static final int LEVEL_FAN_OUT = 6;
 
   /**
    * The size of an index partition. RocksDB gives a filter partition only the percentage of it that
@@ -92,7 +98,8 @@ final class RowStoreOptions implements AutoCloseable {
             .setPinL0FilterAndIndexBlocksInCache(true);
     int coreCount = Runtime.getRuntime().availableProcessors();
     int maxOpenFiles = computeMaxOpenFiles();
-    // At terabytes, the last level's files are 8 times this size, so all files can stay open.
+    // At terabytes, the last level's files are at least 8 times this size, so all files can stay
+    // open.
     long baseFileBytes = Math.clamp(storedBytes / maxOpenFiles / 4, 64 * MIB, 256 * MIB);
     options =
         new Options()
@@ -110,6 +117,9 @@ final class RowStoreOptions implements AutoCloseable {
             .setAllowConcurrentMemtableWrite(false)
             .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
             .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
+            .setMaxBytesForLevelMultiplier(LEVEL_FAN_OUT)
+            // Each file of level 0 costs a scan a seek, which matters where all blocks are cached.
+            .setLevel0FileNumCompactionTrigger(storedBytes > cacheBytes ? 6 : 4)
             .setTargetFileSizeBase(baseFileBytes)
             .setTargetFileSizeMultiplier(2)
             .setMaxCompactionBytes(64 * baseFileBytes)

@@ -30,3 +30,9 @@ At the main job's rate, 2 TB is eight days of rows, and the only way to remove a
 - A writer is compiled for a leaf when a row first reaches it, so a plan over many partitions compiles few.
 - A statement that follows a moved row may not have its new partition in its plan, so it is rerun.
 - A new partition of a referencing table locks the referenced one. Otherwise a deletion with an older plan would miss the new partition's rows.
+
+## Many partitions
+
+One run on a busy host, with one node, 200,000 rows and 1,000 partitions, in ms, beside PostgreSQL 15 without fsync: creating one 6.5 (3.0), a prepared point query 0.8 (0.2),
+a lookup without the key 35 (20), dropping one 24 (1.3), and dropping all 4,900 (450). Each dropped table searches all definitions for its name, which is quadratic and open.
+`ORDER BY` the key with a `LIMIT` took 13 (1.3). Selecting was charged like reading a row, which probably had each execution planned again; it is now charged less, not measured.

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param bounds alternative conditions on the partition key, or null if the scan has none
  */
 public record PartitionSelector(PartitionTree table, @Nullable List<KeyBounds> bounds) {
-  /** Returns their OIDs, and makes the transaction's validation depend on the selection. */
+  /** Selecting costs far less than a row, and a query with a LIMIT may open few of its partitions. */
+private static final int PARTITIONS_PER_WORK_UNIT = 16;
+
+/** Returns their OIDs, and makes the transaction's validation depend on the selection. */
   public Set<Integer> selectPartitions(Object[] frame, QueryContext context) {
     Set<Integer> oids = new HashSet<>();
     boolean isCovered = bounds != null;
@@ -25,7 +28,7 @@ public record PartitionSelector(PartitionTree table, @Nullable List<KeyBounds> b
             table.getMap().selectPartitions(span.from(), span.to(), span.isPoint(), oids::add);
       }
     }
-    context.chargeWork(oids.size());
+    context.chargeWork(oids.size() / PARTITIONS_PER_WORK_UNIT);
     if (!isCovered) {
       CatalogReads.recordMissingPartition(context.getTransaction(), table.getTable().oid());
     }

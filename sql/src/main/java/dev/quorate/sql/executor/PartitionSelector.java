@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param bounds alternative conditions on the partition key, or null if the scan has none
  */
 public record PartitionSelector(PartitionTree table, @Nullable List<KeyBounds> bounds) {
-  /** Selecting costs far less than a row, and a query with a LIMIT may open few of its partitions. */
-private static final int PARTITIONS_PER_WORK_UNIT = 16;
+  /**
+   * Selecting costs far less than a row, and a query with a LIMIT may open few of its partitions.
+   */
+  private static final int PARTITIONS_PER_WORK_UNIT = 16;
 
-/** Returns their OIDs, and makes the transaction's validation depend on the selection. */
+  /** Returns their OIDs, and makes the transaction's validation depend on the selection. */
   public Set<Integer> selectPartitions(Object[] frame, QueryContext context) {
     Set<Integer> oids = new HashSet<>();
     boolean isCovered = bounds != null;

@@ -33,6 +33,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.UnindexedRowScans;
 import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
 import dev.quorate.transaction.MemoryBudget;
@@ -161,7 +162,8 @@ public final class SqlEngine {
     return createContext(session, transaction, NO_PARAMETERS);
   }
 
-  private ExecutionContext createContext(
+  /** The caller may fill {@code parameters} until it executes a statement in the result. */
+  public ExecutionContext createContext(
       SessionState session, Transaction transaction, Object[] parameters) {
     return new ExecutionContext(
         environment,
@@ -180,7 +182,14 @@ public final class SqlEngine {
     if (!statement.needsSnapshot()) {
       transaction.postponeSnapshot();
     }
-    return getPlan(statement, createContext(session, transaction)).description();
+    CompiledStatement plan =
+        findCachedPlan(
+            statement,
+            catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
+            session.getSettings().getEnvironment(),
+            session.getStatementTimestamp());
+    return (plan != null ? plan : getPlan(statement, createContext(session, transaction)))
+        .description();
   }
 
   /**
@@ -302,7 +311,11 @@ public final class SqlEngine {
       Transaction transaction,
       Object[] parameters,
       ResultSink sink) {
-    ExecutionContext context = createContext(session, transaction, parameters);
+    return execute(statement, createContext(session, transaction, parameters), sink);
+  }
+
+  /** Executes a client's statement in {@code context}, in which no other has run. */
+  public CommandResult execute(SqlStatement statement, ExecutionContext context, ResultSink sink) {
     context.setClientSink(sink);
     try {
       return executeInContext(statement, context, sink);
@@ -545,12 +558,23 @@ public final class SqlEngine {
   }
 
   CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
-    CompiledStatement plan = statement.findPlan(context.getCatalog(), context.getPlanEnvironment());
-    if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
+    CompiledStatement plan =
+        findCachedPlan(
+            statement,
+            context.getCatalog(),
+            context.getPlanEnvironment(),
+            context.getStatementTimestamp());
+    if (plan == null) {
       plan = new StatementCompiler(this, catalogStore, context, statement).compile();
       statementCache.addPlan(statement, plan);
     }
     return plan;
+  }
+
+  private static @Nullable CompiledStatement findCachedPlan(
+      SqlStatement statement, Catalog catalog, Settings.Environment settings, long timestamp) {
+    CompiledStatement plan = statement.findPlan(catalog, settings);
+    return plan == null || plan.expiryTimestamp() < timestamp ? null : plan;
   }
 
   List<SqlStatement> parseCached(String sql, int[] typeOids) {

@@ -13,6 +13,7 @@ import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementHost;
@@ -20,7 +21,6 @@ import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
-import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.StatementMemory;
@@ -147,10 +147,10 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       }
       boolean isTemplate = request.hasFlag(Execute.LITERAL_TEMPLATE);
       StatementDescription description;
-      Object[] parameters;
+      ExecutionContext context;
       try {
         description = engine.describe(statement, session, transaction);
-        parameters = decodeParameters(description.parameterTypes(), engine, session);
+        context = decodeParameters(description.parameterTypes(), engine, session);
       } catch (SqlException error) {
         // The original text may be valid, and if it is not, its error has the right position.
         if (isTemplate && error.getState() != SqlState.QUERY_CANCELED) {
@@ -169,8 +169,11 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       if (transaction.isBlocking()
           && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
         engine.excludeWriters(statement, session, transaction);
+        // The locks may have moved the snapshot to another catalog.
+        context = engine.createContext(session, transaction, context.getParameters());
       }
       if (call != null) {
+        Object[] parameters = context.getParameters();
         return createFinalReply(
             createPortalAttempt(session)
                 .openPortal(() ->
@@ -180,7 +183,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
         rowEffects = engine.findRowEffects(statement, session, transaction);
       }
-      String tag = engine.execute(statement, session, transaction, parameters, this).getTag();
+      String tag = engine.execute(statement, context, this).getTag();
       if (isCopyOutput) {
         BackendEncoder.writeSignal(output, BackendEncoder.Signal.COPY_DONE);
       }
@@ -334,13 +337,12 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
     return bytes;
   }
 
-  private Object[] decodeParameters(List<DataType> types, SqlEngine engine, SessionState session) {
+  /** Returns a context that has the values of the parameters. */
+  private ExecutionContext decodeParameters(
+      List<DataType> types, SqlEngine engine, SessionState session) {
     var values = request.parameters().values();
-    if (values.length == 0) {
-      return SqlEngine.NO_PARAMETERS;
-    }
-    TypeContext context = engine.createContext(session, transaction);
-    Object[] parameters = new Object[values.length];
+    Object[] parameters = values.length == 0 ? SqlEngine.NO_PARAMETERS : new Object[values.length];
+    ExecutionContext context = engine.createContext(session, transaction, parameters);
     for (int index = 0; index < values.length; index++) {
       if (values[index] != null) {
         if (values[index].length >= StatementMemory.MIN_LARGE_BYTES) {
@@ -356,6 +358,6 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
                 : type.parseText(Texts.decodeUtf8(bytes), context);
       }
     }
-    return parameters;
+    return context;
   }
 }

@@ -11,11 +11,13 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.Outcome;
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
@@ -27,6 +29,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs transactions on this node: on its coordinator, or on its replica. */
@@ -182,6 +185,7 @@ public final class LocalBackend implements Backend {
             local,
             request.source(),
             false,
+            null,
             statement -> {
               // A catalog that is not cached is loaded first, or no statement would ever be short.
               engine.getCatalog(local);
@@ -282,7 +286,10 @@ public final class LocalBackend implements Backend {
       return resolveOutcome(settle.transactionId());
     }
     if (request instanceof Request.AllocateSequenceValues draw) {
-      return allocateSequenceValues(draw);
+      return handleOnEventLoop(
+          SequenceAllocation.allocateValues(
+              requireNonNull(coordinator, "coordinator"), draw, services.workers(), eventLoop),
+          (reply, failure) -> failure == null ? reply : Errors.toReply(failure));
     }
     if (open == null) {
       return request == Step.ROLLBACK
@@ -339,44 +346,13 @@ public final class LocalBackend implements Backend {
     return trackStatement(open, 0, running.start(false));
   }
 
-  private CompletableFuture<Reply> allocateSequenceValues(Request.AllocateSequenceValues draw) {
-    Coordinator source = requireNonNull(coordinator, "coordinator");
-    if (source.getTerm() < draw.term()) {
-      return completedFuture(Reply.createLost());
-    }
-    return handleOnEventLoop(
-        COMPLETED
-            .thenCompose(_ -> cacheSequence(source, draw.demand().sequenceId()))
-            .thenCompose(_ -> source.allocateSequenceValues(draw.demand(), draw.schemaVersion())),
-        (values, failure) ->
-            failure == null
-                ? Reply.createComplete(new Reply.DrawnValues(values))
-                : Errors.toReply(failure));
-  }
-
-  /** Never fails: the draw then reads the disk itself, and reports any error. */
-  private CompletableFuture<Reply> cacheSequence(Coordinator source, long sequenceId) {
-    return COMPLETED
-        .thenCompose(done ->
-            source.isSequenceCached(sequenceId)
-                ? COMPLETED
-                : services
-                    .workers()
-                    .supply(
-                        () -> {
-                          source.cacheSequence(sequenceId);
-                          return done;
-                        },
-                        eventLoop))
-        .exceptionally(_ -> Reply.COMPLETE);
-  }
-
   private CompletableFuture<Reply> execute(Transaction open, Request.Execute request) {
     StatementSource source = request.source();
     return startStatement(
         open,
         source,
         request.hasFlag(Request.Execute.COMMIT_FOLLOWS),
+        null,
         statement ->
             new ExecuteAttempt(request, source.resolve(engine), open, statement)
                 .run(engine, session, VolatileValues.NONE));
@@ -387,14 +363,42 @@ public final class LocalBackend implements Backend {
         open,
         source,
         false,
+        null,
         _ ->
             Reply.createComplete(Reply.Analysis.of(engine, source.resolve(engine), session, open)));
   }
 
+  /**
+   * Makes one attempt at a statement that has no output, and returns null if it succeeds. Otherwise
+   * it returns the failure or the wait, for {@link #startStatement}.
+   */
+  @Nullable RuntimeException runAttemptInline(
+      Transaction open, SessionSettings settings, Supplier<Reply> attempt) {
+    if (interruptReason != null) {
+      return interruptReason;
+    }
+    open.setLockTimeout(settings.current().getLockTimeoutMillis());
+    open.setBlocking(false);
+    try (var _ = StatementMemory.open(new OpenTransaction(open))) {
+      open.runStatement(attempt);
+      return null;
+    } catch (RuntimeException failure) {
+      return failure;
+    }
+  }
+
+  /** Follows a request's last statement. */
+  void recordIdleStart() {
+    idleStartNanos = System.nanoTime();
+    admission.renewForIdleTime();
+  }
+
+  /** {@code firstFailure}, unless null, has ended an attempt that the caller made by itself. */
   CompletableFuture<Reply> startStatement(
       Transaction open,
       StatementSource source,
       boolean commitFollows,
+      @Nullable RuntimeException firstFailure,
       Function<RunningStatement, Reply> attempt) {
     open.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     boolean isLong = source.text().length() > StatementSource.MAX_INLINE_LENGTH;
@@ -408,7 +412,9 @@ public final class LocalBackend implements Backend {
         };
     running = createStatement(open, commitFollows, boundedAttempt);
     return trackStatement(
-        open, source.parsed() == null ? source.offset() : 0, running.start(isLong));
+        open,
+        source.parsed() == null ? source.offset() : 0,
+        firstFailure == null ? running.start(isLong) : running.continueAfter(firstFailure));
   }
 
   private RunningStatement createStatement(
@@ -437,8 +443,7 @@ public final class LocalBackend implements Backend {
           .start(coordinator.getTerm(), pendingReply);
     }
     return pendingReply.thenApply(reply -> {
-      idleStartNanos = System.nanoTime();
-      admission.renewForIdleTime();
+      recordIdleStart();
       if (reply.isIntermediate()) {
         return reply;
       }

@@ -15,11 +15,13 @@ import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LockContention;
+import dev.quorate.transaction.WouldBlockException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one {@link Request.Replay} on the coordinator. A step whose recorded reads still hold is
@@ -27,6 +29,11 @@ import java.util.function.Predicate;
  */
 final class Replayer {
   private static final Reply REPEATED = Reply.createComplete(new Reply.Confirmation(false));
+  private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
+
+  /** Discards an attempt whose access log does not hold. The statement's next one runs its SQL. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace and no mutable state.
+  private static final WouldBlockException NEEDS_EXECUTION = WouldBlockException.forSharedWork();
 
   private final LocalBackend backend;
   private final SqlEngine engine;
@@ -79,9 +86,7 @@ final class Replayer {
     statementTimestamp = session.getStatementTimestamp();
     isReadOnly = session.isReadOnly();
     initialSequenceValues = session.getSequenceValues();
-    hasOrderedValues =
-        (replay.last() != null && replay.last().hasOrderedValues())
-            || replay.answered().stream().anyMatch(ReplayStep::hasOrderedValues);
+    hasOrderedValues = replay.hasOrderedValues();
   }
 
   CompletableFuture<Reply> run() {
@@ -103,6 +108,9 @@ final class Replayer {
       }
     }
     ReplayStep last = replay.last();
+    if (last == null || last.request() == Request.Step.CREATE_SAVEPOINT) {
+      backend.recordIdleStart();
+    }
     return last == null
         ? completedFuture(createConfirmation())
         : runLastStep(hasLostInsertionRace ? last.withLostLock() : last);
@@ -130,15 +138,20 @@ final class Replayer {
   private CompletableFuture<Reply> runAnsweredStep(ReplayStep step) {
     if (!(step.request() instanceof Request.Execute execute)) {
       backend.createReplayedSavepoint(transaction);
-      return completedFuture(Reply.COMPLETE);
+      return COMPLETED;
     }
     if (hasRewindBetweenDraws(step)
         || (hasLostInsertionRace && step.hasOrderedValues() && !step.hasProvisionalValues())) {
       return completedFuture(Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR));
     }
+    RuntimeException failure = repeatInline(step);
+    if (failure == null) {
+      backend.getReplayCounters().repeatedSteps().increment();
+      return COMPLETED;
+    }
     SequenceValues sequenceValues = session.getSequenceValues();
     setStatementState(step.settings(), step.statementTimestamp(), false);
-    return runStatement(step, execute, true)
+    return runStatement(step, execute, true, failure)
         .thenApply(reply -> {
           setStatementState(settings, statementTimestamp, isReadOnly);
           if (!hasNewValues) {
@@ -159,7 +172,7 @@ final class Replayer {
     if (step.portalSnapshot() != null && step.portalSnapshot().keepsSnapshot()) {
       transaction.keepSnapshot();
     }
-    return runStatement(step, execute, false)
+    return runStatement(step, execute, false, null)
         .thenApply(reply -> {
           boolean isConfirmed =
               reply.detail() instanceof Reply.Confirmation
@@ -174,39 +187,67 @@ final class Replayer {
         });
   }
 
-  private CompletableFuture<Reply> runStatement(
-      ReplayStep step, Request.Execute execute, boolean isAnswered) {
-    byte[] accessLog =
-        (hasOtherWrites || isContended) && step.hasProvisionalValues() ? null : step.accessLog();
-    long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
+  /**
+   * Makes the first attempt at an answered step from its access log alone, which needs no statement
+   * object, future or session state. Returns null, or what has ended the attempt.
+   */
+  private @Nullable RuntimeException repeatInline(ReplayStep step) {
+    return findAccessLog(step) == null
+        ? NEEDS_EXECUTION
+        : backend.runAttemptInline(
+            transaction,
+            step.settings(),
+            () -> {
+              if (!repeatAccesses(step)) {
+                throw NEEDS_EXECUTION;
+              }
+              return REPEATED;
+            });
+  }
+
+  private byte @Nullable [] findAccessLog(ReplayStep step) {
+    return (hasOtherWrites || isContended) && step.hasProvisionalValues() ? null : step.accessLog();
+  }
+
+  /** Within an attempt, returns whether the access log of {@code step} holds and was applied. */
+  private boolean repeatAccesses(ReplayStep step) {
     Predicate<LockContention> acceptsContention =
         hasOrderedValues ? contention -> acceptContention(step, contention) : null;
+    if (VolatileValues.hasRewoundValue(step.volatileValues(), transaction)
+        || !transaction.repeatAccesses(requireNonNull(step.accessLog()), acceptsContention)) {
+      return false;
+    }
+    // The rewind may have come just before the step got its table lock.
+    if (VolatileValues.hasRewoundValue(step.volatileValues(), transaction)) {
+      throw Reply.MISMATCH_ERROR;
+    }
+    return true;
+  }
+
+  /** {@code firstFailure} is the result of {@link #repeatInline}, or null if that has not run. */
+  private CompletableFuture<Reply> runStatement(
+      ReplayStep step,
+      Request.Execute execute,
+      boolean isAnswered,
+      @Nullable RuntimeException firstFailure) {
+    boolean needsExecution = NEEDS_EXECUTION.equals(firstFailure) || findAccessLog(step) == null;
+    long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
     boolean isReplyWithheld = isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     return backend
         .startStatement(
             transaction,
             execute.source(),
             isReplyWithheld,
+            NEEDS_EXECUTION.equals(firstFailure) ? null : firstFailure,
             statement -> {
-              // An access log does not tell a locking clause from the lock of a write.
-              if (accessLog != null
-                  && !isReplyWithheld
-                  && execute
-                      .source()
-                      .resolve(engine)
-                      .getSyntacticEffects()
-                      .contains(Effect.LOCKS_READ_ROWS)) {
-                transaction.dependOnLockHolders();
-              }
-              if (accessLog != null
-                  && !VolatileValues.hasRewoundValue(step.volatileValues(), transaction)
-                  && transaction.repeatAccesses(accessLog, acceptsContention)) {
-                // The rewind may have come just before the step got its table lock.
-                if (VolatileValues.hasRewoundValue(step.volatileValues(), transaction)) {
-                  throw Reply.MISMATCH_ERROR;
+              if (!needsExecution) {
+                if (!isReplyWithheld && mayHaveLockingClause(step, execute)) {
+                  transaction.dependOnLockHolders();
                 }
-                statement.markRepeated();
-                return REPEATED;
+                if (repeatAccesses(step)) {
+                  statement.markRepeated();
+                  return REPEATED;
+                }
               }
               if (isAnswered) {
                 statement.forbidStreaming(Reply.MISMATCH_ERROR);
@@ -235,6 +276,12 @@ final class Replayer {
           hasNewValues |= hasTakenNewValues(step, reply);
           return reply;
         });
+  }
+
+  /** An access log does not tell a locking clause from the lock of a write. */
+  private boolean mayHaveLockingClause(ReplayStep step, Request.Execute execute) {
+    return !step.writesRows()
+        || execute.source().resolve(engine).getSyntacticEffects().contains(Effect.LOCKS_READ_ROWS);
   }
 
   /** Returns whether {@code step} may keep its values although one of its locks was contended. */

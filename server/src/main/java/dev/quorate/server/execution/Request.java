@@ -50,6 +50,15 @@ public sealed interface Request {
     public boolean mayCommit() {
       return last != null && last.request().mayCommit();
     }
+
+    boolean hasOrderedValues() {
+      for (int index = 0; index < answered.size(); index++) {
+        if (answered.get(index).hasOrderedValues()) {
+          return true;
+        }
+      }
+      return last != null && last.hasOrderedValues();
+    }
   }
 
   /**

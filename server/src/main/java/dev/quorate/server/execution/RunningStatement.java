@@ -120,6 +120,12 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     return firstReply;
   }
 
+  /** Replaces {@link #start} after a first attempt that ran inline and threw {@code failure}. */
+  CompletableFuture<Reply> continueAfter(RuntimeException failure) {
+    handleFailure(failure, true);
+    return firstReply;
+  }
+
   /** Returns whether the statement has left its first attempt, and has not ended. */
   boolean hasBlocked() {
     Phase current = phase;
@@ -345,21 +351,27 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     Reply reply;
     try (var _ = StatementMemory.open(this)) {
       reply = transaction.runStatement(this);
-    } catch (WouldBlockException wait) {
-      CompletableFuture<?> readiness = wait.getReadiness();
-      if (readiness != null) {
-        phase = Phase.QUEUED;
-        readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
-      } else if (isOnEventLoop && wait.isDiskRead()) {
-        runWithDiskReads();
-      } else {
-        moveToWorker(wait.isLongStatement());
-      }
-      return;
     } catch (RuntimeException | Error failure) {
-      reply = toReply(failure);
+      handleFailure(failure, isOnEventLoop);
+      return;
     }
     sendFinal(reply, isOnEventLoop);
+  }
+
+  private void handleFailure(Throwable failure, boolean isOnEventLoop) {
+    if (!(failure instanceof WouldBlockException wait)) {
+      sendFinal(toReply(failure), isOnEventLoop);
+      return;
+    }
+    CompletableFuture<?> readiness = wait.getReadiness();
+    if (readiness != null) {
+      phase = Phase.QUEUED;
+      readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
+    } else if (isOnEventLoop && wait.isDiskRead()) {
+      runWithDiskReads();
+    } else {
+      moveToWorker(wait.isLongStatement());
+    }
   }
 
   /** The statement still counts as short: it keeps its plan, and holds no worker in a lock wait. */

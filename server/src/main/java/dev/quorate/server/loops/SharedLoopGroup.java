@@ -61,12 +61,15 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   /** Starts a group that adjusts its number of threads by {@link ThreadCountPolicy}. */
   public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
     SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
-    var _ =
-        group
-            .loops
-            .getFirst()
-            .scheduleWithFixedDelay(
-                group::adjustThreadCount, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
+    // A sample reads files of /proc and of the control group, for about 1% of a core.
+    if (loopCount >= ThreadCountPolicy.MIN_LOOPS_TO_SHARE) {
+      var _ =
+          group
+              .loops
+              .getFirst()
+              .scheduleWithFixedDelay(
+                  group::adjustThreadCount, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
+    }
     return group;
   }
 

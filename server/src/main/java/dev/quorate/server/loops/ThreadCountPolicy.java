@@ -20,7 +20,7 @@ final class ThreadCountPolicy {
   private static final double MIN_DEDICATED_SHARE = 1.0 / 3;
 
   /** With the 8 loops of an 8-core host, sharing measured slower than a thread for each loop. */
-  private static final int MIN_LOOPS_TO_SHARE = 9;
+  static final int MIN_LOOPS_TO_SHARE = 9;
 
   /** The rest of a thread's time goes to waits for a core and to bursts, or latency multiplies. */
   private static final double TARGET_UTILIZATION = 0.55;

@@ -178,7 +178,8 @@ final class ReplayRecord {
   }
 
   boolean hasUnsentWrites() {
-    for (int index = sentCount; index < steps.size(); index++) {
+    // It follows each statement, and the newest step is the one in the processor's cache.
+    for (int index = steps.size() - 1; index >= sentCount; index--) {
       if (steps.get(index).writesRows()) {
         return true;
       }

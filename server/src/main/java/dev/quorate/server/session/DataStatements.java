@@ -24,6 +24,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class DataStatements {
     Settings bound = portal.boundSettings;
     SessionState state = session.state;
     if (bound == null
+        || bound.equals(state.getSettings())
         || !getStatement(portal).isDataStatement()
         || bound.get(SEARCH_PATH).equals(state.getSettings().get(SEARCH_PATH))) {
       return execute(portal, options, true);
@@ -103,6 +105,13 @@ final class DataStatements {
         start(portal, flags, isLimitedQuery ? rowLimit : 0, false);
     if (canPrefetch) {
       session.transaction.prefetch(lookahead);
+    }
+    if (rowLimit == 0 && firstReply.state() == Future.State.SUCCESS) {
+      Reply reply = firstReply.resultNow();
+      if (reply.status() == Reply.Status.COMPLETE) {
+        writeFinal(portal, reply);
+        return Steps.DONE;
+      }
     }
     return firstReply.thenCompose(reply -> {
       if (canPrefetch) {

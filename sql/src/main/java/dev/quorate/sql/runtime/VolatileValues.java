@@ -6,7 +6,6 @@ import dev.quorate.transaction.SequenceOperations;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,12 +77,17 @@ public final class VolatileValues {
 
   /** Returns the source of each sequence value in {@code values}. */
   public static long[] listSequenceIds(long[] values) {
-    return values.length == 0
-        ? values
-        : IntStream.range(0, values.length / 2)
-            .mapToLong(pair -> values[2 * pair])
-            .filter(source -> source >= 0)
-            .toArray();
+    if (values.length == 0) {
+      return values;
+    }
+    long[] sources = new long[values.length / 2];
+    int count = 0;
+    for (int index = 0; index < values.length; index += 2) {
+      if (values[index] >= 0) {
+        sources[count++] = values[index];
+      }
+    }
+    return count == sources.length ? sources : Arrays.copyOf(sources, count);
   }
 
   /** Returns whether a sequence of {@code values} was rewound after they were drawn. */

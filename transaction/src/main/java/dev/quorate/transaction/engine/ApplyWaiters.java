@@ -8,15 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The reads that wait, for a limited time, until this replica has applied an LSN. Thread-safe. */
 final class ApplyWaiters {
+  private record Round(CompletableFuture<Long> readLsn, CompletableFuture<Void> applied) {}
+
   private final Duration timeout;
   private final Database.Timer timer;
 
   @GuardedBy("this")
   private final TreeMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
 
+  private volatile @Nullable Round lastRound;
   private volatile long appliedLsn;
   private volatile long overdueLsn;
 
@@ -25,8 +29,24 @@ final class ApplyWaiters {
     this.timeout = timeout;
   }
 
-  /** Returns a future that callers share, and that fails after the timeout. */
-  CompletableFuture<Void> awaitApplied(Long lsn) {
+  /**
+   * Returns a future that callers share, and that fails if the result of {@code readLsn} is not
+   * applied within the timeout. The thread that ends a round then runs one callback for all its
+   * reads.
+   */
+  CompletableFuture<?> awaitApplied(CompletableFuture<Long> readLsn) {
+    if (readLsn.isDone()) {
+      return readLsn.thenCompose(this::awaitLsn);
+    }
+    Round round = lastRound;
+    if (round == null || !round.readLsn().equals(readLsn)) {
+      round = new Round(readLsn, readLsn.thenCompose(this::awaitLsn));
+      lastRound = round;
+    }
+    return round.applied();
+  }
+
+  private CompletableFuture<Void> awaitLsn(Long lsn) {
     synchronized (this) {
       if (appliedLsn >= lsn) {
         return completedFuture(null);

@@ -139,7 +139,7 @@ public final class Database implements AutoCloseable {
   /** Begins a read-write transaction on this replica; its first statement fails if that lags. */
   public LocalTransaction beginLocal() {
     return new BufferingTransaction(
-        this, () -> readIndex.requestReadLsn().thenCompose(localWaiters::awaitApplied));
+        this, () -> localWaiters.awaitApplied(readIndex.requestReadLsn()));
   }
 
   /** Returns whether this replica is so far behind that transactions should not wait for it. */
@@ -342,7 +342,7 @@ public final class Database implements AutoCloseable {
 
   /** Completes when this replica holds every commit acknowledged before the call. */
   private CompletableFuture<?> awaitReadIndex() {
-    return readIndex.requestReadLsn().thenCompose(readWaiters::awaitApplied);
+    return readWaiters.awaitApplied(readIndex.requestReadLsn());
   }
 
   @GuardedBy("this")

@@ -286,8 +286,8 @@ public abstract class LockTable<E extends Lock> {
   }
 
   private static void wake(List<Lock.Request> granted) {
-    for (Lock.Request request : granted) {
-      request.wakeUp().complete(null);
+    for (int index = 0; index < granted.size(); index++) {
+      granted.get(index).wakeUp().complete(null);
     }
   }
 

@@ -4,7 +4,6 @@ import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +25,10 @@ final class ReadSet {
 
   private final List<KeyRead> keyReads = new ArrayList<>();
   private final List<RangeRead> rangeReads = new ArrayList<>();
-  private final List<Long> tableIds = new ArrayList<>();
   private final List<SkippingRead> skippingScans = new ArrayList<>();
 
+  private long[] tableIds = new long[8];
+  private int tableCount;
   private int maxRangeReads = MAX_RANGE_READS;
 
   /**
@@ -39,7 +39,7 @@ final class ReadSet {
   private long otherBytes;
 
   boolean isEmpty() {
-    return keyReads.isEmpty() && rangeReads.isEmpty() && tableIds.isEmpty();
+    return keyReads.isEmpty() && rangeReads.isEmpty() && tableCount == 0;
   }
 
   void addKey(Key key, long columnMask) {
@@ -69,15 +69,38 @@ final class ReadSet {
   }
 
   /** Returns false if {@code tableId} was already recorded. */
-  boolean addTable(Long tableId) {
-    return !tableIds.contains(tableId) && tableIds.add(tableId);
+  boolean addTable(long tableId) {
+    if (hasTable(tableId)) {
+      return false;
+    }
+    if (tableCount == tableIds.length) {
+      tableIds = Arrays.copyOf(tableIds, 2 * tableCount);
+    }
+    tableIds[tableCount++] = tableId;
+    return true;
+  }
+
+  private boolean hasTable(long tableId) {
+    for (int index = 0; index < tableCount; index++) {
+      if (tableIds[index] == tableId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void addAll(ReadSet other) {
-    keyReads.addAll(other.keyReads);
-    rangeReads.addAll(other.rangeReads);
+    // ArrayList.addAll copies its argument to an array first, even if it is empty.
+    for (int index = 0; index < other.keyReads.size(); index++) {
+      keyReads.add(other.keyReads.get(index));
+    }
+    for (int index = 0; index < other.rangeReads.size(); index++) {
+      rangeReads.add(other.rangeReads.get(index));
+    }
     mergeableBytes += other.mergeableBytes;
-    other.tableIds.forEach(this::addTable);
+    for (int index = 0; index < other.tableCount; index++) {
+      addTable(other.tableIds[index]);
+    }
     for (int index = 0; index < other.skippingScans.size(); index++) {
       addSkippingScan(other.skippingScans.get(index));
     }
@@ -87,7 +110,7 @@ final class ReadSet {
   void clear() {
     keyReads.clear();
     rangeReads.clear();
-    tableIds.clear();
+    tableCount = 0;
     skippingScans.clear();
     mergeableBytes = 0;
     otherBytes = 0;
@@ -109,7 +132,8 @@ final class ReadSet {
     if (keyReads.isEmpty()
         && rangeReads.isEmpty()
         && (from.schemaVersion == to.schemaVersion
-            || tableIds.stream().noneMatch(tableId -> history.mayBeAlteredAfter(from, tableId)))) {
+            || Arrays.stream(tableIds, 0, tableCount)
+                .noneMatch(tableId -> history.mayBeAlteredAfter(from, tableId)))) {
       // The use of a table needs no history while that table's definition is unchanged.
       return true;
     }
@@ -127,7 +151,8 @@ final class ReadSet {
 
   private boolean conflictsWithPrunedCommits(Commit from, History history) {
     PrunedWrites writes = history.prunedWrites;
-    return tableIds.stream().anyMatch(tableId -> writes.mayBeAlteredAfter(from, tableId))
+    return Arrays.stream(tableIds, 0, tableCount)
+            .anyMatch(tableId -> writes.mayBeAlteredAfter(from, tableId))
         || keyReads.stream()
             .map(read -> read.key().bytes)
             .anyMatch(key -> writes.mayBeWrittenAfter(from, key, key))
@@ -170,7 +195,7 @@ final class ReadSet {
 
   private boolean altersUsedTable(Commit commit) {
     return !commit.alteredTableIds.isEmpty()
-        && !Collections.disjoint(commit.alteredTableIds, tableIds);
+        && commit.alteredTableIds.stream().anyMatch(this::hasTable);
   }
 
   private void mergeIfTooLarge() {

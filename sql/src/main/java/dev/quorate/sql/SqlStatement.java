@@ -57,6 +57,7 @@ public final class SqlStatement {
   private volatile @Nullable BitSet replaceableLiterals;
 
   private final LockDeferral lockDeferral;
+  private final ValidationBackoff validationBackoff = new ValidationBackoff();
 
   /** 0 until its first use. */
   private volatile long queryId;
@@ -136,6 +137,10 @@ public final class SqlStatement {
 
   public LockDeferral getLockDeferral() {
     return lockDeferral;
+  }
+
+  public ValidationBackoff getValidationBackoff() {
+    return validationBackoff;
   }
 
   /** See {@link StatementNormalizer#computeQueryId}. */

@@ -14,6 +14,7 @@ import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LocalStatementMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.Outcome;
@@ -172,6 +173,13 @@ public final class LocalBackend implements Backend {
   /** Starts a read-write transaction on this node's replica. A rollback request ends it. */
   public LocalTransaction beginLocalTransaction() {
     LocalTransaction local = services.database().beginLocal();
+    transaction = local;
+    return local;
+  }
+
+  /** Is {@link #beginLocalTransaction} for one statement of a READ COMMITTED transaction. */
+  public LocalTransaction beginLocalStatement(LocalStatementMode mode) {
+    LocalTransaction local = services.database().beginLocalStatement(mode);
     transaction = local;
     return local;
   }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param volatileValues see {@link VolatileValues}
  * @param portalSnapshot null unless a node of cluster version 3 starts a bound portal late
  * @param accessLog see {@link CoordinatedTransaction#repeatAccesses}
- * @param expectedReply the reply of an earlier execution, if there was one
+ * @param expectedReply the reply of an earlier execution, if there was one. A READ COMMITTED step
+ *     that no client has seen has only an access log, which needs cluster version 4.
  * @param writesRows whether a local execution wrote anything, or another could with the same reply
  * @param hasProvisionalValues whether {@code volatileValues} were taken behind a row lock that is
  *     not held. Unless the access logs show that it was not contended, they are taken anew, so that
@@ -72,7 +73,7 @@ public record ReplayStep(
 
   /** Returns this step after an execution that gave {@code reply}. */
   public ReplayStep withResult(
-      ReplyDigest reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
+      @Nullable ReplyDigest reply, byte @Nullable [] newAccessLog, boolean wroteRows) {
     return new ReplayStep(
         request,
         settings,
@@ -117,7 +118,7 @@ public record ReplayStep(
 
   /** Returns whether submitting {@link #request} by itself is the same as replaying this step. */
   public boolean isPlain() {
-    return expectedReply == null && volatileValues.length == 0;
+    return expectedReply == null && accessLog == null && volatileValues.length == 0;
   }
 
   /** Returns about how much heap the step retains, which also bounds its encoding. */

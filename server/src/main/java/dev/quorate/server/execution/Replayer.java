@@ -245,6 +245,9 @@ final class Replayer {
                   transaction.dependOnLockHolders();
                 }
                 if (repeatAccesses(step)) {
+                  if (step.expectedReply() == null) {
+                    return createValidation(step);
+                  }
                   statement.markRepeated();
                   return REPEATED;
                 }
@@ -269,7 +272,9 @@ final class Replayer {
               return reply;
             })
         .thenApply(reply -> {
-          boolean isRepeated = reply.detail() instanceof Reply.Confirmation;
+          boolean isRepeated =
+              reply.detail() instanceof Reply.Confirmation
+                  || reply.tag().equals(Reply.VALIDATED_TAG);
           ReplayCounters counters = backend.getReplayCounters();
           (isRepeated ? counters.repeatedSteps() : counters.executedSteps()).increment();
           hasOtherWrites |= step.writesRows() && !isRepeated;
@@ -342,6 +347,22 @@ final class Replayer {
     session.setStatementTimestamp(timestamp);
     session.setTransactionModes(
         session.getIsolationName(), readOnly, session.isInTransactionBlock());
+  }
+
+  /** The step's snapshot was not confirmed, so this reply waits as that of an execution does. */
+  private Reply createValidation(ReplayStep step) {
+    LockSummary locks =
+        new LockSummary(
+            step.locks().locksThroughView(),
+            transaction.getAbsentKeyStamp(),
+            transaction.getAbsentKeyLsn());
+    return new Reply(
+        Status.COMPLETE,
+        Reply.NO_OUTPUT,
+        Reply.VALIDATED_TAG,
+        0,
+        new Reply.Recording(VolatileValues.NONE, locks),
+        null);
   }
 
   private Reply createConfirmation() {

@@ -63,6 +63,9 @@ public record Reply(
   /** The tag of a {@link Status#PARTIAL} reply of a query that has paused at its row limit. */
   public static final String PAUSED_TAG = "PAUSED";
 
+  /** The tag of a READ COMMITTED statement whose access log held, so its local reply stands. */
+  public static final String VALIDATED_TAG = "VALIDATED";
+
   /** What only some kinds of request return. */
   public sealed interface Detail permits Analysis, Recording, Confirmation, Mismatch, DrawnValues {}
 

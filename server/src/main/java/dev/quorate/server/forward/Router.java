@@ -139,6 +139,11 @@ public final class Router implements Routes {
   }
 
   @Override
+  public boolean supportsRemoteValidation() {
+    return view.localCoordinator() == null && node.getClusterVersion().isAtLeast(ClusterVersion.V4);
+  }
+
+  @Override
   public boolean isReplicaLagging() {
     return services.database().isLagging() || node.isDiskStalled();
   }

@@ -1,6 +1,7 @@
 package dev.quorate.server.forward;
 
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.runtime.SessionState;
@@ -40,6 +41,9 @@ public interface Routes {
 
   /** Returns whether every member understands {@link Request.GrantedSteps}. */
   boolean supportsExclusionCheck();
+
+  /** Returns whether another node coordinates, and can reply with {@link Reply#VALIDATED_TAG}. */
+  boolean supportsRemoteValidation();
 
   /** Returns whether this node's replica is too far behind to run transactions on. */
   boolean isReplicaLagging();

@@ -5,12 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
-import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.Pipeline;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
-import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.TransactionPacer.Work;
@@ -20,6 +18,7 @@ import dev.quorate.server.routing.RoutingPolicy.StatementRoute;
 import dev.quorate.server.routing.TransactionState.Failed;
 import dev.quorate.server.routing.TransactionState.Local;
 import dev.quorate.server.routing.TransactionState.Plain;
+import dev.quorate.server.routing.TransactionState.ReadCommitted;
 import dev.quorate.server.routing.TransactionState.Reading;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
@@ -47,20 +46,20 @@ public final class RoutedTransaction {
   private final Routes routes;
   private final LocalBackend replicaBackend;
   private final CoordinatorLink link;
+  private final StepForwarder forwarder;
 
   private final InterruptState interrupts;
   private TransactionState state = Plain.IDLE;
 
-  /** Set by a conflict, so that the retry takes real locks and cannot lose the same race. */
-  private boolean forwardsNextTransaction;
-
   private boolean isFirstTransaction = true;
+  private boolean isPipelined;
 
   public RoutedTransaction(SessionState session, Routes routes) {
     this.session = session;
     this.routes = routes;
     replicaBackend = routes.openReplicaBackend(session);
     link = new CoordinatorLink(session, routes);
+    forwarder = new StepForwarder(session, link);
     interrupts = new InterruptState(replicaBackend, link, routes);
   }
 
@@ -71,11 +70,6 @@ public final class RoutedTransaction {
 
   public boolean isStarted() {
     return state != Plain.IDLE;
-  }
-
-  /** Returns whether a transaction is open that holds, or may come to hold, locks. */
-  public boolean isReadWrite() {
-    return state instanceof Local || state == Plain.FORWARDED || state instanceof Failed;
   }
 
   /** Returns whether a failover or a failed replay has aborted the whole transaction. */
@@ -106,7 +100,7 @@ public final class RoutedTransaction {
   public CompletableFuture<Reply> submit(Request request) {
     return dispatch(
         request,
-        isReadWrite()
+        (state instanceof Local || state == Plain.FORWARDED || state instanceof Failed)
             && RoutingPolicy.chooseRoute(
                     request.getSyntacticEffects(),
                     new RoutingPolicy.Buffering(admitLocally(request)))
@@ -164,7 +158,9 @@ public final class RoutedTransaction {
           mayRunLocally
               ? local.run(request).thenCompose(result -> handleLocalResult(local, result))
               : handOver(local, ReplayStep.of(request, session));
-      case Plain.FORWARDED -> forwardOrDefer(ReplayStep.of(request, session));
+      case ReadCommitted(ReadCommittedExecution execution) ->
+          execution.submit(request, isPipelined);
+      case Plain.FORWARDED -> forwarder.forwardOrDefer(ReplayStep.of(request, session));
     };
   }
 
@@ -200,9 +196,14 @@ public final class RoutedTransaction {
     link.setRequestAge(requestAgeNanos);
   }
 
+  /** Says whether {@link #prefetch} may find requests behind the next ones. */
+  public void setPipelined(boolean isPipelined) {
+    this.isPipelined = isPipelined;
+  }
+
   /** See {@link Backend#prefetch}. */
   public void prefetch(Supplier<Pipeline> lookahead) {
-    if (state == Plain.FORWARDED) {
+    if (state == Plain.FORWARDED || (state instanceof ReadCommitted && isPipelined)) {
       link.prefetch(lookahead);
     }
   }
@@ -237,7 +238,7 @@ public final class RoutedTransaction {
             return COMPLETED;
           }
           enterForwardedState();
-          noteConflict(reply);
+          forwarder.noteConflict(reply);
           // An interrupt is reported by its own statement, and must not reach a later one.
           if (!isInterrupted()) {
             state = new Failed(reply);
@@ -261,7 +262,11 @@ public final class RoutedTransaction {
       Reply failure = interrupts.createFailure();
       return rollback().thenApply(_ -> failure);
     }
-    if (state != Plain.FORWARDED && !record.hasWrites()) {
+    boolean isForwarded =
+        state == Plain.FORWARDED
+            || (state instanceof ReadCommitted(ReadCommittedExecution execution)
+                && !execution.isOnlyLocal());
+    if (!isForwarded && !record.hasWrites()) {
       // Every reply is true of one snapshot, so the transaction is serialized there.
       if (link.isUnopened()) {
         return rollback().thenApply(_ -> Reply.COMPLETE);
@@ -273,7 +278,7 @@ public final class RoutedTransaction {
         .thenApply(reply -> {
           state = Plain.IDLE;
           link.reset();
-          return noteConflict(reply);
+          return forwarder.noteConflict(reply);
         });
   }
 
@@ -331,9 +336,10 @@ public final class RoutedTransaction {
     boolean commitFollows = request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
     boolean mayRunLocally =
         !commitFollows
-            && admitLocally(request)
-            && !forwardsNextTransaction
-            && !routes.isReplicaLagging();
+            && (!session.isSerializable()
+                || (admitLocally(request)
+                    && !forwarder.isNextTransactionRequired()
+                    && !routes.isReplicaLagging()));
     StatementRoute route =
         RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),
@@ -344,14 +350,18 @@ public final class RoutedTransaction {
       case STANDALONE -> submitOutsideTransaction(request);
       case REPLICA -> startOnReplica(request);
       case LOCAL, COORDINATOR -> {
-        forwardsNextTransaction = false;
-        state =
-            route == StatementRoute.LOCAL
-                ? new Local(new LocalExecution(session, replicaBackend, link))
-                : Plain.FORWARDED;
+        forwarder.startTransaction();
+        state = route == StatementRoute.LOCAL ? createLocalState() : Plain.FORWARDED;
         yield dispatch(request, route == StatementRoute.LOCAL);
       }
     };
+  }
+
+  private TransactionState createLocalState() {
+    return session.isSerializable()
+        ? new Local(new LocalExecution(session, replicaBackend, link))
+        : new ReadCommitted(
+            new ReadCommittedExecution(session, replicaBackend, link, routes, forwarder));
   }
 
   private CompletableFuture<Reply> startOnReplica(Request request) {
@@ -377,7 +387,7 @@ public final class RoutedTransaction {
     return replica
         .submit(request)
         .thenApply(reply -> {
-          forwardsNextTransaction |= Reply.MISMATCH_ERROR.equals(reply.error());
+          forwarder.requireNextTransaction(Reply.MISMATCH_ERROR.equals(reply.error()));
           return reply;
         });
   }
@@ -398,7 +408,7 @@ public final class RoutedTransaction {
             || effects.contains(Effect.RUNS_UNANALYZED_CODE);
     if (!mayWriteNoRows || link.getRecord().hasWrites() || !link.isUnopened()) {
       enterForwardedState();
-      return forward(step);
+      return forwarder.forward(step);
     }
     return link.send(step)
         .thenCompose(reply -> {
@@ -412,13 +422,13 @@ public final class RoutedTransaction {
                 new ReplicaExecution(Mode.STALE, session, replicaBackend, link);
             state = new Reading(replica);
             SqlException reason = link.getInterruptReason();
-            forwardsNextTransaction |= reason != null;
+            forwarder.requireNextTransaction(reason != null);
             return reason == null
                 ? submitToReplica(replica, step.request())
                 : completedFuture(Reply.createFailure(Status.FAILED, reason));
           }
           enterForwardedState();
-          return completedFuture(recordForwarded(step, reply));
+          return completedFuture(forwarder.recordForwarded(step, reply));
         });
   }
 
@@ -426,7 +436,7 @@ public final class RoutedTransaction {
       LocalExecution local, LocalExecution.Result result) {
     return switch (result) {
       case LocalExecution.Answered(Reply reply) -> completedFuture(reply);
-      case LocalExecution.Forwarded(ReplayStep step) -> forward(step);
+      case LocalExecution.Forwarded(ReplayStep step) -> forwarder.forward(step);
       case LocalExecution.HandedOver(ReplayStep step) -> handOver(local, step);
       case LocalExecution.Unconfirmed unconfirmed ->
           link.send(unconfirmed.step())
@@ -438,7 +448,7 @@ public final class RoutedTransaction {
       LocalExecution local, LocalExecution.Unconfirmed unconfirmed, Reply reply) {
     if (!acceptConfirmation(local, reply)) {
       local.markDiverged();
-      return recordForwarded(unconfirmed.step(), reply);
+      return forwarder.recordForwarded(unconfirmed.step(), reply);
     }
     session.setSequenceValues(session.getSequenceValues().withAll(unconfirmed.drawnValues()));
     link.getRecord().addSent(unconfirmed.step());
@@ -459,59 +469,6 @@ public final class RoutedTransaction {
     return true;
   }
 
-  /**
-   * Savepoints before the first statement travel with it. By themselves they would bind the
-   * transaction to a coordinator whose switchover does not wait for it.
-   */
-  private CompletableFuture<Reply> forwardOrDefer(ReplayStep step) {
-    ReplayRecord record = link.getRecord();
-    if (link.isUnopened() && record.hasOnlySavepoints()) {
-      if (step.request() instanceof Request.RollbackToSavepoint) {
-        return COMPLETED;
-      }
-      if (step.request() == Step.CREATE_SAVEPOINT && record.hasRoomFor(step)) {
-        return completedFuture(Reply.createComplete(record.addUnsentSavepoint(step)));
-      }
-    }
-    return forward(step);
-  }
-
-  private CompletableFuture<Reply> forward(ReplayStep step) {
-    return link.send(step).thenApply(reply -> recordForwarded(step, reply));
-  }
-
-  /** Returns {@code reply}, after recording what a replay needs to repeat it. */
-  private Reply recordForwarded(ReplayStep step, Reply reply) {
-    Request request = step.request();
-    boolean hasNoEffect =
-        reply.status() == Status.TEMPLATE_REJECTED
-            || (request instanceof Request.Describe && reply.error() == null);
-    if (hasNoEffect) {
-      return reply;
-    }
-    // An autocommit statement is run again instead, since its client has seen nothing.
-    if (reply.detail() instanceof Reply.Recording(long[] values, LockSummary locks)
-        && request instanceof Request.Execute
-        && (session.isInTransactionBlock() || !request.hasFlag(Request.Execute.COMMIT_FOLLOWS))) {
-      link.getRecord()
-          .addSent(
-              step.withValues(values, locks, false).withResult(ReplyDigest.of(reply), null, false));
-    } else {
-      link.getRecord().forbidReplay();
-    }
-    return noteConflict(reply);
-  }
-
-  private Reply noteConflict(Reply reply) {
-    SqlException error = reply.error();
-    boolean isCanceledReplay =
-        reply.status() == Status.ABORTED
-            && error != null
-            && error.getState() == SqlState.QUERY_CANCELED;
-    forwardsNextTransaction |= isCanceledReplay || reply.detail() instanceof Reply.Mismatch;
-    return reply;
-  }
-
   private void enterForwardedState() {
     if (state instanceof Local) {
       replicaBackend.getReplayCounters().handOvers().increment();
@@ -526,7 +483,7 @@ public final class RoutedTransaction {
     switch (previous) {
       case Local(LocalExecution local) -> local.finish();
       case Reading(ReplicaExecution replica) -> replica.finish();
-      case Plain _, Failed _ -> {
+      case Plain _, Failed _, ReadCommitted _ -> {
         return COMPLETED;
       }
     }

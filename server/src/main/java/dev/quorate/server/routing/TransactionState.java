@@ -7,6 +7,7 @@ import dev.quorate.server.execution.Reply;
  *
  * <pre>
  * IDLE  --> Reading | Local | FORWARDED   the route of the first request
+ * IDLE  --> ReadCommitted                 the same, in place of Local
  * Local --> FORWARDED                     a hand-over
  * Local --> Reading                       a failed hand-over, before any write
  * Local --> Failed --> FORWARDED          a failure to take the deferred locks
@@ -28,6 +29,9 @@ sealed interface TransactionState {
 
   /** Statements run on this node's replica, and reach the coordinator later, by replay. */
   record Local(LocalExecution execution) implements TransactionState {}
+
+  /** Each statement may run on this node's replica, but takes its locks before it replies. */
+  record ReadCommitted(ReadCommittedExecution execution) implements TransactionState {}
 
   /** A replay has failed while no request was waiting, so the next one gets {@code reply}. */
   record Failed(Reply reply) implements TransactionState {}

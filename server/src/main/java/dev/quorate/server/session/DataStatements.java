@@ -101,6 +101,7 @@ final class DataStatements {
             && options.isExtended()
             && !PipelineLookahead.mayBufferRows(portal, rowLimit);
     int flags = options.describeFlags() | (isLimitedQuery ? Request.Execute.PAUSE_AT_ROW_LIMIT : 0);
+    session.transaction.setPipelined(options.isExtended() && !options.isLast());
     CompletableFuture<Reply> firstReply =
         start(portal, flags, isLimitedQuery ? rowLimit : 0, false);
     if (canPrefetch) {

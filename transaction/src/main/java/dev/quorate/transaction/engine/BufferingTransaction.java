@@ -3,8 +3,10 @@ package dev.quorate.transaction.engine;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LocalStatementMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
@@ -35,6 +37,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   private final List<Write> writes = new ArrayList<>();
   private final AccessLog log = new AccessLog();
   private final Map<Long, Integer> rewindCounts = new HashMap<>(0);
+  private final @Nullable LocalStatementMode statementMode;
   private long id;
   private boolean isReadOnly;
 
@@ -55,8 +58,13 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   private long writtenBytes;
   private List<SequenceDemand> demands = List.of();
 
-  BufferingTransaction(Database database, Supplier<CompletableFuture<?>> readBarrier) {
+  /** {@code statementMode} is null for a whole serializable transaction. */
+  BufferingTransaction(
+      Database database,
+      Supplier<CompletableFuture<?>> readBarrier,
+      @Nullable LocalStatementMode statementMode) {
     super(database, Isolation.SERIALIZABLE, readBarrier);
+    this.statementMode = statementMode;
   }
 
   @Override
@@ -73,10 +81,9 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
       return super.runAttempts(attempt);
     } catch (RuntimeException | StackOverflowError e) {
       undoStatement();
-      if (isRecording
-          && !mayBeLong
-          && e instanceof WouldBlockException wait
-          && !wait.isDiskRead()) {
+      if (e instanceof WouldBlockException wait
+          && (statementMode == LocalStatementMode.CACHED
+              || (isRecording && !mayBeLong && !wait.isDiskRead()))) {
         control.endStatement();
         throw refuseWrite();
       }
@@ -186,6 +193,41 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     int index = findWrite(key, writes.size());
     return recordLock(
         key, mode, revealedMask, index, index < 0 ? snapshotValue : writes.get(index).value());
+  }
+
+  @Override
+  public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
+    return expectPresence(true, getForUpdate(key, mode, revealedMask));
+  }
+
+  @Override
+  public byte @Nullable [] lockIfPresent(byte[] key, LockMode mode) {
+    return expectPresence(true, getForUpdate(key, mode, ColumnMasks.NONE));
+  }
+
+  @Override
+  public byte @Nullable [] lockIfAbsent(byte[] key) {
+    return expectPresence(false, getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE));
+  }
+
+  @Override
+  public byte @Nullable [] findConflictingValue(byte[] key) {
+    return expectPresence(false, get(key, ColumnMasks.NONE));
+  }
+
+  /** With the other outcome, READ COMMITTED takes other locks than the log has. */
+  private byte @Nullable [] expectPresence(boolean isExpected, byte @Nullable [] value) {
+    isLogComplete &= statementMode == null || isExpected == (value != null);
+    return value;
+  }
+
+  /** At READ COMMITTED, a reply that reveals columns needs a quorum round of its own. */
+  @Override
+  public void dependOnPendingChanges(
+      byte[] key, long columnMask, @Nullable RowPredicate givesSameReply) {
+    if (statementMode != null && givesSameReply == null) {
+      get(key, columnMask);
+    }
   }
 
   @Override

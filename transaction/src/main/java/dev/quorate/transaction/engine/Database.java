@@ -9,6 +9,7 @@ import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.storage.rows.RowStoreDirectory;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.LocalStatementMode;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.ReadIndex;
 import dev.quorate.transaction.ReservedKeys;
@@ -138,8 +139,21 @@ public final class Database implements AutoCloseable {
 
   /** Begins a read-write transaction on this replica; its first statement fails if that lags. */
   public LocalTransaction beginLocal() {
+    return new BufferingTransaction(this, this::awaitLocalReadIndex, null);
+  }
+
+  /** Is {@link #beginLocal} for one statement of a READ COMMITTED transaction. */
+  public LocalTransaction beginLocalStatement(LocalStatementMode mode) {
     return new BufferingTransaction(
-        this, () -> localWaiters.awaitApplied(readIndex.requestReadLsn()));
+        this,
+        mode == LocalStatementMode.CURRENT
+            ? this::awaitLocalReadIndex
+            : () -> BaseTransaction.COMPLETED,
+        mode);
+  }
+
+  private CompletableFuture<?> awaitLocalReadIndex() {
+    return localWaiters.awaitApplied(readIndex.requestReadLsn());
   }
 
   /** Returns whether this replica is so far behind that transactions should not wait for it. */

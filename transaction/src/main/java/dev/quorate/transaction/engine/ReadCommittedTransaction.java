@@ -4,6 +4,7 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockContention;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.locks.LockGroup;
@@ -24,6 +25,44 @@ import org.jspecify.annotations.Nullable;
 final class ReadCommittedTransaction extends ReadWriteTransaction {
   ReadCommittedTransaction(Coordinator coordinator, long id, LockGroup lockGroup) {
     super(coordinator, id, Isolation.READ_COMMITTED, lockGroup);
+  }
+
+  /** As in a serializable replay, small repeated writes wait for the commit record. */
+  @Override
+  public boolean repeatAccesses(
+      byte[] accessLog, @Nullable Predicate<LockContention> acceptsContention) {
+    if (!super.repeatAccesses(accessLog, acceptsContention)) {
+      // The execution that follows requests the locks that it needs again.
+      locks.held.discardAttempt();
+      return false;
+    }
+    statements.attempt.defersLogging = true;
+    return true;
+  }
+
+  @Override
+  byte @Nullable [] repeatRead(
+      byte[] key, long columnMask, byte @Nullable [] knownValue, long knownLsn) {
+    replies.noteRevealedColumns(columnMask);
+    return super.repeatRead(key, columnMask, knownValue, knownLsn);
+  }
+
+  /** It waits only where an execution would, which first reads the key in its snapshot. */
+  @Override
+  byte @Nullable [] repeatLock(
+      byte[] key, LockMode mode, long revealedMask, byte @Nullable [] knownValue, long knownLsn) {
+    byte[] snapshotValue = repeatRead(key, ColumnMasks.NONE, knownValue, knownLsn);
+    if (!Arrays.equals(snapshotValue, knownValue)) {
+      return snapshotValue;
+    }
+    byte[] value = super.repeatLock(key, mode, revealedMask, knownValue, knownLsn);
+    RowEntry entry = Objects.requireNonNull(findEntry(key), "a locked key has an entry");
+    // An equal row that replaces a deleted one is another row.
+    return knownValue != null
+            && !writes.hasWritten(entry)
+            && LaterVersions.checkRemoval(statements.getSnapshot(), entry, value == null)
+        ? null
+        : value;
   }
 
   @Override

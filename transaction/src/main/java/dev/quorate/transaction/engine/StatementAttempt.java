@@ -33,6 +33,9 @@ final class StatementAttempt {
   /** Whether the attempt has called {@link ReadWriteTransaction#dependOnLockHolders}. */
   boolean dependsOnLockHolders;
 
+  /** Whether the attempt's writes may stay out of the log while the transaction is small. */
+  boolean defersLogging;
+
   /** Starts the next attempt, and returns the state that the previous one left. */
   State start() {
     State previous = state;
@@ -42,6 +45,7 @@ final class StatementAttempt {
     watchedLsn = 0;
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;
+    defersLogging = false;
     return previous;
   }
 

@@ -104,7 +104,8 @@ final class StatementRunner {
         getSnapshot().finishSkippingScans();
         checkNotStale();
         reserveReads();
-        if (!replies.expectsCommit() || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
+        if (!(replies.expectsCommit() || attempt.defersLogging)
+            || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
           logger.logWrites();
         }
         if (writes.size() > statementStart) {

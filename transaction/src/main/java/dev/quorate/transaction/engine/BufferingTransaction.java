@@ -355,9 +355,10 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     return id;
   }
 
+  /** Only the coordinator knows of the earlier writes of a READ COMMITTED transaction. */
   @Override
   public boolean hasEffects() {
-    return id != 0 || !writes.isEmpty();
+    return statementMode == LocalStatementMode.CACHED || id != 0 || !writes.isEmpty();
   }
 
   @Override

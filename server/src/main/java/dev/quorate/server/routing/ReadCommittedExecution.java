@@ -60,7 +60,9 @@ final class ReadCommittedExecution {
   CompletableFuture<Reply> submit(Request request, boolean isPipelined) {
     ReplayStep step = ReplayStep.of(request, session);
     if (session.getSettings().getLocalExecutionMode() == LocalExecutionMode.OFF
-        || routes.isReplicaLagging()) {
+        || routes.isReplicaLagging()
+        // A read index would take as long as a route, and its failure would only start that wait.
+        || routes.getRoute() == null) {
       return forwarder.forwardOrDefer(step);
     }
     if (request instanceof Request.Describe && isOnlyLocal()) {

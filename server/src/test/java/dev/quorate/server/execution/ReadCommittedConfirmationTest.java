@@ -27,6 +27,8 @@ class ReadCommittedConfirmationTest {
     execute(
         session,
         "CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0), m serial); INSERT INTO t VALUES (1, 0)");
+    // The statement that loads the coordinator's catalog scans it, and so has a round of its own.
+    execute(session, "UPDATE t SET n = 0");
     execute(session, "BEGIN ISOLATION LEVEL READ COMMITTED");
   }
 

@@ -65,7 +65,8 @@ class ReadCommittedExecutionTest extends ScriptedClusterTest {
     double executedCount = getCounters().executedSteps().count();
     double repeatedCount = getCounters().repeatedSteps().count();
     assertThat(session.query(INCREMENT + " RETURNING amount")).isEqualTo("D(11) C(UPDATE 1)");
-    assertThat(session.query("SELECT amount FROM item WHERE id = 2 FOR UPDATE")).startsWith("D(20)");
+    assertThat(session.query("SELECT amount FROM item WHERE id = 2 FOR UPDATE"))
+        .startsWith("D(20)");
     assertThat(session.query("INSERT INTO child VALUES (1, 2)")).isEqualTo("C(INSERT 0 1)");
 
     assertThat(getCounters().repeatedSteps().count()).isEqualTo(repeatedCount + 3);

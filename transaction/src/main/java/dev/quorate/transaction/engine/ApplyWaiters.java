@@ -34,12 +34,13 @@ final class ApplyWaiters {
    * applied within the timeout. The thread that ends a round then runs one callback for all its
    * reads.
    */
+  @SuppressWarnings("ReferenceEquality") // The reads of one round have the same future.
   CompletableFuture<?> awaitApplied(CompletableFuture<Long> readLsn) {
     if (readLsn.isDone()) {
       return readLsn.thenCompose(this::awaitLsn);
     }
     Round round = lastRound;
-    if (round == null || !round.readLsn().equals(readLsn)) {
+    if (round == null || round.readLsn() != readLsn) {
       round = new Round(readLsn, readLsn.thenCompose(this::awaitLsn));
       lastRound = round;
     }

@@ -26,3 +26,9 @@ Only the chosen ones were built.
 [A promotion needs three voters that have synced the learner's addition](evidence-before-growth.md). If the coordinator of three dies, its successor cannot
 learn what the dead one had synced, so no replacement would ever pass. The check therefore moves to the time at which the spare is marked. Only a change
 to exactly three voters can invalidate it, so such a change repeats it. With four or more, a live majority has three copies, and the ordinary check passes.
+
+## Open
+
+Two of 20,000 seeds with spares never recovered, both with three voters, and one from an operator's promotion. A new voter is sent the uncommitted events before its
+promotion. If every node then loses power and the coordinator its disk, that node has the best log, but is a learner in it. It cannot stand, and as a witness it blocks the others.
+Sending it only committed events until its promotion would stop a bare majority, which needs it to commit them. Ignoring such a witness would give up the evidence of two lost disks. The cluster stalls safely until its disks are trusted.

@@ -1,0 +1,63 @@
+package dev.quorate.replication.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody;
+import dev.quorate.replication.RequestRefusedException;
+import dev.quorate.replication.Startup;
+import dev.quorate.replication.simulation.Growth;
+import dev.quorate.replication.simulation.SimulatedNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Learner 4 of three voters receives uncommitted events, but not its promotion that follows them.
+ * Then all nodes lose power, and the coordinator its disk.
+ */
+class InterruptedPromotionTest {
+  private final Scenario scenario = new Scenario(0, Scenario.SMALL_LIMITS, 3);
+  private Scenario.Transaction committed;
+
+  @BeforeEach
+  void interruptPromotion() throws RequestRefusedException {
+    scenario.cluster.bootstrap();
+    scenario.electAndWaitUntilReady(1);
+    new Growth(scenario.cluster).addLearner();
+    committed = scenario.commitTransaction(1);
+    scenario.waitForConvergence(1, 2, 3, 4);
+    scenario.blockEventsTo(2, 3);
+    scenario.network.intercept((_, message) ->
+        message.body() instanceof MessageBody.Append append
+            && append.events().stream().anyMatch(event -> event.getStatus() == EventStatus.CONFIGURATION));
+    for (int count = 0; count < 30; count++) {
+      scenario.begin(1).write().commit();
+    }
+    scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
+    scenario.waitUntil(() -> scenario.getStatus(4).durableLsn() > scenario.getStatus(2).lastLsn());
+    scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    scenario.getNode(1).wipeDisk();
+    scenario.runFor(100);
+    scenario.network.heal();
+  }
+
+  @Test
+  @ExpectedToFail("the learner has the best log, so it confirms no candidate, and cannot stand itself")
+  void votersElectACoordinator() {
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+
+    scenario.waitForCoordinator(2, 3);
+  }
+
+  @Test
+  void trustedDisksResumeWithEveryCommit() {
+    scenario.getNode(2).start(Startup.Mode.TRUST_DISK);
+    scenario.getNode(3).start(Startup.Mode.TRUST_DISK);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+
+    scenario.waitForConvergence(1, 2, 3, 4);
+    assertThat(committed.isCommitted()).isTrue();
+  }
+}

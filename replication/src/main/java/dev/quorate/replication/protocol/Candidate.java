@@ -244,16 +244,15 @@ final class Candidate implements ReplicaRole {
         && (logOrder > 0 || (logOrder == 0 && rivalId < node.nodeId));
   }
 
-  /**
-   * Returns true if {@code candidateId} has just failed, and another that could win has yet to try.
-   */
+  /** Returns true if {@code candidateId} has just failed, and one that has not could win. */
   boolean prefersOthersTo(int candidateId) {
     return node.failover.isSuspected(candidateId)
         && isWithin(node.settings.electionTimeoutMillis() / 2, 2)
         && (canWin(node.log.getEnd())
             || responses.values().stream()
                 .map(Response::rank)
-                .anyMatch(rank -> rank.nodeId() != candidateId && canWin(rank.logEnd())));
+                .anyMatch(
+                    rank -> !node.failover.isSuspected(rank.nodeId()) && canWin(rank.logEnd())));
   }
 
   /** Returns false if the known logs and proofs leave neither a majority nor unanimity. */

@@ -31,7 +31,8 @@ class InterruptedPromotionTest {
     scenario.blockEventsTo(2, 3);
     scenario.network.intercept((_, message) ->
         message.body() instanceof MessageBody.Append append
-            && append.events().stream().anyMatch(event -> event.getStatus() == EventStatus.CONFIGURATION));
+            && append.events().stream()
+                .anyMatch(event -> event.getStatus() == EventStatus.CONFIGURATION));
     for (int count = 0; count < 30; count++) {
       scenario.begin(1).write().commit();
     }
@@ -44,7 +45,8 @@ class InterruptedPromotionTest {
   }
 
   @Test
-  @ExpectedToFail("the learner has the best log, so it confirms no candidate, and cannot stand itself")
+  @ExpectedToFail(
+      "the learner has the best log, so it confirms no candidate, and cannot stand itself")
   void votersElectACoordinator() {
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
 

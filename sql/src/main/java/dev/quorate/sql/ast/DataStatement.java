@@ -18,7 +18,9 @@ public sealed interface DataStatement extends Statement
   sealed interface TargetStep {
     record Field(String name) implements TargetStep {}
 
-    record Subscript(Expr index) implements TargetStep {}
+    record Slice(@Nullable Expr lower, @Nullable Expr upper) implements TargetStep {}
+
+record Subscript(Expr index) implements TargetStep {}
   }
 
   /**

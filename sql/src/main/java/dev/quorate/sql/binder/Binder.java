@@ -222,7 +222,10 @@ public final class Binder {
     return values;
   }
 
-  public Scalar coerceAssignment(Scalar value, Column target) {
+  /** Returns {@code value} for an expression that checks the domains of {@code checkedType}. */
+public Scalar markDomainChecks(Scalar value, DataType checkedType) { return DomainRoutines.markChecks(value, checkedType, statement); }
+
+public Scalar coerceAssignment(Scalar value, Column target) {
     return statement.coercions.coerceAssignment(value, target, "expression");
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
@@ -105,11 +106,12 @@ final class FunctionBinder {
           SqlState.WRONG_OBJECT_TYPE,
           "window function " + routine.name() + " requires an OVER clause");
     }
-    rejectAggregateClauses(call);
-    return routine.implementation() instanceof Implementation.SetReturning
-        ? registerSetCall(new SetCall(routine, bound.arguments()))
-        : Call.create(routine, bound.arguments());
-  }
+    rejectAggregateClauses(call); return routine.implementation() instanceof Implementation.SetReturning ? registerSetCall(new SetCall(routine, bound.arguments())) : createCall(routine, bound.arguments()); }
+
+private Scalar createCall(Routine routine, List<Scalar> arguments) {
+Scalar call = Call.create(routine, arguments);
+return routine.name().endsWith("_populate_record") ? DomainRoutines.markChecks(call, statement) : call;
+}
 
   /**
    * Binds an element of FROM, which may also be a scalar expression.
@@ -300,7 +302,7 @@ final class FunctionBinder {
       }
     }
     int fieldIndex =
-        call.name().schema() == null ? arguments.getFirst().type().findField(name) : -1;
+        call.name().schema() == null && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V4) ? arguments.getFirst().type().findField(name) : -1;
     if (fieldIndex >= 0) {
       return Constructs.createFieldAccess(arguments.getFirst(), fieldIndex);
     }

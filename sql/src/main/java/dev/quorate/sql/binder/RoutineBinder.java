@@ -1,5 +1,7 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.function.RangeFunctions;
+import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.InstalledExtension;
@@ -156,7 +158,10 @@ final class RoutineBinder {
     if (resultType.equals(Types.RECORD) && !definedColumns.isEmpty()) {
       resultType = DataType.createRecord(definedColumns);
     }
-    if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
+    if (routine.body().language().equals(RangeType.LANGUAGE)) {
+  return new BoundCall(new Routine(routine.name(), parameterTypes, resultType, Volatility.IMMUTABLE, false, false, RangeFunctions.createConstructor(resultType)), inputs, "");
+}
+if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
       return bindExtensionCall(inputs, parameterTypes);
     }
     statement.effects.addAll(RoutineInvoker.getEffects(routine));

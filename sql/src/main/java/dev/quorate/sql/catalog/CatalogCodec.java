@@ -60,7 +60,7 @@ final class CatalogCodec {
           CompositeType.class,
           DomainType.class,
           RoutineDefinition.class,
-          InstalledExtension.class);
+          InstalledExtension.class, RangeType.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
@@ -86,7 +88,12 @@ final class DdlContext {
     return statementContext.getCurrentRole();
   }
 
-  Acl createAcl(Schema schema, DefaultPrivileges.Target target) {
+  /** Runs {@code task}, which evaluates expressions of {@code table}, as the owner of that table. */
+<T extends @Nullable Object> T runAsOwner(Table table, Supplier<T> task) {
+  return statementContext.getSecurity().runAsRole(getCatalog().get(Role.class, table.acl().ownerOid()), task);
+}
+
+Acl createAcl(Schema schema, DefaultPrivileges.Target target) {
     return getCatalog().createAcl(getCurrentRole().oid(), schema.oid(), target);
   }
 

@@ -61,8 +61,7 @@ final class ExtensionDdl {
     List<Integer> memberOids =
         extension.listFunctions().stream()
             .map(function ->
-                RoutineCreation.store(context, defineRoutine(context, schema, function), false)
-                    .oid())
+                RoutineCreation.storeNative(context, schema, function.signature(), InstalledExtension.LANGUAGE, function.volatility()))
             .toList();
     context.editor.put(
         new InstalledExtension(
@@ -73,27 +72,4 @@ final class ExtensionDdl {
             memberOids));
   }
 
-  private static RoutineDefinition defineRoutine(
-      DdlContext context, Schema schema, FunctionDefinition function) {
-    Signature signature = function.signature();
-    return new RoutineDefinition(
-        0,
-        schema.oid(),
-        signature.name(),
-        context
-            .getCatalog()
-            .createAcl(
-                Catalog.BOOTSTRAP_ROLE_OID, schema.oid(), DefaultPrivileges.Target.FUNCTIONS),
-        RoutineDefinition.Kind.FUNCTION,
-        signature.parameters().stream()
-            .map(parameter ->
-                new RoutineDefinition.Parameter(
-                    parameter.name(), RoutineDefinition.Mode.IN, parameter.type().getOid(), null))
-            .toList(),
-        signature.resultType().getOid(),
-        false,
-        new RoutineDefinition.Body(InstalledExtension.LANGUAGE, signature.name(), false, List.of()),
-        new RoutineDefinition.Attributes(
-            function.volatility(), true, false, false, 's', 1, 0, Map.of()));
-  }
 }

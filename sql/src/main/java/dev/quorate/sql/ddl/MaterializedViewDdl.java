@@ -113,16 +113,11 @@ final class MaterializedViewDdl {
       context.editor.put(table);
       return 0;
     }
-    BulkWriter output = BulkWriter.forTable(context, table);
-    ExecutionContext execution = context.createExecutionContext();
-    ViewDefinition query = Objects.requireNonNull(context.getCatalog().findQuery(table));
-    Role owner = context.getCatalog().get(Role.class, table.acl().ownerOid());
-    return execution
-        .getSecurity()
-        .runAsRole(
-            owner,
-            () -> {
-              NameResolver resolver = execution.createResolver().forView(query);
+    return context.runAsOwner(table, () -> {
+BulkWriter output = BulkWriter.forTable(context, table);
+ExecutionContext execution = context.createExecutionContext();
+ViewDefinition query = Objects.requireNonNull(context.getCatalog().findQuery(table));
+NameResolver resolver = execution.createResolver().forView(query);
               Binder binder =
                   DmlPlanner.createBinder(execution.forStoredExpressions(), resolver, List.of());
               binder.enableCustomPlans();

@@ -2,6 +2,10 @@ package dev.quorate.sql.ddl;
 
 import static dev.quorate.sql.ddl.RoutineParameters.createError;
 
+import dev.quorate.sql.catalog.InstalledExtension;
+import java.util.Map;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.catalog.Catalog;
@@ -85,7 +89,18 @@ final class RoutineCreation {
     return stored;
   }
 
-  static @Nullable RoutineDefinition findSameSignature(Catalog catalog, RoutineDefinition routine) {
+  /** Stores a function whose code is in the server, and returns its OID. */
+static int storeNative(DdlContext context, Schema schema, Signature signature, String language, Volatility volatility) {
+  List<Parameter> parameters = signature.parameters().stream().map(parameter -> signature.isVariadic()
+    ? new Parameter(parameter.name(), RoutineDefinition.Mode.VARIADIC, parameter.type().getArrayOid(), null)
+    : new Parameter(parameter.name(), RoutineDefinition.Mode.IN, parameter.type().getDeclaredOid(), null)).toList();
+  RoutineDefinition routine = new RoutineDefinition(0, schema.oid(), signature.name(), context.getCatalog().createAcl(Catalog.BOOTSTRAP_ROLE_OID, schema.oid(), DefaultPrivileges.Target.FUNCTIONS), RoutineDefinition.Kind.FUNCTION,
+    parameters, signature.resultType().getOid(), false, new RoutineDefinition.Body(language, signature.name(), false, List.of()),
+    new RoutineDefinition.Attributes(volatility, language.equals(InstalledExtension.LANGUAGE), false, false, 's', 1, 0, Map.of()));
+  return store(context, routine, false).oid();
+}
+
+static @Nullable RoutineDefinition findSameSignature(Catalog catalog, RoutineDefinition routine) {
     return catalog.findRoutines(routine.schemaOid(), routine.name()).stream()
         .filter(other -> other.listInputTypeOids().equals(routine.listInputTypeOids()))
         .findFirst()

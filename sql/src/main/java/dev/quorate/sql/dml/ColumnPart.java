@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.AssignedValue;
@@ -28,16 +29,19 @@ final class ColumnPart {
    * One level of the path.
    *
    * @param fieldIndex the selected field, if {@code subscriptCount} is 0
+ * @param isSlice whether the subscripts are pairs of bounds
    */
-  private record Step(DataType containerType, int fieldIndex, int subscriptCount) {}
+  private record Step(DataType containerType, int fieldIndex, int subscriptCount, boolean isSlice) {}
 
   private final List<Step> steps = new ArrayList<>();
   private final List<Scalar> subscripts = new ArrayList<>();
-  private final Column column;
+  private final Binder binder;
+private final Column column;
   private DataType type;
 
   ColumnPart(Binder binder, Scope scope, Column column, List<DataStatement.TargetStep> path) {
-    this.column = column;
+    this.binder = binder;
+this.column = column;
     type = column.type();
     for (int index = 0; index < path.size(); ) {
       if (path.get(index) instanceof DataStatement.TargetStep.Field(String name)) {
@@ -45,31 +49,43 @@ final class ColumnPart {
         index++;
         continue;
       }
-      boolean isJson = type.is(Types.JSONB);
-      if (!isJson && !type.isArray()) {
+      if (!type.is(Types.JSONB) && !type.isArray()) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             "cannot subscript type "
                 + type.getDisplayName()
                 + " because it does not support subscripting");
       }
-      int start = index;
-      for (;
-          index < path.size()
-              && path.get(index) instanceof DataStatement.TargetStep.Subscript(Expr subscript);
-          index++) {
-        subscripts.add(
-            isJson
-                ? binder.bindJsonSubscript(subscript, scope)
-                : binder.bindAssignment(
-                    subscript, scope, Clause.UPDATE, column.withType(Types.INT4)));
-      }
-      steps.add(new Step(type, -1, index - start));
-      type = isJson ? Types.JSONB : type.getElementType();
-    }
-  }
+      List<DataStatement.TargetStep> dimensions = path.stream().skip(index).takeWhile(step -> !(step instanceof DataStatement.TargetStep.Field)).toList();
+addSubscripts(scope, dimensions);
+index += dimensions.size();
+}
+}
 
-  private void addField(String name) {
+/** If one of {@code dimensions} is a slice, all are. */
+private void addSubscripts(Scope scope, List<DataStatement.TargetStep> dimensions) {
+  boolean isSlice = dimensions.stream().anyMatch(DataStatement.TargetStep.Slice.class::isInstance);
+  if (isSlice && !type.isArray()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices"); }
+  int start = subscripts.size();
+  for (DataStatement.TargetStep dimension : dimensions) {
+    if (dimension instanceof DataStatement.TargetStep.Slice slice) {
+      addBound(scope, slice.lower(), ArrayValue.NO_LOWER_BOUND);
+      addBound(scope, slice.upper(), ArrayValue.NO_UPPER_BOUND);
+      continue;
+    }
+    Expr index = ((DataStatement.TargetStep.Subscript) dimension).index();
+    if (isSlice) { addBound(scope, null, 1); }
+    if (type.isArray()) { addBound(scope, index, 0); } else { subscripts.add(binder.bindJsonSubscript(index, scope)); }
+  }
+  steps.add(new Step(type, -1, subscripts.size() - start, isSlice));
+  type = !type.isArray() ? Types.JSONB : isSlice ? type.getBaseType() : type.getElementType();
+}
+
+private void addBound(Scope scope, @Nullable Expr bound, long defaultValue) {
+  subscripts.add(bound == null ? new Constant(Types.INT8, defaultValue) : binder.bindAssignment(bound, scope, Clause.UPDATE, column.withType(Types.INT4)));
+}
+
+private void addField(String name) {
     int fieldIndex = type.findField(name);
     if (fieldIndex < 0) {
       throw new SqlException(
@@ -82,7 +98,7 @@ final class ColumnPart {
                       ? "there is no such column in data type " + type.getDisplayName()
                       : "its type " + type.getDisplayName() + " is not a composite type"));
     }
-    steps.add(new Step(type, fieldIndex, 0));
+    steps.add(new Step(type, fieldIndex, 0, false));
     type = type.getFields().get(fieldIndex).type();
   }
 
@@ -112,7 +128,7 @@ final class ColumnPart {
         container instanceof Assignment earlier
             ? new Assignment(column.type().getBaseType(), earlier.steps(), earlier.operands())
             : container);
-    operands.add(value);
+    operands.add(binder.markDomainChecks(value, column.type()));
     operands.addAll(subscripts);
     return new Assignment(column.type(), List.copyOf(steps), operands);
   }
@@ -151,8 +167,7 @@ final class ColumnPart {
         long[] indexes =
             Arrays.stream(values, firstSubscript, end).mapToLong(Assignment::toIndex).toArray();
         ArrayValue array = container instanceof ArrayValue value ? value : ArrayValue.EMPTY;
-        result =
-            array.withElement(
+        result = step.isSlice() ? array.withSlice(indexes, (ArrayValue) values[1]) : array.withElement(
                 indexes,
                 replacePart(array.getElement(indexes), stepIndex + 1, values, end, context));
       } else {

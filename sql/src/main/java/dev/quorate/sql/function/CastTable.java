@@ -40,8 +40,7 @@ final class CastTable {
     addJsonCasts();
     addNetworkCasts();
     addBitCasts();
-    Types.RANGE_FAMILIES.forEach(
-        family -> addIdentity(family.range(), family.multirange(), EXPLICIT));
+    
   }
 
   private CastTable() {}

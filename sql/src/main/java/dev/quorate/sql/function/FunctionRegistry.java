@@ -27,8 +27,9 @@ public final class FunctionRegistry {
      * See {@link Signature#parse} for the syntax of {@code declaration}.
      */
     public FunctionDeclaration define(String declaration) {
-      return new FunctionDeclaration(Signature.parse(declaration), definitions::add);
-    }
+      return define(Signature.parse(declaration)); }
+
+FunctionDeclaration define(Signature signature) { return new FunctionDeclaration(signature, definitions::add); }
 
     public FunctionRegistry build() {
       return new FunctionRegistry(definitions);

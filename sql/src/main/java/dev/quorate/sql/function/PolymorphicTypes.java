@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param elementType the type of anyelement, anynonarray and anyenum, or unknown
  * @param compatibleType the type of anycompatible
+ * @param rangeFamily the types of anyrange and anymultirange
  */
-public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
+public record PolymorphicTypes(DataType elementType, DataType compatibleType, @Nullable RangeFamily rangeFamily) {
   /** Returns the bindings, or null if {@code parameters} do not accept {@code arguments}. */
   public static @Nullable PolymorphicTypes match(
       List<DataType> parameters, List<DataType> arguments) {
     DataType elementType = Types.UNKNOWN;
-    List<DataType> compatibleTypes = new ArrayList<>();
+    RangeFamily rangeFamily = null;
+List<DataType> compatibleTypes = new ArrayList<>();
     for (int index = 0; index < parameters.size(); index++) {
       DataType parameter = parameters.get(index);
       DataType argument = arguments.get(index);
@@ -39,8 +41,11 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
           && !(parameter.is(Types.ANYRANGE) ? argument.isRange() : argument.isMultirange())) {
         return null;
       }
-      DataType bound =
-          needsArray ? argument.getElementType() : needsRange ? argument.getSubtype() : argument;
+      if (needsRange) {
+  if (rangeFamily != null && rangeFamily.rangeIdentity().oid() != argument.getRangeFamily().rangeIdentity().oid()) { return null; }
+  rangeFamily = argument.getRangeFamily();
+}
+DataType bound = needsArray ? argument.getElementType() : needsRange ? argument.getSubtype() : argument;
       if (parameter.is(Types.ANYCOMPATIBLE) || parameter.is(Types.ANYCOMPATIBLEARRAY)) {
         compatibleTypes.add(bound);
       } else if (needsArray || needsRange || isElementFamily(parameter)) {
@@ -60,7 +65,7 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
     }
     DataType compatibleType =
         compatibleTypes.isEmpty() ? Types.TEXT : Casts.findCommonType(compatibleTypes);
-    return compatibleType == null ? null : new PolymorphicTypes(elementType, compatibleType);
+    return compatibleType == null ? null : new PolymorphicTypes(elementType, compatibleType, rangeFamily);
   }
 
   /** Returns the type to which {@code argument} is cast for the declared {@code parameter}. */
@@ -80,16 +85,14 @@ public record PolymorphicTypes(DataType elementType, DataType compatibleType) {
       return compatibleType.getArrayType();
     }
     if (isRangeFamily(declared)) {
-      RangeFamily family = Types.findRangeFamily(elementType);
-      if (family == null || !family.subtype().is(elementType)) {
+      if (rangeFamily == null) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             "could not determine polymorphic type "
                 + declared
-                + " because input has type "
-                + elementType);
+                + " because input has type unknown");
       }
-      return declared.is(Types.ANYRANGE) ? family.range() : family.multirange();
+      return declared.is(Types.ANYRANGE) ? rangeFamily.range() : rangeFamily.multirange();
     }
     if (declared.is(Types.ANYARRAY) || isElementFamily(declared)) {
       if (elementType.is(Types.UNKNOWN)) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.parser;
 
+import java.util.Objects;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.Assignment;
 import dev.quorate.sql.ast.DataStatement.MergeAction;
@@ -248,10 +249,9 @@ final class DmlParser {
         path.add(new DataStatement.TargetStep.Field(tokens.parseLabel()));
         continue;
       }
-      tokens.refuse(":", "assignment to an array slice");
-      path.add(new DataStatement.TargetStep.Subscript(ExpressionParser.parseExpression(tokens)));
-      tokens.refuse(":", "assignment to an array slice");
-      tokens.expect("]");
+      Expr lower = tokens.isAt(":") ? null : ExpressionParser.parseExpression(tokens);
+path.add(tokens.accept(":") ? new DataStatement.TargetStep.Slice(lower, tokens.isAt("]") ? null : ExpressionParser.parseExpression(tokens)) : new DataStatement.TargetStep.Subscript(Objects.requireNonNull(lower)));
+tokens.expect("]");
     }
     return new TargetColumn(name, List.copyOf(path), position);
   }

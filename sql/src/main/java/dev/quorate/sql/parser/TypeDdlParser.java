@@ -1,5 +1,7 @@
 package dev.quorate.sql.parser;
 
+import dev.quorate.sql.type.Collation;
+import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
@@ -22,15 +24,38 @@ final class TypeDdlParser {
     if (tokens.accept("as", "enum")) {
       return new DdlStatement.CreateEnum(name, parseOptionalList(tokens, tokens::parseString));
     }
-    if (!tokens.isAt("as", "(")) {
-      throw tokens.createUnsupportedError("CREATE TYPE for a base, shell or range type");
+    if (tokens.accept("as", "range")) { return parseRange(tokens, name); }
+if (!tokens.isAt("as", "(")) {
+      throw tokens.createUnsupportedError("CREATE TYPE for a base or shell type");
     }
     tokens.expect("as");
     return new DdlStatement.CreateComposite(
         name, parseOptionalList(tokens, () -> parseAttribute(tokens)));
   }
 
-  static DdlStatement parseCreateDomain(TokenStream tokens) {
+  /** {@code subtype_diff} only tunes PostgreSQL's indexes, and all collations here have one order. */
+private static DdlStatement parseRange(TokenStream tokens, QualifiedName name) {
+  TypeName subtype = null;
+  QualifiedName multirangeName = null;
+  tokens.expect("(");
+  do {
+    String option = tokens.parseLabel();
+    tokens.expect("=");
+    switch (option) {
+      case "subtype" -> subtype = TypeParser.parseType(tokens);
+      case "multirange_type_name" -> multirangeName = tokens.parseQualifiedName();
+      case "subtype_diff" -> tokens.parseQualifiedName();
+      case "collation" -> Collation.resolve(tokens.parseQualifiedName().name());
+      case "canonical", "subtype_opclass" -> throw tokens.createUnsupportedError("the range option " + option);
+      default -> throw tokens.createSyntaxError("type attribute \"" + option + "\" not recognized");
+    }
+  } while (tokens.accept(","));
+  tokens.expect(")");
+  if (subtype == null) { throw tokens.createSyntaxError("type attribute \"subtype\" is required"); }
+  return new DdlStatement.CreateRange(name, subtype, multirangeName);
+}
+
+static DdlStatement parseCreateDomain(TokenStream tokens) {
     QualifiedName name = tokens.parseQualifiedName();
     tokens.accept("as");
     ColumnDefinition value = ColumnParser.parseTypeAndClauses(tokens, VALUE, name.position());

@@ -1,5 +1,6 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FullJoin;
@@ -127,7 +128,7 @@ final class ParallelPlanner {
     }
     return switch (node) {
       case LogicalNode.Planned _ -> false;
-      case LogicalNode.ProjectSet set when set.calls().stream().anyMatch(SetCall::isUserDefined) ->
+      case LogicalNode.ProjectSet set when set.calls().stream().anyMatch(call -> call.isUserDefined() || call.getResultType().contains(DataType::isDomain)) ->
           false;
       case LogicalNode.CommonTableScan(CommonTable table, _) ->
           table.isInlined() && isThreadSafe(table.getBody());

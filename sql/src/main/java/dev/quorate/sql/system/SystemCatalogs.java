@@ -46,7 +46,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_type", TypeRows::writeTypes),
           Map.entry("pg_extension", ExtensionRows::writeInstalled),
           Map.entry("pg_available_extensions", ExtensionRows::writeAvailable),
-          Map.entry("pg_range", (_, rows) -> TypeRows.writeRanges(rows)),
+          Map.entry("pg_range", TypeRows::writeRanges),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
   /** The tables whose rows depend on the session or on the node. */

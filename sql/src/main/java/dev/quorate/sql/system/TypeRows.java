@@ -1,5 +1,8 @@
 package dev.quorate.sql.system;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
@@ -73,13 +76,15 @@ final class TypeRows {
     }
   }
 
-  static void writeRanges(CatalogRowBuilder rows) {
-    for (RangeFamily family : Types.RANGE_FAMILIES) {
+  static void writeRanges(Catalog catalog, CatalogRowBuilder rows) {
+List<RangeFamily> families = new ArrayList<>(Types.RANGE_FAMILIES);
+catalog.list(RangeType.class).stream().filter(type -> !type.multirange()).forEach(type -> families.add(type.toDataType().getRangeFamily()));
+for (RangeFamily family : families) {
       rows.addRow()
           .set("rngtypid", family.range().getOid())
-          .set("rngsubtype", family.subtype().getOid())
+          .set("rngsubtype", family.subtype().getDeclaredOid())
           .set("rngmultitypid", family.multirange().getOid())
-          .set("rngcollation", 0)
+          .set("rngcollation", getCollationOid(family.subtype()))
           .set("rngsubopc", OperatorClasses.getOid(family.subtype()))
           .set("rngcanonical", 0)
           .set("rngsubdiff", 0);

@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The range type of {@code subtype}. */
-record RangeFormat(DataType subtype) implements TypeFormat {
+/** The range type of {@code family}. */
+record RangeFormat(RangeFamily family) implements TypeFormat {
   private static final int EMPTY = 0x01;
   private static final int INCLUDES_LOWER = 0x02;
   private static final int INCLUDES_UPPER = 0x04;
@@ -38,11 +38,10 @@ record RangeFormat(DataType subtype) implements TypeFormat {
       literal.expect(')', "Too many commas.");
     }
     return () ->
-        RangeValue.create(
-            subtype,
-            lower == null ? null : subtype.parseText(lower, context),
+        RangeValue.create(family,
+            lower == null ? null : subtype().parseText(lower, context),
             includesLower,
-            upper == null ? null : subtype.parseText(upper, context),
+            upper == null ? null : subtype().parseText(upper, context),
             includesUpper);
   }
 
@@ -63,7 +62,7 @@ record RangeFormat(DataType subtype) implements TypeFormat {
   private String formatBound(@Nullable Object value, TypeContext context) {
     return value == null
         ? ""
-        : DelimitedLiteral.quoteItem(subtype.formatText(value, context), "()[],");
+        : DelimitedLiteral.quoteItem(subtype().formatText(value, context), "()[],");
   }
 
   @Override
@@ -73,11 +72,10 @@ record RangeFormat(DataType subtype) implements TypeFormat {
       return RangeValue.EMPTY;
     }
     Object lower =
-        (flags & LACKS_LOWER) != 0 ? null : BinaryInput.readValue(input, subtype, context);
+        (flags & LACKS_LOWER) != 0 ? null : BinaryInput.readValue(input, subtype(), context);
     Object upper =
-        (flags & LACKS_UPPER) != 0 ? null : BinaryInput.readValue(input, subtype, context);
-    return RangeValue.create(
-        subtype, lower, (flags & INCLUDES_LOWER) != 0, upper, (flags & INCLUDES_UPPER) != 0);
+        (flags & LACKS_UPPER) != 0 ? null : BinaryInput.readValue(input, subtype(), context);
+    return RangeValue.create(family, lower, (flags & INCLUDES_LOWER) != 0, upper, (flags & INCLUDES_UPPER) != 0);
   }
 
   @Override
@@ -95,9 +93,11 @@ record RangeFormat(DataType subtype) implements TypeFormat {
                 : span.includesUpper() ? INCLUDES_UPPER : 0));
     for (Object bound : range.listBoundValues()) {
       if (bound != null) {
-        output.writeValue(subtype, bound);
+        output.writeValue(subtype(), bound);
       }
     }
     return output.toByteArray();
   }
+
+DataType subtype() { return family.subtype(); }
 }

@@ -51,13 +51,13 @@ public record RangeValue(List<Span> spans) {
   }
 
   /** Returns the canonical range between two values, of which a null one is infinite. */
-  public static RangeValue create(
-      DataType subtype,
+  public static RangeValue create(RangeFamily family,
       @Nullable Object lower,
       boolean includesLower,
       @Nullable Object upper,
       boolean includesUpper) {
-    if (lower != null && upper != null && subtype.compare(lower, upper) > 0) {
+    DataType subtype = family.subtype();
+if (lower != null && upper != null && subtype.compare(lower, upper) > 0) {
       throw new SqlException(
           SqlState.DATA_EXCEPTION,
           "range lower bound must be less than or equal to range upper bound");
@@ -67,7 +67,7 @@ public record RangeValue(List<Span> spans) {
     if (start.compareTo(end, subtype) >= 0) {
       return EMPTY;
     }
-    Span span = new Span(canonicalize(start, subtype), canonicalize(end, subtype));
+    Span span = family.isDiscrete() ? new Span(canonicalize(start, subtype), canonicalize(end, subtype)) : new Span(start, end);
     return span.lower().compareTo(span.upper(), subtype) < 0
         ? new RangeValue(List.of(span))
         : EMPTY;
@@ -92,7 +92,7 @@ public record RangeValue(List<Span> spans) {
   private static Bound canonicalize(Bound bound, DataType subtype) {
     if (!bound.isAfter()
         || !(bound.value() instanceof Long value)
-        || !(subtype.isInteger() || (subtype.is(Types.DATE) && DateTimes.isFinite(value)))) {
+        || (subtype.is(Types.DATE) && !DateTimes.isFinite(value))) {
       return bound;
     }
     if (subtype.isInteger()

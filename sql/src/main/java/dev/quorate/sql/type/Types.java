@@ -1,5 +1,6 @@
 package dev.quorate.sql.type;
 
+import java.util.UUID;
 import dev.quorate.sql.error.SqlException;
 import java.util.HashMap;
 import java.util.List;
@@ -379,16 +380,6 @@ public final class Types {
     return List.copyOf(BY_OID.values());
   }
 
-  /** Returns the family in which {@code type} is the subtype, the range or the multirange. */
-  public static @Nullable RangeFamily findRangeFamily(DataType type) {
-    for (RangeFamily family : RANGE_FAMILIES) {
-      if (type.is(family.subtype()) || type.is(family.range()) || type.is(family.multirange())) {
-        return family;
-      }
-    }
-    return null;
-  }
-
   /** Returns whether {@code type} is regclass or another OID that prints as a name. */
   public static boolean isOidAlias(DataType type) {
     return type.getCategory() == TypeCategory.NUMERIC && type.getName().startsWith("reg");
@@ -425,24 +416,13 @@ public final class Types {
       int arrayOid,
       int multirangeOid,
       int multirangeArrayOid) {
-    String name = prefix + "range";
-    String multirangeName = prefix + "multirange";
-    RangeFormat format = new RangeFormat(subtype);
-    return new RangeFamily(
-        subtype,
-        define(oid, arrayOid, name, name, TypeCategory.RANGE, -1, Representation.RANGE, format),
-        define(
-            multirangeOid,
-            multirangeArrayOid,
-            multirangeName,
-            multirangeName,
-            TypeCategory.RANGE,
-            -1,
-            Representation.RANGE,
-            new MultirangeFormat(format)));
-  }
+    RangeFamily family = new RangeFamily(subtype, subtype.isInteger() || subtype.is(DATE), new RangeFamily.Identity(oid, arrayOid, prefix + "range"), new RangeFamily.Identity(multirangeOid, multirangeArrayOid, prefix + "multirange"));
+register(family.range());
+register(family.multirange());
+return family;
+}
 
-  private static DataType definePseudo(int oid, String name) {
+private static DataType definePseudo(int oid, String name) {
     return define(
         oid, 0, name, name, TypeCategory.PSEUDO, 4, Representation.STRING, TextFormat.TEXT);
   }

@@ -120,13 +120,13 @@ final class SampleArguments {
     DataType subtype = type.getSubtype();
     List<Object> bounds =
         listValues(subtype).subList(1, 4).stream().sorted(subtype::compare).toList();
-    RangeValue middle = RangeValue.create(subtype, bounds.get(1), true, bounds.get(2), false);
-    RangeValue all = RangeValue.create(subtype, null, false, null, false);
+    RangeValue middle = RangeValue.create(type.getRangeFamily(), bounds.get(1), true, bounds.get(2), false);
+    RangeValue all = RangeValue.create(type.getRangeFamily(), null, false, null, false);
     values.addAll(
         List.of(
             RangeValue.EMPTY,
             middle,
-            RangeValue.create(subtype, bounds.get(0), false, bounds.get(1), true),
+            RangeValue.create(type.getRangeFamily(), bounds.get(0), false, bounds.get(1), true),
             type.isRange() ? all : all.subtract(middle, subtype)));
   }
 
@@ -171,7 +171,7 @@ final class SampleArguments {
       return element.getArrayType();
     }
     if (type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE)) {
-      RangeFamily family = Types.findRangeFamily(element);
+      RangeFamily family = Types.RANGE_FAMILIES.stream().filter(candidate -> candidate.subtype().is(element)).findFirst().orElseThrow();
       return type.is(Types.ANYRANGE) ? family.range() : family.multirange();
     }
     return type.getName().startsWith("any") ? element : type;

@@ -214,3 +214,6 @@ SELECT ((old_row).line).note FROM scratch_rows
 CREATE FUNCTION get_postings() RETURNS SETOF posting LANGUAGE sql AS $$ SELECT '({a},,n)'::posting $$
 SELECT pg_typeof(p), p, p IN ('({a},,n)', ROW(NULL, NULL, NULL)::posting) FROM get_postings() p
   posting|({a},,n)|t
+-- Binary output
+SELECT int4send(1), record_send(ROW(1, 'a'::text, NULL::int)), range_send(int4range(1, 3)), array_send(ARRAY[1])
+  \x00000001|\x0000000300000017000000040000000100000019000000016100000017ffffffff|\x0200000004000000010000000400000003|\x00000001000000000000001700000001000000010000000400000001

@@ -185,3 +185,35 @@ SELECT 0::checked
 SELECT 1::nested_quantity
   ERROR 42704
 DROP DOMAIN IF EXISTS units
+-- Checks that call routines
+CREATE TABLE known_code (code text)
+INSERT INTO known_code VALUES ('a')
+  INSERT 0 1
+CREATE FUNCTION is_known(text) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT EXISTS (SELECT FROM known_code WHERE code = $1)'
+CREATE DOMAIN checked_code AS text CHECK (is_known(VALUE))
+SELECT 'a'::checked_code, '{a}'::checked_code[]
+  a|{a}
+SELECT '{a,b}'::checked_code[]
+  ERROR 23514
+-- Slices
+CREATE DOMAIN short_list AS int[] CHECK (cardinality(VALUE) < 5)
+CREATE TABLE sliced (list short_list, grid int[])
+INSERT INTO sliced (list[1:2], grid) VALUES ('{1,2}', '{{1,2},{3,4}}')
+  INSERT 0 1
+UPDATE sliced SET list[2:3] = '{7,8}', grid[2:2][:] = '{{5,6}}' RETURNING *
+  {1,7,8}|{{1,2},{5,6}}
+  UPDATE 1
+UPDATE sliced SET list[:2] = '{0,0}', grid[1][2:] = '{9}' RETURNING *
+  {0,0,8}|{{1,9},{5,6}}
+  UPDATE 1
+UPDATE sliced SET list[4:5] = '{1,1}'
+  ERROR 23514
+UPDATE sliced SET list[1:3] = '{1}'
+  ERROR 2202E
+UPDATE sliced SET list[3:1] = '{1}'
+  ERROR 2202E
+UPDATE sliced SET grid[2:3][1:2] = '{{1,1},{1,1}}'
+  ERROR 2202E
+UPDATE sliced SET list[1:2] = NULL RETURNING *
+  {0,0,8}|{{1,9},{5,6}}
+  UPDATE 1

@@ -71,3 +71,42 @@ SELECT get_width(int4range(1, 4)), get_width(numrange(0.5, 2))
   3|1.5
 CREATE FUNCTION get_range(anyelement) RETURNS anyrange LANGUAGE sql AS 'SELECT NULL'
   ERROR 42P13
+-- User-defined range types
+CREATE TYPE floatrange AS RANGE (subtype = float8, subtype_diff = float8mi)
+CREATE TYPE word AS RANGE (subtype = text, multirange_type_name = words, collation = "C")
+CREATE TYPE no_subtype AS RANGE (subtype_diff = float8mi)
+  ERROR 42601
+SELECT floatrange(1, 2.5), floatrange(1, 2, '(]') @> 2::float8, '[1,2)'::floatrange * '[1.5,3)', lower(word('a', 'c')), words(word('a', 'c'), word('b', 'e')), pg_typeof(multirange(floatrange(1, 2)))
+  [1,2.5)|t|[1.5,2)|a|{[a,e)}|floatmultirange
+SELECT floatrange(2, 1)
+  ERROR 22000
+SELECT floatrange(1, 2) && numrange(1, 2)
+  ERROR 42883
+CREATE TABLE measured (id floatrange PRIMARY KEY, names words, history floatrange[], EXCLUDE USING gist (id WITH &&))
+INSERT INTO measured VALUES ('[3,4)', '{[a,b)}', '{"[1,2)"}'), ('[1,2)', word('x', 'y')::words, NULL)
+  INSERT 0 2
+INSERT INTO measured VALUES ('[1.5,2.5)')
+  ERROR 23P01
+SELECT * FROM measured ORDER BY id
+  [1,2)|{[x,y)}|NULL
+  [3,4)|{[a,b)}|{"[1,2)"}
+SELECT range_agg(id) FROM measured
+  {[1,2),[3,4)}
+SELECT rngtypid::regtype, rngsubtype::regtype, rngmultitypid::regtype FROM pg_range WHERE rngtypid > 16000 ORDER BY rngtypid::regtype::text
+  floatrange|double precision|floatmultirange
+  word|text|words
+ALTER TYPE word RENAME TO text_span
+SELECT pg_typeof(word('a', 'b'))
+  text_span
+DROP TYPE words
+  ERROR 2BP01
+DROP FUNCTION floatrange(float8, float8)
+  ERROR 2BP01
+DROP TYPE floatrange
+  ERROR 2BP01
+DROP TYPE text_span CASCADE
+SELECT * FROM measured ORDER BY id
+  [1,2)|NULL
+  [3,4)|{"[1,2)"}
+SELECT count(*) FROM pg_proc WHERE proname IN ('word', 'words')
+  0

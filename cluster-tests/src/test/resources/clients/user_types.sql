@@ -23,7 +23,7 @@ CREATE INDEX ON stay USING gin (details jsonb_path_ops);
 CREATE INDEX ON stay USING gin (tags);
 CREATE INDEX ON stay USING brin (id);
 CREATE TYPE band AS RANGE (subtype = float8);
-CREATE TABLE audit (old_row stay, refunds amount[], rates band DEFAULT band(1, 2));
+CREATE TABLE audit (old_row stay, refunds amount[], rates band DEFAULT '[1,2)');
 CREATE TYPE a_change AS (before stay, after stay);
 CREATE MATERIALIZED VIEW revenue AS SELECT room, sum((price).value) AS total FROM stay GROUP BY room;
 CREATE UNIQUE INDEX ON revenue (room);

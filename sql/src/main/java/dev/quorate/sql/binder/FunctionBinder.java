@@ -155,7 +155,7 @@ return routine.name().endsWith("_populate_record") ? DomainRoutines.markChecks(c
               throw new SqlException(
                   SqlState.GROUPING_ERROR,
                   "aggregate functions are not allowed in " + scope.clause);
-          default -> new SetCall(null, List.of(Call.create(routine, bound.arguments())));
+          default -> new SetCall(null, List.of(createCall(routine, bound.arguments())));
         },
         bound.resultName());
   }

@@ -21,12 +21,8 @@ final class StorageBuilder {
   static void buildIndex(DdlContext context, Table table, Index index) {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
-    TableSweep.visitRows(
-        context,
-        table,
-        columns,
-        EncodedPart.KEY,
-        (key, row) -> output.addIndexEntries(key, row, 0));
+    // The owner's index expressions must not run with the privileges of whoever rebuilds the index.
+context.runAsOwner(table, () -> { TableSweep.visitRows(context, table, columns, EncodedPart.KEY, (key, row) -> output.addIndexEntries(key, row, 0)); return null; });
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
@@ -60,7 +56,7 @@ final class StorageBuilder {
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
           }
-          output.addRow(row, 0);
+          context.runAsOwner(newTable, () -> { output.addRow(row, 0); return null; });
         });
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     context.discardStorage(oldTable);

@@ -94,3 +94,15 @@ SELECT count(*) FROM pg_rewrite WHERE ev_class >= 16384
   0
 DROP MATERIALIZED VIEW IF EXISTS totals
 DROP ROLE refresher
+-- Refreshes and index builds run as the owner
+CREATE ROLE report_owner
+CREATE FUNCTION require_owner(int) RETURNS int IMMUTABLE LANGUAGE sql AS $$SELECT $1 / (current_user = 'report_owner')::int$$
+CREATE MATERIALIZED VIEW owned_report AS SELECT require_owner(1) AS id WITH NO DATA
+ALTER MATERIALIZED VIEW owned_report OWNER TO report_owner
+REFRESH MATERIALIZED VIEW owned_report
+CREATE INDEX ON owned_report (require_owner(id))
+REINDEX TABLE owned_report
+SELECT * FROM owned_report
+  1
+DROP MATERIALIZED VIEW owned_report
+DROP ROLE report_owner

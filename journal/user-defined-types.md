@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: A domain is an annotation of its base type, a row type has its relation's OID, and only GIN has its own index structure
-- Measured: PostgreSQL's regression files, statements with the same result: domain 3% to 63%, rowtypes 39% to 73%, rangetypes 10% to 70%, matview 30% to 72%
+- Measured: PostgreSQL's regression files, statements with the same result: domain 3% to 99%, rowtypes 39% to 68%, bit 0% to 100%, rangetypes 10% to 94%, multirangetypes 5% to 94%, matview 30% to 93%
 
 ## Problem
 

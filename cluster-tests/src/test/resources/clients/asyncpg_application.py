@@ -39,10 +39,34 @@ async def run_application(connection):
     print(await connection.copy_records_to_table("parcel", records=records, columns=["label", "weight", "pallet_ids"]))
 
 
+async def run_user_types(connection):
+    await connection.execute(
+        "CREATE DOMAIN grams AS int CHECK (VALUE > 0);"
+        "CREATE TYPE item AS (name text, weight grams, sizes int[]);"
+        "CREATE TYPE band AS RANGE (subtype = float8);"
+        "CREATE TABLE crate (weight grams, top item, items item[], days int4range, rates band, flags varbit)"
+    )
+    item = ("bolt", 5, [1, None])
+    record = (7, item, [item, None], asyncpg.Range(1, 5), asyncpg.Range(0.5, None), asyncpg.BitString("101"))
+    await connection.execute("INSERT INTO crate VALUES ($1, $2, $3, $4, $5, $6)", *record)
+    await connection.copy_records_to_table("crate", records=[record])
+    print(await connection.fetch("SELECT *, crate, ROW(weight, top) FROM crate"))
+    for column, value in [("weight", 0), ("top", ("nut", 0, None)), ("items", [("nut", 0, None)])]:
+        try:
+            await connection.execute(f"INSERT INTO crate ({column}) VALUES ($1)", value)
+        except asyncpg.CheckViolationError as error:
+            print("INSERT", column, error.constraint_name)
+        try:
+            await connection.copy_records_to_table("crate", records=[(value,)], columns=[column])
+        except asyncpg.CheckViolationError as error:
+            print("COPY", column, error.constraint_name)
+
+
 async def main():
     async with asyncpg.create_pool(min_size=1, max_size=2) as pool:
         async with pool.acquire() as connection:
             await run_application(connection)
+            await run_user_types(connection)
         print(await pool.fetchrow("SELECT weight, pallet_ids FROM parcel WHERE label = $1", "copied"))
 
 

@@ -52,6 +52,33 @@ class ClusterVersionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TYPE pair AS (first int, second int)",
+        "CREATE DOMAIN positive AS int",
+        "CREATE TYPE band AS RANGE (subtype = float8)",
+        "CREATE TABLE audit (old_row host)",
+        "ALTER TABLE host ADD flags bit(2)",
+        "ALTER TABLE host ADD periods daterange[]",
+        "ALTER TABLE host ADD CHECK ('[1,5)'::int4range @> id)",
+        "CREATE VIEW report AS SELECT B'1' AS flag",
+        "ALTER TABLE host ADD EXCLUDE (id WITH =)",
+        "CREATE INDEX ON host USING gin (tags)",
+        "CREATE INDEX ON host USING brin (id)",
+        "CREATE MATERIALIZED VIEW report AS SELECT id FROM host",
+        "CREATE EXTENSION pgcrypto"
+      })
+  void newKindOfObjectNeedsVersion4(String statement, @TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V3);
+        TestSession session = database.connect()) {
+      session.execute("CREATE TABLE host (id int PRIMARY KEY, tags text[])");
+      assertThat(session.getSqlState(statement)).isIn("0A000", "42704");
+      database.raiseClusterVersion();
+      assertThat(session.getSqlState(statement)).isEqualTo("00000");
+    }
+  }
+
   /** Stored views refer to system relations by OID. Those from 15900 on belong to the server. */
   @Test
   void systemRelationKeepsItsOidOfVersion3(@TempDir Path directory) {

@@ -118,7 +118,8 @@ final class PortalAttempt {
       DataType type = column.type();
       DataType scalarType = type.isArray() ? type.getElementType() : type;
       if (scalarType.isRow()
-          || (!Types.isBuiltIn(type.getBaseType()) && ResultEncoder.dependsOnSettings(type)) || (type.isArray() && scalarType.isDomain())
+          || (!Types.isBuiltIn(type.getBaseType()) && ResultEncoder.dependsOnSettings(type))
+          || (type.isArray() && scalarType.isDomain())
           || Types.isOidAlias(scalarType)
           || (!knowsTypes && ResultEncoder.dependsOnSettings(type))
           || (type.hasFloats() && session.getExtraFloatDigits() <= 0)) {

@@ -20,7 +20,7 @@ public sealed interface DataStatement extends Statement
 
     record Slice(@Nullable Expr lower, @Nullable Expr upper) implements TargetStep {}
 
-record Subscript(Expr index) implements TargetStep {}
+    record Subscript(Expr index) implements TargetStep {}
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ast;
 
-import dev.quorate.transaction.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -151,9 +150,14 @@ public sealed interface DdlStatement extends Statement {
   record CreateComposite(QualifiedName name, List<ColumnDefinition> attributes)
       implements DdlStatement {}
 
-  record CreateRange(QualifiedName name, TypeName subtype, @Nullable QualifiedName multirangeName) implements DdlStatement {}
+  record CreateRange(
+      QualifiedName name,
+      TypeName subtype,
+      @Nullable QualifiedName multirangeName,
+      @Nullable QualifiedName differenceFunction)
+      implements DdlStatement {}
 
-/** {@code CREATE DOMAIN}; {@code value} has the base type and the clauses. */
+  /** {@code CREATE DOMAIN}; {@code value} has the base type and the clauses. */
   record CreateDomain(QualifiedName name, ColumnDefinition value) implements DdlStatement {}
 
   record CreateDatabase(String name, List<Option> options) implements DdlStatement {}

@@ -223,9 +223,11 @@ public final class Binder {
   }
 
   /** Returns {@code value} for an expression that checks the domains of {@code checkedType}. */
-public Scalar markDomainChecks(Scalar value, DataType checkedType) { return DomainRoutines.markChecks(value, checkedType, statement); }
+  public Scalar markDomainChecks(Scalar value, DataType checkedType) {
+    return DomainRoutines.markChecks(value, checkedType, statement);
+  }
 
-public Scalar coerceAssignment(Scalar value, Column target) {
+  public Scalar coerceAssignment(Scalar value, Column target) {
     return statement.coercions.coerceAssignment(value, target, "expression");
   }
 

@@ -43,7 +43,9 @@ final class Coercions {
     }
     if (target.isDomain()) {
       Scalar base = tryCoerce(value, target.getBaseType(), context);
-      return base == null ? null : DomainRoutines.markChecks(Constructs.createDomainCheck(base, target), statement);
+      return base == null
+          ? null
+          : DomainRoutines.markChecks(Constructs.createDomainCheck(base, target), statement);
     }
     if (statement.implicitCasts != null) {
       statement.implicitCasts.recordCast(value, target, context);
@@ -77,7 +79,8 @@ final class Coercions {
     }
     return cast.isIdentity()
         ? new Relabel(target, value)
-        : DomainRoutines.markChecks(Call.create(Routine.ofCast(cast, source, target, context), List.of(value)), statement);
+        : DomainRoutines.markChecks(
+            Call.create(Routine.ofCast(cast, source, target, context), List.of(value)), statement);
   }
 
   /** Returns {@code ROW(fields)}, which a later cast can still give other field types. */

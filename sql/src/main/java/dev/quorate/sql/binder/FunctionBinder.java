@@ -1,10 +1,10 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.binder.RoutineBinder.BoundCall;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.error.SqlException;
@@ -106,12 +106,18 @@ final class FunctionBinder {
           SqlState.WRONG_OBJECT_TYPE,
           "window function " + routine.name() + " requires an OVER clause");
     }
-    rejectAggregateClauses(call); return routine.implementation() instanceof Implementation.SetReturning ? registerSetCall(new SetCall(routine, bound.arguments())) : createCall(routine, bound.arguments()); }
+    rejectAggregateClauses(call);
+    return routine.implementation() instanceof Implementation.SetReturning
+        ? registerSetCall(new SetCall(routine, bound.arguments()))
+        : createCall(routine, bound.arguments());
+  }
 
-private Scalar createCall(Routine routine, List<Scalar> arguments) {
-Scalar call = Call.create(routine, arguments);
-return routine.name().endsWith("_populate_record") ? DomainRoutines.markChecks(call, statement) : call;
-}
+  private Scalar createCall(Routine routine, List<Scalar> arguments) {
+    Scalar call = Call.create(routine, arguments);
+    return routine.name().endsWith("_populate_record")
+        ? DomainRoutines.markChecks(call, statement)
+        : call;
+  }
 
   /**
    * Binds an element of FROM, which may also be a scalar expression.
@@ -302,7 +308,10 @@ return routine.name().endsWith("_populate_record") ? DomainRoutines.markChecks(c
       }
     }
     int fieldIndex =
-        call.name().schema() == null && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V4) ? arguments.getFirst().type().findField(name) : -1;
+        call.name().schema() == null
+                && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V4)
+            ? arguments.getFirst().type().findField(name)
+            : -1;
     if (fieldIndex >= 0) {
       return Constructs.createFieldAccess(arguments.getFirst(), fieldIndex);
     }

@@ -1,12 +1,11 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.function.RangeFunctions;
-import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.catalog.Schema;
@@ -20,6 +19,7 @@ import dev.quorate.sql.function.BundledExtension;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.PolymorphicTypes;
+import dev.quorate.sql.function.RangeFunctions;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.RoutineInvoker;
@@ -159,9 +159,19 @@ final class RoutineBinder {
       resultType = DataType.createRecord(definedColumns);
     }
     if (routine.body().language().equals(RangeType.LANGUAGE)) {
-  return new BoundCall(new Routine(routine.name(), parameterTypes, resultType, Volatility.IMMUTABLE, false, false, RangeFunctions.createConstructor(resultType)), inputs, "");
-}
-if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
+      return new BoundCall(
+          new Routine(
+              routine.name(),
+              parameterTypes,
+              resultType,
+              Volatility.IMMUTABLE,
+              false,
+              false,
+              RangeFunctions.createConstructor(resultType)),
+          inputs,
+          "");
+    }
+    if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
       return bindExtensionCall(inputs, parameterTypes);
     }
     statement.effects.addAll(RoutineInvoker.getEffects(routine));

@@ -60,7 +60,8 @@ final class CatalogCodec {
           CompositeType.class,
           DomainType.class,
           RoutineDefinition.class,
-          InstalledExtension.class, RangeType.class);
+          InstalledExtension.class,
+          RangeType.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

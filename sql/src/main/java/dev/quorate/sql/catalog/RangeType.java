@@ -1,7 +1,8 @@
 package dev.quorate.sql.catalog;
+
 import dev.quorate.sql.type.DataType;
-import java.util.List;
 import dev.quorate.sql.type.RangeFamily;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -10,26 +11,51 @@ import java.util.stream.Stream;
  * @param partner the other one
  * @param constructorOids the routines that are named after this type
  */
-public record RangeType(int oid, int arrayOid, int schemaOid, String name, int ownerOid, DataType subtype, boolean multirange, RangeFamily.Identity partner, List<Integer> constructorOids) implements UserType {
-/** The language of the constructors. */
-public static final String LANGUAGE = "internal";
+public record RangeType(
+    int oid,
+    int arrayOid,
+    int schemaOid,
+    String name,
+    int ownerOid,
+    DataType subtype,
+    boolean multirange,
+    RangeFamily.Identity partner,
+    List<Integer> constructorOids)
+    implements UserType {
+  /** The language of the constructors. */
+  public static final String LANGUAGE = "internal";
 
-@Override
-public DataType toDataType() {
-  RangeFamily.Identity own = new RangeFamily.Identity(oid, arrayOid, name);
-  return multirange ? new RangeFamily(subtype, false, partner, own).multirange() : new RangeFamily(subtype, false, own, partner).range();
-}
+  @Override
+  public DataType toDataType() {
+    RangeFamily.Identity own = new RangeFamily.Identity(oid, arrayOid, name);
+    return multirange
+        ? new RangeFamily(subtype, false, partner, own).multirange()
+        : new RangeFamily(subtype, false, own, partner).range();
+  }
 
-@Override
-public List<DataType> listUsedTypes() { return List.of(subtype); }
+  @Override
+  public List<DataType> listUsedTypes() {
+    return List.of(subtype);
+  }
 
-@Override
-public RangeType withIdentity(int newSchemaOid, String newName, int newOwnerOid) {
-  return new RangeType(oid, arrayOid, newSchemaOid, newName, newOwnerOid, subtype, multirange, partner, constructorOids);
-}
+  @Override
+  public RangeType withIdentity(int newSchemaOid, String newName, int newOwnerOid) {
+    return new RangeType(
+        oid,
+        arrayOid,
+        newSchemaOid,
+        newName,
+        newOwnerOid,
+        subtype,
+        multirange,
+        partner,
+        constructorOids);
+  }
 
-/** Returns the objects that exist only with this type. */
-public List<Integer> listMemberOids() {
-  return multirange ? constructorOids : Stream.concat(Stream.of(partner.oid()), constructorOids.stream()).toList();
-}
+  /** Returns the objects that exist only with this type. */
+  public List<Integer> listMemberOids() {
+    return multirange
+        ? constructorOids
+        : Stream.concat(Stream.of(partner.oid()), constructorOids.stream()).toList();
+  }
 }

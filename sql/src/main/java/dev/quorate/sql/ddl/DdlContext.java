@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
@@ -29,6 +27,8 @@ import dev.quorate.transaction.Transaction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one schema-changing statement. Its lookups see its own changes. */
 final class DdlContext {
@@ -88,12 +88,16 @@ final class DdlContext {
     return statementContext.getCurrentRole();
   }
 
-  /** Runs {@code task}, which evaluates expressions of {@code table}, as the owner of that table. */
-<T extends @Nullable Object> T runAsOwner(Table table, Supplier<T> task) {
-  return statementContext.getSecurity().runAsRole(getCatalog().get(Role.class, table.acl().ownerOid()), task);
-}
+  /**
+   * Runs {@code task}, which evaluates expressions of {@code table}, as the owner of that table.
+   */
+  <T extends @Nullable Object> T runAsOwner(Table table, Supplier<T> task) {
+    return statementContext
+        .getSecurity()
+        .runAsRole(getCatalog().get(Role.class, table.acl().ownerOid()), task);
+  }
 
-Acl createAcl(Schema schema, DefaultPrivileges.Target target) {
+  Acl createAcl(Schema schema, DefaultPrivileges.Target target) {
     return getCatalog().createAcl(getCurrentRole().oid(), schema.oid(), target);
   }
 

@@ -107,7 +107,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
           RoutineDdl.execute(context, (RoutineStatement) extended);
       case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
       case DdlStatement.CreateDomain create -> DomainDdl.create(context, create);
-case DdlStatement.CreateRange create -> RangeDdl.create(context, create);
+      case DdlStatement.CreateRange create -> RangeDdl.create(context, create);
       case DdlStatement.CreateRole create -> RoleDdl.create(context, create);
 
       case DdlStatement.CreateExtension create -> ExtensionDdl.create(context, create);
@@ -201,7 +201,8 @@ case DdlStatement.CreateRange create -> RangeDdl.create(context, create);
       case DdlStatement.CreateView _ -> "CREATE VIEW";
       case DdlStatement.CreateSequence _ -> "CREATE SEQUENCE";
       case DdlStatement.CreateSchema _ -> "CREATE SCHEMA";
-      case DdlStatement.CreateEnum _, DdlStatement.CreateComposite _, DdlStatement.CreateRange _ -> "CREATE TYPE";
+      case DdlStatement.CreateEnum _, DdlStatement.CreateComposite _, DdlStatement.CreateRange _ ->
+          "CREATE TYPE";
       case DdlStatement.CreateDomain _ -> "CREATE DOMAIN";
       case DdlStatement.CreateDatabase _ -> "CREATE DATABASE";
       case DdlStatement.CreateRole _ -> "CREATE ROLE";

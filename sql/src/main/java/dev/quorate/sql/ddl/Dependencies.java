@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
@@ -80,8 +80,10 @@ final class Dependencies {
       if (catalog.get(CatalogObject.class, item.oid()) instanceof InstalledExtension extension) {
         extension.memberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
       }
-      if (catalog.get(CatalogObject.class, item.oid()) instanceof RangeType type) { type.listMemberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0))); }
-if (catalog.find(Schema.class, item.oid()) != null) {
+      if (catalog.get(CatalogObject.class, item.oid()) instanceof RangeType type) {
+        type.listMemberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
+      }
+      if (catalog.find(Schema.class, item.oid()) != null) {
         catalog.list(DefaultPrivileges.class).stream()
             .filter(defaults -> defaults.schemaOid() == item.oid())
             .forEach(defaults -> owned.add(Item.of(defaults)));
@@ -229,16 +231,25 @@ if (catalog.find(Schema.class, item.oid()) != null) {
     return dependents;
   }
 
-  /** A materialized view stands for its query and its columns, and an extension or a range type for its members. */
+  /**
+   * A materialized view stands for its query and its columns, and an extension or a range type for
+   * its members.
+   */
   Item findOwner(Item item) {
     return switch (catalog.get(CatalogObject.class, item.oid())) {
       case ViewDefinition view -> new Item(view.getRelationOid(), Part.WHOLE, 0);
       case Table table when table.isMaterializedView() && item.part() == Part.COLUMN ->
           Item.of(table);
       case RangeType type when type.multirange() -> new Item(type.partner().oid(), Part.WHOLE, 0);
-case RoutineDefinition routine when routine.body().language().equals(RangeType.LANGUAGE) -> findOwner(new Item(routine.resultTypeOid(), Part.WHOLE, 0));
-case RoutineDefinition _ -> catalog.list(InstalledExtension.class).stream().filter(extension -> extension.memberOids().contains(item.oid())).map(Item::of).findFirst().orElse(item);
-default -> item;
+      case RoutineDefinition routine when routine.body().language().equals(RangeType.LANGUAGE) ->
+          findOwner(new Item(routine.resultTypeOid(), Part.WHOLE, 0));
+      case RoutineDefinition _ ->
+          catalog.list(InstalledExtension.class).stream()
+              .filter(extension -> extension.memberOids().contains(item.oid()))
+              .map(Item::of)
+              .findFirst()
+              .orElse(item);
+      default -> item;
     };
   }
 
@@ -310,8 +321,10 @@ default -> item;
    */
   private List<Item> findUsers(CatalogObject object) {
     List<Item> users = new ArrayList<>();
-    catalog.list(RangeType.class).stream().filter(type -> type.subtype().stripArray().getDeclaredOid() == object.oid()).forEach(type -> users.add(Item.of(type)));
-for (CompositeType type : catalog.list(CompositeType.class)) {
+    catalog.list(RangeType.class).stream()
+        .filter(type -> type.subtype().stripArray().getDeclaredOid() == object.oid())
+        .forEach(type -> users.add(Item.of(type)));
+    for (CompositeType type : catalog.list(CompositeType.class)) {
       type.getLivePositions().stream()
           .filter(position -> hasType(type.columns().get(position), object))
           .forEach(position -> users.add(Item.ofColumn(type, position)));

@@ -4,18 +4,13 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
-import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.BundledExtension;
-import dev.quorate.sql.function.FunctionDefinition;
-import dev.quorate.sql.function.Signature;
 import java.util.List;
-import java.util.Map;
 
 /** CREATE EXTENSION. Each function of an extension becomes a routine of the catalog. */
 final class ExtensionDdl {
@@ -61,7 +56,12 @@ final class ExtensionDdl {
     List<Integer> memberOids =
         extension.listFunctions().stream()
             .map(function ->
-                RoutineCreation.storeNative(context, schema, function.signature(), InstalledExtension.LANGUAGE, function.volatility()))
+                RoutineCreation.storeNative(
+                    context,
+                    schema,
+                    function.signature(),
+                    InstalledExtension.LANGUAGE,
+                    function.volatility()))
             .toList();
     context.editor.put(
         new InstalledExtension(
@@ -71,5 +71,4 @@ final class ExtensionDdl {
             context.getCurrentRole().oid(),
             memberOids));
   }
-
 }

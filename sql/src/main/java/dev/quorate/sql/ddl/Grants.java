@@ -113,6 +113,9 @@ final class Grants {
         if (schemaOid != DefaultPrivileges.ANY_SCHEMA) {
           // The entry of a schema only adds to the global one.
           acl = acl.withRevokedFromOwner(Set.of());
+        } else {
+          // The owner holds whatever is not revoked.
+          acl = acl.withoutGrantees(Set.of(owner.oid()));
         }
         storeDefaults(context, old, new DefaultPrivileges(0, schemaOid, target, acl));
       }

@@ -9,7 +9,6 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Materialization;
 import dev.quorate.sql.catalog.NameResolver;
-import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.DataPlan;
@@ -113,19 +112,21 @@ final class MaterializedViewDdl {
       context.editor.put(table);
       return 0;
     }
-    return context.runAsOwner(table, () -> {
-BulkWriter output = BulkWriter.forTable(context, table);
-ExecutionContext execution = context.createExecutionContext();
-ViewDefinition query = Objects.requireNonNull(context.getCatalog().findQuery(table));
-NameResolver resolver = execution.createResolver().forView(query);
-              Binder binder =
-                  DmlPlanner.createBinder(execution.forStoredExpressions(), resolver, List.of());
-              binder.enableCustomPlans();
-              DataPlan plan = new DataPlan(binder, Parser.parseQuery(query.query()));
-              CatalogReads.record(context.transaction, resolver.getReadIds());
-              long rowCount = plan.run(execution, row -> output.addRow(row, 0));
-              output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
-              return rowCount;
-            });
+    return context.runAsOwner(
+        table,
+        () -> {
+          BulkWriter output = BulkWriter.forTable(context, table);
+          ExecutionContext execution = context.createExecutionContext();
+          ViewDefinition query = Objects.requireNonNull(context.getCatalog().findQuery(table));
+          NameResolver resolver = execution.createResolver().forView(query);
+          Binder binder =
+              DmlPlanner.createBinder(execution.forStoredExpressions(), resolver, List.of());
+          binder.enableCustomPlans();
+          DataPlan plan = new DataPlan(binder, Parser.parseQuery(query.query()));
+          CatalogReads.record(context.transaction, resolver.getReadIds());
+          long rowCount = plan.run(execution, row -> output.addRow(row, 0));
+          output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+          return rowCount;
+        });
   }
 }

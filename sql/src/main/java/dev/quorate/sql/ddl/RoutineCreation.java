@@ -2,15 +2,12 @@ package dev.quorate.sql.ddl;
 
 import static dev.quorate.sql.ddl.RoutineParameters.createError;
 
-import dev.quorate.sql.catalog.InstalledExtension;
-import java.util.Map;
-import dev.quorate.sql.function.Signature;
-import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineDefinition.Parameter;
 import dev.quorate.sql.catalog.RoutineTypes;
@@ -18,6 +15,8 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.PolymorphicTypes;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.routine.SqlLanguage;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResolvedRoutine;
@@ -28,6 +27,7 @@ import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -90,17 +90,54 @@ final class RoutineCreation {
   }
 
   /** Stores a function whose code is in the server, and returns its OID. */
-static int storeNative(DdlContext context, Schema schema, Signature signature, String language, Volatility volatility) {
-  List<Parameter> parameters = signature.parameters().stream().map(parameter -> signature.isVariadic()
-    ? new Parameter(parameter.name(), RoutineDefinition.Mode.VARIADIC, parameter.type().getArrayOid(), null)
-    : new Parameter(parameter.name(), RoutineDefinition.Mode.IN, parameter.type().getDeclaredOid(), null)).toList();
-  RoutineDefinition routine = new RoutineDefinition(0, schema.oid(), signature.name(), context.getCatalog().createAcl(Catalog.BOOTSTRAP_ROLE_OID, schema.oid(), DefaultPrivileges.Target.FUNCTIONS), RoutineDefinition.Kind.FUNCTION,
-    parameters, signature.resultType().getOid(), false, new RoutineDefinition.Body(language, signature.name(), false, List.of()),
-    new RoutineDefinition.Attributes(volatility, language.equals(InstalledExtension.LANGUAGE), false, false, 's', 1, 0, Map.of()));
-  return store(context, routine, false).oid();
-}
+  static int storeNative(
+      DdlContext context,
+      Schema schema,
+      Signature signature,
+      String language,
+      Volatility volatility) {
+    List<Parameter> parameters =
+        signature.parameters().stream()
+            .map(parameter ->
+                signature.isVariadic()
+                    ? new Parameter(
+                        parameter.name(),
+                        RoutineDefinition.Mode.VARIADIC,
+                        parameter.type().getArrayOid(),
+                        null)
+                    : new Parameter(
+                        parameter.name(),
+                        RoutineDefinition.Mode.IN,
+                        parameter.type().getDeclaredOid(),
+                        null))
+            .toList();
+    RoutineDefinition routine =
+        new RoutineDefinition(
+            0,
+            schema.oid(),
+            signature.name(),
+            context
+                .getCatalog()
+                .createAcl(
+                    Catalog.BOOTSTRAP_ROLE_OID, schema.oid(), DefaultPrivileges.Target.FUNCTIONS),
+            RoutineDefinition.Kind.FUNCTION,
+            parameters,
+            signature.resultType().getOid(),
+            false,
+            new RoutineDefinition.Body(language, signature.name(), false, List.of()),
+            new RoutineDefinition.Attributes(
+                volatility,
+                language.equals(InstalledExtension.LANGUAGE),
+                false,
+                false,
+                's',
+                1,
+                0,
+                Map.of()));
+    return store(context, routine, false).oid();
+  }
 
-static @Nullable RoutineDefinition findSameSignature(Catalog catalog, RoutineDefinition routine) {
+  static @Nullable RoutineDefinition findSameSignature(Catalog catalog, RoutineDefinition routine) {
     return catalog.findRoutines(routine.schemaOid(), routine.name()).stream()
         .filter(other -> other.listInputTypeOids().equals(routine.listInputTypeOids()))
         .findFirst()

@@ -22,7 +22,17 @@ final class StorageBuilder {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
     // The owner's index expressions must not run with the privileges of whoever rebuilds the index.
-context.runAsOwner(table, () -> { TableSweep.visitRows(context, table, columns, EncodedPart.KEY, (key, row) -> output.addIndexEntries(key, row, 0)); return null; });
+    context.runAsOwner(
+        table,
+        () -> {
+          TableSweep.visitRows(
+              context,
+              table,
+              columns,
+              EncodedPart.KEY,
+              (key, row) -> output.addIndexEntries(key, row, 0));
+          return null;
+        });
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
@@ -56,7 +66,12 @@ context.runAsOwner(table, () -> { TableSweep.visitRows(context, table, columns, 
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
           }
-          context.runAsOwner(newTable, () -> { output.addRow(row, 0); return null; });
+          context.runAsOwner(
+              newTable,
+              () -> {
+                output.addRow(row, 0);
+                return null;
+              });
         });
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     context.discardStorage(oldTable);

@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.AssignedValue;
@@ -10,6 +9,7 @@ import dev.quorate.sql.binder.Scope;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -29,19 +29,20 @@ final class ColumnPart {
    * One level of the path.
    *
    * @param fieldIndex the selected field, if {@code subscriptCount} is 0
- * @param isSlice whether the subscripts are pairs of bounds
+   * @param isSlice whether the subscripts are pairs of bounds
    */
-  private record Step(DataType containerType, int fieldIndex, int subscriptCount, boolean isSlice) {}
+  private record Step(
+      DataType containerType, int fieldIndex, int subscriptCount, boolean isSlice) {}
 
   private final List<Step> steps = new ArrayList<>();
   private final List<Scalar> subscripts = new ArrayList<>();
   private final Binder binder;
-private final Column column;
+  private final Column column;
   private DataType type;
 
   ColumnPart(Binder binder, Scope scope, Column column, List<DataStatement.TargetStep> path) {
     this.binder = binder;
-this.column = column;
+    this.column = column;
     type = column.type();
     for (int index = 0; index < path.size(); ) {
       if (path.get(index) instanceof DataStatement.TargetStep.Field(String name)) {
@@ -56,36 +57,52 @@ this.column = column;
                 + type.getDisplayName()
                 + " because it does not support subscripting");
       }
-      List<DataStatement.TargetStep> dimensions = path.stream().skip(index).takeWhile(step -> !(step instanceof DataStatement.TargetStep.Field)).toList();
-addSubscripts(scope, dimensions);
-index += dimensions.size();
-}
-}
-
-/** If one of {@code dimensions} is a slice, all are. */
-private void addSubscripts(Scope scope, List<DataStatement.TargetStep> dimensions) {
-  boolean isSlice = dimensions.stream().anyMatch(DataStatement.TargetStep.Slice.class::isInstance);
-  if (isSlice && !type.isArray()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices"); }
-  int start = subscripts.size();
-  for (DataStatement.TargetStep dimension : dimensions) {
-    if (dimension instanceof DataStatement.TargetStep.Slice slice) {
-      addBound(scope, slice.lower(), ArrayValue.NO_LOWER_BOUND);
-      addBound(scope, slice.upper(), ArrayValue.NO_UPPER_BOUND);
-      continue;
+      List<DataStatement.TargetStep> dimensions =
+          path.stream()
+              .skip(index)
+              .takeWhile(step -> !(step instanceof DataStatement.TargetStep.Field))
+              .toList();
+      addSubscripts(scope, dimensions);
+      index += dimensions.size();
     }
-    Expr index = ((DataStatement.TargetStep.Subscript) dimension).index();
-    if (isSlice) { addBound(scope, null, 1); }
-    if (type.isArray()) { addBound(scope, index, 0); } else { subscripts.add(binder.bindJsonSubscript(index, scope)); }
   }
-  steps.add(new Step(type, -1, subscripts.size() - start, isSlice));
-  type = !type.isArray() ? Types.JSONB : isSlice ? type.getBaseType() : type.getElementType();
-}
 
-private void addBound(Scope scope, @Nullable Expr bound, long defaultValue) {
-  subscripts.add(bound == null ? new Constant(Types.INT8, defaultValue) : binder.bindAssignment(bound, scope, Clause.UPDATE, column.withType(Types.INT4)));
-}
+  /** If one of {@code dimensions} is a slice, all are. */
+  private void addSubscripts(Scope scope, List<DataStatement.TargetStep> dimensions) {
+    boolean isSlice =
+        dimensions.stream().anyMatch(DataStatement.TargetStep.Slice.class::isInstance);
+    if (isSlice && !type.isArray()) {
+      throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices");
+    }
+    int start = subscripts.size();
+    for (DataStatement.TargetStep dimension : dimensions) {
+      if (dimension instanceof DataStatement.TargetStep.Slice slice) {
+        addBound(scope, slice.lower(), ArrayValue.NO_LOWER_BOUND);
+        addBound(scope, slice.upper(), ArrayValue.NO_UPPER_BOUND);
+        continue;
+      }
+      Expr index = ((DataStatement.TargetStep.Subscript) dimension).index();
+      if (isSlice) {
+        addBound(scope, null, 1);
+      }
+      if (type.isArray()) {
+        addBound(scope, index, 0);
+      } else {
+        subscripts.add(binder.bindJsonSubscript(index, scope));
+      }
+    }
+    steps.add(new Step(type, -1, subscripts.size() - start, isSlice));
+    type = !type.isArray() ? Types.JSONB : isSlice ? type.getBaseType() : type.getElementType();
+  }
 
-private void addField(String name) {
+  private void addBound(Scope scope, @Nullable Expr bound, long defaultValue) {
+    subscripts.add(
+        bound == null
+            ? new Constant(Types.INT8, defaultValue)
+            : binder.bindAssignment(bound, scope, Clause.UPDATE, column.withType(Types.INT4)));
+  }
+
+  private void addField(String name) {
     int fieldIndex = type.findField(name);
     if (fieldIndex < 0) {
       throw new SqlException(
@@ -167,9 +184,12 @@ private void addField(String name) {
         long[] indexes =
             Arrays.stream(values, firstSubscript, end).mapToLong(Assignment::toIndex).toArray();
         ArrayValue array = container instanceof ArrayValue value ? value : ArrayValue.EMPTY;
-        result = step.isSlice() ? array.withSlice(indexes, (ArrayValue) values[1]) : array.withElement(
-                indexes,
-                replacePart(array.getElement(indexes), stepIndex + 1, values, end, context));
+        result =
+            step.isSlice()
+                ? array.withSlice(indexes, (ArrayValue) values[1])
+                : array.withElement(
+                    indexes,
+                    replacePart(array.getElement(indexes), stepIndex + 1, values, end, context));
       } else {
         Object[] arguments = Arrays.copyOfRange(values, firstSubscript - 2, end);
         arguments[0] = container;

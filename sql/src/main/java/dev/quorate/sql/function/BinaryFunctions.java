@@ -2,8 +2,6 @@ package dev.quorate.sql.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Map;
-import java.util.TreeMap;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ByteStrings;
@@ -18,6 +16,8 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** The functions of bytea and uuid: digests, encodings and byte access. */
@@ -62,20 +62,58 @@ public final class BinaryFunctions {
           return Texts.decodeUtf8(ByteBuffer.wrap(bytes));
         });
     registerSendFunctions(registry);
-registerByteAccess(registry); }
+    registerByteAccess(registry);
+  }
 
   /** Registers the functions that return the binary wire format of their argument. */
-private static void registerSendFunctions(FunctionRegistry.Builder registry) {
-  Map<String, String> typesByName = new TreeMap<>(Map.of("array_send", "anyarray", "range_send", "anyrange", "multirange_send", "anymultirange", "record_send", "record"));
-  for (String type : List.of("bool", "bytea", "int2", "int4", "int8", "float4", "float8", "oid", "text", "varchar", "bpchar")) { typesByName.put(type + "send", type); }
-  for (String type : List.of("numeric", "uuid", "date", "time", "timetz", "timestamp", "timestamptz", "interval", "json", "jsonb", "inet", "cidr", "bit", "varbit")) { typesByName.put(type + "_send", type); }
-  // As in PostgreSQL, those that can depend on an encoding or on the catalog are stable.
-  typesByName.forEach((name, type) -> registry.define(name + "(" + type + ") bytea")
-    .withVolatility(type.matches("any.*|record|text|varchar|bpchar") ? Volatility.STABLE : Volatility.IMMUTABLE)
-    .asTyped((_, types, arguments) -> types.getFirst().formatBinary(arguments[0])));
-}
+  private static void registerSendFunctions(FunctionRegistry.Builder registry) {
+    Map<String, String> typesByName =
+        new TreeMap<>(
+            Map.of(
+                "array_send",
+                "anyarray",
+                "range_send",
+                "anyrange",
+                "multirange_send",
+                "anymultirange",
+                "record_send",
+                "record"));
+    for (String type :
+        List.of(
+            "bool", "bytea", "int2", "int4", "int8", "float4", "float8", "oid", "text", "varchar",
+            "bpchar")) {
+      typesByName.put(type + "send", type);
+    }
+    for (String type :
+        List.of(
+            "numeric",
+            "uuid",
+            "date",
+            "time",
+            "timetz",
+            "timestamp",
+            "timestamptz",
+            "interval",
+            "json",
+            "jsonb",
+            "inet",
+            "cidr",
+            "bit",
+            "varbit")) {
+      typesByName.put(type + "_send", type);
+    }
+    // As in PostgreSQL, those that can depend on an encoding or on the catalog are stable.
+    typesByName.forEach((name, type) ->
+        registry
+            .define(name + "(" + type + ") bytea")
+            .withVolatility(
+                type.matches("any.*|record|text|varchar|bpchar")
+                    ? Volatility.STABLE
+                    : Volatility.IMMUTABLE)
+            .asTyped((_, types, arguments) -> types.getFirst().formatBinary(arguments[0])));
+  }
 
-private static void registerByteAccess(FunctionRegistry.Builder registry) {
+  private static void registerByteAccess(FunctionRegistry.Builder registry) {
     registry
         .define("||(bytea, bytea) bytea")
         .as((byte[] left, byte[] right) ->

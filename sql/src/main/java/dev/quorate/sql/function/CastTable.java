@@ -40,7 +40,6 @@ final class CastTable {
     addJsonCasts();
     addNetworkCasts();
     addBitCasts();
-    
   }
 
   private CastTable() {}

@@ -166,8 +166,12 @@ public final class Casts {
     if (source.is(target) || (source.isRow() && target.is(Types.RECORD))) {
       return Cast.IDENTITY;
     }
-    if (source.isRange() && context == CastContext.EXPLICIT && target.getOid() == source.getRangeFamily().multirangeIdentity().oid()) { return Cast.IDENTITY; }
-if (source.is(Types.RECORD) && target.isComposite()) {
+    if (source.isRange()
+        && context == CastContext.EXPLICIT
+        && target.getOid() == source.getRangeFamily().multirangeIdentity().oid()) {
+      return Cast.IDENTITY;
+    }
+    if (source.is(Types.RECORD) && target.isComposite()) {
       return RowCasts.createCast(source, target.getBaseType(), context);
     }
     if (source.is(Types.UNKNOWN)) {

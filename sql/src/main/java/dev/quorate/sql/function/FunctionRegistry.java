@@ -27,9 +27,12 @@ public final class FunctionRegistry {
      * See {@link Signature#parse} for the syntax of {@code declaration}.
      */
     public FunctionDeclaration define(String declaration) {
-      return define(Signature.parse(declaration)); }
+      return define(Signature.parse(declaration));
+    }
 
-FunctionDeclaration define(Signature signature) { return new FunctionDeclaration(signature, definitions::add); }
+    FunctionDeclaration define(Signature signature) {
+      return new FunctionDeclaration(signature, definitions::add);
+    }
 
     public FunctionRegistry build() {
       return new FunctionRegistry(definitions);

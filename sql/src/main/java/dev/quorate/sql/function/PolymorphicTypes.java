@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param compatibleType the type of anycompatible
  * @param rangeFamily the types of anyrange and anymultirange
  */
-public record PolymorphicTypes(DataType elementType, DataType compatibleType, @Nullable RangeFamily rangeFamily) {
+public record PolymorphicTypes(
+    DataType elementType, DataType compatibleType, @Nullable RangeFamily rangeFamily) {
   /** Returns the bindings, or null if {@code parameters} do not accept {@code arguments}. */
   public static @Nullable PolymorphicTypes match(
       List<DataType> parameters, List<DataType> arguments) {
     DataType elementType = Types.UNKNOWN;
     RangeFamily rangeFamily = null;
-List<DataType> compatibleTypes = new ArrayList<>();
+    List<DataType> compatibleTypes = new ArrayList<>();
     for (int index = 0; index < parameters.size(); index++) {
       DataType parameter = parameters.get(index);
       DataType argument = arguments.get(index);
@@ -42,10 +43,15 @@ List<DataType> compatibleTypes = new ArrayList<>();
         return null;
       }
       if (needsRange) {
-  if (rangeFamily != null && rangeFamily.rangeIdentity().oid() != argument.getRangeFamily().rangeIdentity().oid()) { return null; }
-  rangeFamily = argument.getRangeFamily();
-}
-DataType bound = needsArray ? argument.getElementType() : needsRange ? argument.getSubtype() : argument;
+        if (rangeFamily != null
+            && rangeFamily.rangeIdentity().oid()
+                != argument.getRangeFamily().rangeIdentity().oid()) {
+          return null;
+        }
+        rangeFamily = argument.getRangeFamily();
+      }
+      DataType bound =
+          needsArray ? argument.getElementType() : needsRange ? argument.getSubtype() : argument;
       if (parameter.is(Types.ANYCOMPATIBLE) || parameter.is(Types.ANYCOMPATIBLEARRAY)) {
         compatibleTypes.add(bound);
       } else if (needsArray || needsRange || isElementFamily(parameter)) {
@@ -65,7 +71,9 @@ DataType bound = needsArray ? argument.getElementType() : needsRange ? argument.
     }
     DataType compatibleType =
         compatibleTypes.isEmpty() ? Types.TEXT : Casts.findCommonType(compatibleTypes);
-    return compatibleType == null ? null : new PolymorphicTypes(elementType, compatibleType, rangeFamily);
+    return compatibleType == null
+        ? null
+        : new PolymorphicTypes(elementType, compatibleType, rangeFamily);
   }
 
   /** Returns the type to which {@code argument} is cast for the declared {@code parameter}. */
@@ -88,9 +96,7 @@ DataType bound = needsArray ? argument.getElementType() : needsRange ? argument.
       if (rangeFamily == null) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
-            "could not determine polymorphic type "
-                + declared
-                + " because input has type unknown");
+            "could not determine polymorphic type " + declared + " because input has type unknown");
       }
       return declared.is(Types.ANYRANGE) ? rangeFamily.range() : rangeFamily.multirange();
     }

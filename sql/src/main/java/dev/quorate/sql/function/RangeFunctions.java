@@ -1,6 +1,5 @@
 package dev.quorate.sql.function;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ArrayValue;
@@ -10,6 +9,7 @@ import dev.quorate.sql.type.RangeValue;
 import dev.quorate.sql.type.Types;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The constructors, operators and functions of ranges and multiranges. */
 public final class RangeFunctions {
@@ -67,41 +67,67 @@ public final class RangeFunctions {
 
   private static void registerConstructors(FunctionRegistry.Builder registry, RangeFamily family) {
     for (Signature signature : listConstructors(family)) {
-  registry.define(signature).acceptNulls().asNary(createConstructor(signature.resultType()));
-}
-}
+      registry.define(signature).acceptNulls().asNary(createConstructor(signature.resultType()));
+    }
+  }
 
-/** Returns the functions that are named after the two types. */
-public static List<Signature> listConstructors(RangeFamily family) {
-  DataType subtype = family.subtype();
-  return List.of(createSignature(family.range(), false, subtype, subtype), createSignature(family.range(), false, subtype, subtype, Types.TEXT),
-    createSignature(family.multirange(), false), createSignature(family.multirange(), true, family.range()));
-}
+  /** Returns the functions that are named after the two types. */
+  public static List<Signature> listConstructors(RangeFamily family) {
+    DataType subtype = family.subtype();
+    return List.of(
+        createSignature(family.range(), false, subtype, subtype),
+        createSignature(family.range(), false, subtype, subtype, Types.TEXT),
+        createSignature(family.multirange(), false),
+        createSignature(family.multirange(), true, family.range()));
+  }
 
-private static Signature createSignature(DataType result, boolean isVariadic, DataType... parameters) {
-  return new Signature(result.getName(), Arrays.stream(parameters).map(type -> new Signature.Parameter("", type, null)).toList(), isVariadic, result, "");
-}
+  private static Signature createSignature(
+      DataType result, boolean isVariadic, DataType... parameters) {
+    return new Signature(
+        result.getName(),
+        Arrays.stream(parameters).map(type -> new Signature.Parameter("", type, null)).toList(),
+        isVariadic,
+        result,
+        "");
+  }
 
-/** Returns the code of all constructors of {@code type}. A variadic argument may be an array. */
-public static Implementation.Nary createConstructor(DataType type) {
-  RangeFamily family = type.getRangeFamily();
-  return type.isRange() ? (_, values) -> createRange(family, values) : (_, values) -> createMultirange(family, values);
-}
+  /** Returns the code of all constructors of {@code type}. A variadic argument may be an array. */
+  public static Implementation.Nary createConstructor(DataType type) {
+    RangeFamily family = type.getRangeFamily();
+    return type.isRange()
+        ? (_, values) -> createRange(family, values)
+        : (_, values) -> createMultirange(family, values);
+  }
 
-private static RangeValue createRange(RangeFamily family, Object[] values) {
-  if (!((values.length > 2 ? values[2] : "[)") instanceof String flags)) { throw new SqlException(SqlState.DATA_EXCEPTION, "range constructor flags argument must not be null"); }
-  if (!List.of("[]", "[)", "(]", "()").contains(flags)) { throw new SqlException(SqlState.SYNTAX_ERROR, "invalid range bound flags \"" + flags + "\""); }
-  return RangeValue.create(family, values[0], flags.startsWith("["), values[1], flags.endsWith("]"));
-}
+  private static RangeValue createRange(RangeFamily family, Object[] values) {
+    if (!((values.length > 2 ? values[2] : "[)") instanceof String flags)) {
+      throw new SqlException(
+          SqlState.DATA_EXCEPTION, "range constructor flags argument must not be null");
+    }
+    if (!List.of("[]", "[)", "(]", "()").contains(flags)) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "invalid range bound flags \"" + flags + "\"");
+    }
+    return RangeValue.create(
+        family, values[0], flags.startsWith("["), values[1], flags.endsWith("]"));
+  }
 
-private static @Nullable RangeValue createMultirange(RangeFamily family, Object[] values) {
-  List<Object> ranges = Arrays.asList(values.length == 1 && values[0] instanceof ArrayValue array ? array.elements() : values);
-  if (!ranges.contains(null)) { return uniteAll(ranges, family.subtype()); }
-  if (ranges.size() > 1) { throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "multirange values cannot contain null members"); }
-  return null;
-}
+  private static @Nullable RangeValue createMultirange(RangeFamily family, Object[] values) {
+    List<Object> ranges =
+        Arrays.asList(
+            values.length == 1 && values[0] instanceof ArrayValue array
+                ? array.elements()
+                : values);
+    if (!ranges.contains(null)) {
+      return uniteAll(ranges, family.subtype());
+    }
+    if (ranges.size() > 1) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "multirange values cannot contain null members");
+    }
+    return null;
+  }
 
-private static void registerAccessors(FunctionRegistry.Builder registry, String kind) {
+  private static void registerAccessors(FunctionRegistry.Builder registry, String kind) {
     String parameter = "(" + kind + ") ";
     registry.define("isempty" + parameter + "bool").as(RangeValue::isEmpty);
     registry

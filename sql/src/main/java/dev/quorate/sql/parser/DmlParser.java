@@ -1,6 +1,5 @@
 package dev.quorate.sql.parser;
 
-import java.util.Objects;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.Assignment;
 import dev.quorate.sql.ast.DataStatement.MergeAction;
@@ -20,6 +19,7 @@ import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -250,8 +250,12 @@ final class DmlParser {
         continue;
       }
       Expr lower = tokens.isAt(":") ? null : ExpressionParser.parseExpression(tokens);
-path.add(tokens.accept(":") ? new DataStatement.TargetStep.Slice(lower, tokens.isAt("]") ? null : ExpressionParser.parseExpression(tokens)) : new DataStatement.TargetStep.Subscript(Objects.requireNonNull(lower)));
-tokens.expect("]");
+      path.add(
+          tokens.accept(":")
+              ? new DataStatement.TargetStep.Slice(
+                  lower, tokens.isAt("]") ? null : ExpressionParser.parseExpression(tokens))
+              : new DataStatement.TargetStep.Subscript(Objects.requireNonNull(lower)));
+      tokens.expect("]");
     }
     return new TargetColumn(name, List.copyOf(path), position);
   }

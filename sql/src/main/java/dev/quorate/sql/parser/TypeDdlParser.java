@@ -1,13 +1,13 @@
 package dev.quorate.sql.parser;
 
-import dev.quorate.sql.type.Collation;
-import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.type.Collation;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,10 @@ final class TypeDdlParser {
     if (tokens.accept("as", "enum")) {
       return new DdlStatement.CreateEnum(name, parseOptionalList(tokens, tokens::parseString));
     }
-    if (tokens.accept("as", "range")) { return parseRange(tokens, name); }
-if (!tokens.isAt("as", "(")) {
+    if (tokens.accept("as", "range")) {
+      return parseRange(tokens, name);
+    }
+    if (!tokens.isAt("as", "(")) {
       throw tokens.createUnsupportedError("CREATE TYPE for a base or shell type");
     }
     tokens.expect("as");
@@ -33,29 +35,34 @@ if (!tokens.isAt("as", "(")) {
         name, parseOptionalList(tokens, () -> parseAttribute(tokens)));
   }
 
-  /** {@code subtype_diff} only tunes PostgreSQL's indexes, and all collations here have one order. */
-private static DdlStatement parseRange(TokenStream tokens, QualifiedName name) {
-  TypeName subtype = null;
-  QualifiedName multirangeName = null;
-  tokens.expect("(");
-  do {
-    String option = tokens.parseLabel();
-    tokens.expect("=");
-    switch (option) {
-      case "subtype" -> subtype = TypeParser.parseType(tokens);
-      case "multirange_type_name" -> multirangeName = tokens.parseQualifiedName();
-      case "subtype_diff" -> tokens.parseQualifiedName();
-      case "collation" -> Collation.resolve(tokens.parseQualifiedName().name());
-      case "canonical", "subtype_opclass" -> throw tokens.createUnsupportedError("the range option " + option);
-      default -> throw tokens.createSyntaxError("type attribute \"" + option + "\" not recognized");
+  /** All collations have one order, so the option {@code collation} has no effect. */
+  private static DdlStatement parseRange(TokenStream tokens, QualifiedName name) {
+    TypeName subtype = null;
+    QualifiedName multirangeName = null;
+    QualifiedName differenceFunction = null;
+    tokens.expect("(");
+    do {
+      String option = tokens.parseLabel();
+      tokens.expect("=");
+      switch (option) {
+        case "subtype" -> subtype = TypeParser.parseType(tokens);
+        case "multirange_type_name" -> multirangeName = tokens.parseQualifiedName();
+        case "subtype_diff" -> differenceFunction = tokens.parseQualifiedName();
+        case "collation" -> Collation.resolve(tokens.parseQualifiedName().name());
+        case "canonical", "subtype_opclass" ->
+            throw tokens.createUnsupportedError("the range option " + option);
+        default ->
+            throw tokens.createSyntaxError("type attribute \"" + option + "\" not recognized");
+      }
+    } while (tokens.accept(","));
+    tokens.expect(")");
+    if (subtype == null) {
+      throw tokens.createSyntaxError("type attribute \"subtype\" is required");
     }
-  } while (tokens.accept(","));
-  tokens.expect(")");
-  if (subtype == null) { throw tokens.createSyntaxError("type attribute \"subtype\" is required"); }
-  return new DdlStatement.CreateRange(name, subtype, multirangeName);
-}
+    return new DdlStatement.CreateRange(name, subtype, multirangeName, differenceFunction);
+  }
 
-static DdlStatement parseCreateDomain(TokenStream tokens) {
+  static DdlStatement parseCreateDomain(TokenStream tokens) {
     QualifiedName name = tokens.parseQualifiedName();
     tokens.accept("as");
     ColumnDefinition value = ColumnParser.parseTypeAndClauses(tokens, VALUE, name.position());

@@ -1,6 +1,5 @@
 package dev.quorate.sql.planner;
 
-import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.executor.Append;
 import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FullJoin;
@@ -11,11 +10,11 @@ import dev.quorate.sql.executor.MergeAppend;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Project;
 import dev.quorate.sql.executor.RowLayout;
-import dev.quorate.sql.executor.SetCall;
 import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.type.DataType;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -128,7 +127,10 @@ final class ParallelPlanner {
     }
     return switch (node) {
       case LogicalNode.Planned _ -> false;
-      case LogicalNode.ProjectSet set when set.calls().stream().anyMatch(call -> call.isUserDefined() || call.getResultType().contains(DataType::isDomain)) ->
+      case LogicalNode.ProjectSet set
+          when set.calls().stream()
+              .anyMatch(call ->
+                  call.isUserDefined() || call.getResultType().contains(DataType::isDomain)) ->
           false;
       case LogicalNode.CommonTableScan(CommonTable table, _) ->
           table.isInlined() && isThreadSafe(table.getBody());

@@ -6,7 +6,6 @@ import static dev.quorate.sql.system.SystemOids.PG_NAMESPACE;
 import static dev.quorate.sql.system.SystemOids.PG_REWRITE;
 import static dev.quorate.sql.system.SystemOids.PG_TYPE;
 
-import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.ViewDeparser;
@@ -20,6 +19,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.SchemaObject;
@@ -58,8 +58,10 @@ final class DependencyRows {
     Catalog catalog = context.getCatalog();
     DependencyRows writer = new DependencyRows(context, rows);
     for (UserType type : catalog.list(UserType.class)) {
-      if (type instanceof RangeType range) { writer.writeRange(range); }
-if (type instanceof DomainType domain) {
+      if (type instanceof RangeType range) {
+        writer.writeRange(range);
+      }
+      if (type instanceof DomainType domain) {
         writer.writeDomain(domain);
       }
       writer.addDependency(PG_TYPE, type.oid(), NORMAL, PG_NAMESPACE, type.schemaOid());
@@ -172,12 +174,16 @@ if (type instanceof DomainType domain) {
   }
 
   private void writeRange(RangeType type) {
-  type.constructorOids().forEach(oid -> addDependency(SystemOids.PG_PROC, oid, INTERNAL, PG_TYPE, type.oid()));
-  if (type.multirange()) { addDependency(PG_TYPE, type.oid(), INTERNAL, PG_TYPE, type.partner().oid()); }
-  else if (!Types.isBuiltIn(type.subtype())) { addDependency(PG_TYPE, type.oid(), NORMAL, PG_TYPE, type.subtype().getDeclaredOid()); }
-}
+    type.constructorOids()
+        .forEach(oid -> addDependency(SystemOids.PG_PROC, oid, INTERNAL, PG_TYPE, type.oid()));
+    if (type.multirange()) {
+      addDependency(PG_TYPE, type.oid(), INTERNAL, PG_TYPE, type.partner().oid());
+    } else if (!Types.isBuiltIn(type.subtype())) {
+      addDependency(PG_TYPE, type.oid(), NORMAL, PG_TYPE, type.subtype().getDeclaredOid());
+    }
+  }
 
-private void writeDomain(DomainType domain) {
+  private void writeDomain(DomainType domain) {
     if (!Types.isBuiltIn(domain.baseType())) {
       addDependency(PG_TYPE, domain.oid(), NORMAL, PG_TYPE, domain.baseType().getDeclaredOid());
     }

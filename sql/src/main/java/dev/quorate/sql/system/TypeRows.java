@@ -1,11 +1,9 @@
 package dev.quorate.sql.system;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.parser.Parser;
@@ -14,6 +12,8 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.RangeFamily;
 import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The rows that describe types. */
 final class TypeRows {
@@ -77,9 +77,11 @@ final class TypeRows {
   }
 
   static void writeRanges(Catalog catalog, CatalogRowBuilder rows) {
-List<RangeFamily> families = new ArrayList<>(Types.RANGE_FAMILIES);
-catalog.list(RangeType.class).stream().filter(type -> !type.multirange()).forEach(type -> families.add(type.toDataType().getRangeFamily()));
-for (RangeFamily family : families) {
+    List<RangeFamily> families = new ArrayList<>(Types.RANGE_FAMILIES);
+    catalog.list(RangeType.class).stream()
+        .filter(type -> !type.multirange())
+        .forEach(type -> families.add(type.toDataType().getRangeFamily()));
+    for (RangeFamily family : families) {
       rows.addRow()
           .set("rngtypid", family.range().getOid())
           .set("rngsubtype", family.subtype().getDeclaredOid())

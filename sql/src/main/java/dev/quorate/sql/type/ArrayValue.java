@@ -21,8 +21,8 @@ public record ArrayValue(int[] lengths, int[] lowerBounds, Object[] elements) {
   public static final int MAX_ELEMENT_COUNT = Values.MAX_BYTES / 64;
 
   public static final long NO_LOWER_BOUND = Long.MIN_VALUE;
-public static final long NO_UPPER_BOUND = Long.MAX_VALUE;
-private static final int SMALL_ELEMENT_BYTES = 32;
+  public static final long NO_UPPER_BOUND = Long.MAX_VALUE;
+  private static final int SMALL_ELEMENT_BYTES = 32;
 
   public ArrayValue {
     for (int dimension = 0; dimension < lengths.length; dimension++) {
@@ -243,43 +243,61 @@ private static final int SMALL_ELEMENT_BYTES = 32;
   }
 
   /**
- * Returns the result of {@code SET array[l1:u1]... = source}, where {@code bounds} is l1, u1 and so on. One dimension grows as needed, and a null {@code source} changes nothing.
- */
-public ArrayValue withSlice(long[] bounds, @Nullable ArrayValue source) {
-  if (source == null) { return this; }
-  int dimensionCount = isEmpty() ? bounds.length / 2 : lengths.length;
-  checkDimensionCount(dimensionCount);
-  if (bounds.length / 2 > dimensionCount) { throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts"); }
-  int[] starts = new int[dimensionCount];
-  int[] sliceLengths = new int[dimensionCount];
-  int count = 1;
-  for (int dimension = 0; dimension < dimensionCount; dimension++) {
-    long lower = 2 * dimension < bounds.length ? bounds[2 * dimension] : NO_LOWER_BOUND;
-    long upper = 2 * dimension < bounds.length ? bounds[2 * dimension + 1] : NO_UPPER_BOUND;
-    if (isEmpty() && (lower == NO_LOWER_BOUND || upper == NO_UPPER_BOUND)) { throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "array slice subscript must provide both boundaries"); }
-    starts[dimension] = lower == NO_LOWER_BOUND ? lowerBounds[dimension] : (int) lower;
-    long length = (upper == NO_UPPER_BOUND ? getUpperBound(dimension) : upper) - starts[dimension] + 1;
-    if (length < 1) { throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "upper bound cannot be less than lower bound"); }
-    sliceLengths[dimension] = checkElementCount(length);
-    count = checkElementCount(count * length);
-  }
-  if (source.elements.length < count) { throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "source array too small"); }
-  if (isEmpty()) { return new ArrayValue(sliceLengths, starts, Arrays.copyOf(source.elements, count)); }
-  // Assigning two opposite corners makes a copy that has the whole slice.
-  long[] subscripts = new long[dimensionCount];
-  Arrays.setAll(subscripts, dimension -> (long) starts[dimension] + sliceLengths[dimension] - 1);
-  ArrayValue result = withElement(subscripts, null).withElement(Arrays.stream(starts).asLongStream().toArray(), null);
-  for (int index = 0; index < count; index++) {
-    for (int dimension = dimensionCount - 1, remainder = index; dimension >= 0; dimension--) {
-      subscripts[dimension] = (long) starts[dimension] + remainder % sliceLengths[dimension];
-      remainder /= sliceLengths[dimension];
+   * Returns the result of {@code SET array[l1:u1]... = source}, where {@code bounds} is l1, u1 and
+   * so on. One dimension grows as needed, and a null {@code source} changes nothing.
+   */
+  public ArrayValue withSlice(long[] bounds, @Nullable ArrayValue source) {
+    if (source == null) {
+      return this;
     }
-    result.elements[result.findOffset(subscripts)] = source.elements[index];
+    int dimensionCount = isEmpty() ? bounds.length / 2 : lengths.length;
+    checkDimensionCount(dimensionCount);
+    if (bounds.length / 2 > dimensionCount) {
+      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+    }
+    int[] starts = new int[dimensionCount];
+    int[] sliceLengths = new int[dimensionCount];
+    int count = 1;
+    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+      long lower = 2 * dimension < bounds.length ? bounds[2 * dimension] : NO_LOWER_BOUND;
+      long upper = 2 * dimension < bounds.length ? bounds[2 * dimension + 1] : NO_UPPER_BOUND;
+      if (isEmpty() && (lower == NO_LOWER_BOUND || upper == NO_UPPER_BOUND)) {
+        throw new SqlException(
+            SqlState.ARRAY_SUBSCRIPT_ERROR, "array slice subscript must provide both boundaries");
+      }
+      starts[dimension] = lower == NO_LOWER_BOUND ? lowerBounds[dimension] : (int) lower;
+      long length =
+          (upper == NO_UPPER_BOUND ? getUpperBound(dimension) : upper) - starts[dimension] + 1;
+      if (length < 1) {
+        throw new SqlException(
+            SqlState.ARRAY_SUBSCRIPT_ERROR, "upper bound cannot be less than lower bound");
+      }
+      sliceLengths[dimension] = checkElementCount(length);
+      count = checkElementCount(count * length);
+    }
+    if (source.elements.length < count) {
+      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "source array too small");
+    }
+    if (isEmpty()) {
+      return new ArrayValue(sliceLengths, starts, Arrays.copyOf(source.elements, count));
+    }
+    // Assigning two opposite corners makes a copy that has the whole slice.
+    long[] subscripts = new long[dimensionCount];
+    Arrays.setAll(subscripts, dimension -> (long) starts[dimension] + sliceLengths[dimension] - 1);
+    ArrayValue result =
+        withElement(subscripts, null)
+            .withElement(Arrays.stream(starts).asLongStream().toArray(), null);
+    for (int index = 0; index < count; index++) {
+      for (int dimension = dimensionCount - 1, remainder = index; dimension >= 0; dimension--) {
+        subscripts[dimension] = (long) starts[dimension] + remainder % sliceLengths[dimension];
+        remainder /= sliceLengths[dimension];
+      }
+      result.elements[result.findOffset(subscripts)] = source.elements[index];
+    }
+    return result;
   }
-  return result;
-}
 
-private int findOffset(long[] subscripts) {
+  private int findOffset(long[] subscripts) {
     if (subscripts.length != lengths.length) {
       return -1;
     }

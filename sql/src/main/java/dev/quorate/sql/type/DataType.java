@@ -178,11 +178,18 @@ public final class DataType {
   }
 
   /** Returns the type of the bounds of a range or multirange type. */
-  public DataType getSubtype() { return getRangeFamily().subtype(); }
+  public DataType getSubtype() {
+    return getRangeFamily().subtype();
+  }
 
-public RangeFamily getRangeFamily() { return (definition.format() instanceof MultirangeFormat format ? format.rangeFormat() : (RangeFormat) definition.format()).family(); }
+  public RangeFamily getRangeFamily() {
+    return (definition.format() instanceof MultirangeFormat format
+            ? format.rangeFormat()
+            : (RangeFormat) definition.format())
+        .family();
+  }
 
-/** Returns whether the releases of cluster version 3 lack this type. */
+  /** Returns whether the releases of cluster version 3 lack this type. */
   public boolean needsVersion4() {
     return contains(part ->
         part.isDomain()

@@ -38,7 +38,8 @@ record RangeFormat(RangeFamily family) implements TypeFormat {
       literal.expect(')', "Too many commas.");
     }
     return () ->
-        RangeValue.create(family,
+        RangeValue.create(
+            family,
             lower == null ? null : subtype().parseText(lower, context),
             includesLower,
             upper == null ? null : subtype().parseText(upper, context),
@@ -75,7 +76,8 @@ record RangeFormat(RangeFamily family) implements TypeFormat {
         (flags & LACKS_LOWER) != 0 ? null : BinaryInput.readValue(input, subtype(), context);
     Object upper =
         (flags & LACKS_UPPER) != 0 ? null : BinaryInput.readValue(input, subtype(), context);
-    return RangeValue.create(family, lower, (flags & INCLUDES_LOWER) != 0, upper, (flags & INCLUDES_UPPER) != 0);
+    return RangeValue.create(
+        family, lower, (flags & INCLUDES_LOWER) != 0, upper, (flags & INCLUDES_UPPER) != 0);
   }
 
   @Override
@@ -99,5 +101,7 @@ record RangeFormat(RangeFamily family) implements TypeFormat {
     return output.toByteArray();
   }
 
-DataType subtype() { return family.subtype(); }
+  DataType subtype() {
+    return family.subtype();
+  }
 }

@@ -51,13 +51,14 @@ public record RangeValue(List<Span> spans) {
   }
 
   /** Returns the canonical range between two values, of which a null one is infinite. */
-  public static RangeValue create(RangeFamily family,
+  public static RangeValue create(
+      RangeFamily family,
       @Nullable Object lower,
       boolean includesLower,
       @Nullable Object upper,
       boolean includesUpper) {
     DataType subtype = family.subtype();
-if (lower != null && upper != null && subtype.compare(lower, upper) > 0) {
+    if (lower != null && upper != null && subtype.compare(lower, upper) > 0) {
       throw new SqlException(
           SqlState.DATA_EXCEPTION,
           "range lower bound must be less than or equal to range upper bound");
@@ -67,7 +68,10 @@ if (lower != null && upper != null && subtype.compare(lower, upper) > 0) {
     if (start.compareTo(end, subtype) >= 0) {
       return EMPTY;
     }
-    Span span = family.isDiscrete() ? new Span(canonicalize(start, subtype), canonicalize(end, subtype)) : new Span(start, end);
+    Span span =
+        family.isDiscrete()
+            ? new Span(canonicalize(start, subtype), canonicalize(end, subtype))
+            : new Span(start, end);
     return span.lower().compareTo(span.upper(), subtype) < 0
         ? new RangeValue(List.of(span))
         : EMPTY;

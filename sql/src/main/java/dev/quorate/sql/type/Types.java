@@ -1,6 +1,5 @@
 package dev.quorate.sql.type;
 
-import java.util.UUID;
 import dev.quorate.sql.error.SqlException;
 import java.util.HashMap;
 import java.util.List;
@@ -331,6 +330,8 @@ public final class Types {
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
           "money",
+          "anycompatiblerange",
+          "anycompatiblemultirange",
           "macaddr",
           "macaddr8",
           "xml",
@@ -416,13 +417,18 @@ public final class Types {
       int arrayOid,
       int multirangeOid,
       int multirangeArrayOid) {
-    RangeFamily family = new RangeFamily(subtype, subtype.isInteger() || subtype.is(DATE), new RangeFamily.Identity(oid, arrayOid, prefix + "range"), new RangeFamily.Identity(multirangeOid, multirangeArrayOid, prefix + "multirange"));
-register(family.range());
-register(family.multirange());
-return family;
-}
+    RangeFamily family =
+        new RangeFamily(
+            subtype,
+            subtype.isInteger() || subtype.is(DATE),
+            new RangeFamily.Identity(oid, arrayOid, prefix + "range"),
+            new RangeFamily.Identity(multirangeOid, multirangeArrayOid, prefix + "multirange"));
+    register(family.range());
+    register(family.multirange());
+    return family;
+  }
 
-private static DataType definePseudo(int oid, String name) {
+  private static DataType definePseudo(int oid, String name) {
     return define(
         oid, 0, name, name, TypeCategory.PSEUDO, 4, Representation.STRING, TextFormat.TEXT);
   }

@@ -120,7 +120,8 @@ final class SampleArguments {
     DataType subtype = type.getSubtype();
     List<Object> bounds =
         listValues(subtype).subList(1, 4).stream().sorted(subtype::compare).toList();
-    RangeValue middle = RangeValue.create(type.getRangeFamily(), bounds.get(1), true, bounds.get(2), false);
+    RangeValue middle =
+        RangeValue.create(type.getRangeFamily(), bounds.get(1), true, bounds.get(2), false);
     RangeValue all = RangeValue.create(type.getRangeFamily(), null, false, null, false);
     values.addAll(
         List.of(
@@ -171,7 +172,11 @@ final class SampleArguments {
       return element.getArrayType();
     }
     if (type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE)) {
-      RangeFamily family = Types.RANGE_FAMILIES.stream().filter(candidate -> candidate.subtype().is(element)).findFirst().orElseThrow();
+      RangeFamily family =
+          Types.RANGE_FAMILIES.stream()
+              .filter(candidate -> candidate.subtype().is(element))
+              .findFirst()
+              .orElseThrow();
       return type.is(Types.ANYRANGE) ? family.range() : family.multirange();
     }
     return type.getName().startsWith("any") ? element : type;

@@ -74,6 +74,8 @@ CREATE FUNCTION get_range(anyelement) RETURNS anyrange LANGUAGE sql AS 'SELECT N
 -- User-defined range types
 CREATE TYPE floatrange AS RANGE (subtype = float8, subtype_diff = float8mi)
 CREATE TYPE word AS RANGE (subtype = text, multirange_type_name = words, collation = "C")
+CREATE TYPE wrong_difference AS RANGE (subtype = float8, subtype_diff = float4mi)
+  ERROR 42883
 CREATE TYPE no_subtype AS RANGE (subtype_diff = float8mi)
   ERROR 42601
 SELECT floatrange(1, 2.5), floatrange(1, 2, '(]') @> 2::float8, '[1,2)'::floatrange * '[1.5,3)', lower(word('a', 'c')), words(word('a', 'c'), word('b', 'e')), pg_typeof(multirange(floatrange(1, 2)))

@@ -79,6 +79,11 @@ public final class LocalReplica {
     resources.add(
         new BatchWorker<Void>(
             "flush-monitor", _ -> flushMonitor.checkFlushedState(), protocolThread::fail));
+    if (Boolean.parseBoolean(System.getProperty("quorate.inlineFileReads", "true"))) {
+      resources.add(
+          new BatchWorker<Void>(
+              "cache-monitor", _ -> database.checkFileResidency(), protocolThread::fail));
+    }
     bulkLoops =
         new MultiThreadIoEventLoopGroup(
             // After a failover, every SQL event loop of every follower starts a TLS handshake at

@@ -50,6 +50,7 @@ final class BufferDrainer implements AutoCloseable {
       return;
     }
 
+    boolean exceedsBlockCache = StoredSnapshot.exceedsBlockCache(rocksDb);
     WriteBuffer.Boundary previous = null;
     for (WriteBuffer.Boundary boundary : buffer.getBoundaries()) {
       if (boundary.isObsolete()) {
@@ -65,7 +66,7 @@ final class BufferDrainer implements AutoCloseable {
       writeAndClear();
       separators.writeRowsAfterDeletion(rocksDb, boundary.deletedRanges());
       if (boundary.snapshot() != null) {
-        try (StoredSnapshot stored = new StoredSnapshot(rocksDb)) {
+        try (StoredSnapshot stored = new StoredSnapshot(rocksDb, exceedsBlockCache)) {
           boundary.snapshot().setLayers(WriteBuffer.NO_RUNS, stored);
         }
       }

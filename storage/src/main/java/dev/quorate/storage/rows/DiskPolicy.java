@@ -21,6 +21,14 @@ public interface DiskPolicy {
   /** Throws the reader's own exception unless {@link #mayReadDisk}. */
   void requireDiskAccess();
 
+  /**
+   * Returns whether a reader without {@link #mayReadDisk} has the CPU time for one more lookup or
+   * seek in files that the page cache holds, and counts it.
+   */
+  default boolean tryChargeResidentRead() {
+    return false;
+  }
+
   /** Throws the reader's own exception if it is to stop waiting. */
   default void checkInterrupt() {}
 

@@ -103,11 +103,17 @@ public final class RowSnapshot extends ReferenceCounted {
       return null;
     }
     try (var _ = startRead()) {
+      DiskPolicy filePolicy = tryStartResidentRead(policy) ? DiskPolicy.ALWAYS : policy;
       return BlockSeparators.filterValue(
-          key, current.base().get(key, policy, store.lookupHitRates));
+          key, current.base().get(key, filePolicy, store.lookupHitRates));
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }
+  }
+
+  /** Returns whether a reader that may not wait for the disk can make one read of files anyway. */
+  private boolean tryStartResidentRead(DiskPolicy policy) {
+    return !policy.mayReadDisk() && store.fileResidency.isResident() && policy.tryChargeResidentRead();
   }
 
   /** Returns a bound on the known wide rows of all tables, or 0 if there is none. */
@@ -169,7 +175,8 @@ public final class RowSnapshot extends ReferenceCounted {
       policy.requireDiskAccess();
       store.pipeline.drain();
     }
-    if (!StoredSnapshot.mayReadFiles(policy)
+    if (!policy.mayReadDisk()
+        && !store.fileResidency.isResident()
         && getLayers().base().exceedsBlockCache
         && !store.seekHitRates.shouldAttemptRead(from)) {
       policy.requireDiskAccess();
@@ -195,7 +202,7 @@ public final class RowSnapshot extends ReferenceCounted {
       boolean reverse,
       DiskPolicy policy,
       boolean fillCache) {
-    ReadOptions readOptions = new ReadOptions(base.getReadOptions(policy));
+    ReadOptions readOptions = base.createIteratorOptions(policy, tryStartResidentRead(policy));
     if (!fillCache) {
       readOptions.setFillCache(false);
     }
@@ -208,7 +215,7 @@ public final class RowSnapshot extends ReferenceCounted {
   }
 
   void recordSeek(byte[] from, DiskPolicy policy, boolean isHit) {
-    if (!StoredSnapshot.mayReadFiles(policy)) {
+    if (!policy.mayReadDisk()) {
       store.seekHitRates.recordAttempt(from, isHit);
     }
   }

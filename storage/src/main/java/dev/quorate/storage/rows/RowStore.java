@@ -35,6 +35,7 @@ public final class RowStore extends ReferenceCounted {
   final MaxKeyCache maxKeyCache;
   final WideRows wideRows;
   final WritePipeline pipeline;
+  final FileResidency fileResidency;
   final HitRates lookupHitRates = new HitRates();
   final HitRates seekHitRates = new HitRates();
 
@@ -70,6 +71,7 @@ public final class RowStore extends ReferenceCounted {
     emptyRanges = new EmptyRanges(pipeline);
     wideRows = new WideRows(rocksDb, cacheBytes);
     maxIteratorCount = options.get().maxOpenFiles() / FILES_PER_ITERATOR;
+    fileResidency = new FileResidency(directory);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -150,6 +152,18 @@ public final class RowStore extends ReferenceCounted {
       return rocksDb.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
     } catch (RocksDBException e) {
       throw new RowStoreException(e);
+    }
+  }
+
+  /**
+   * Lets event loops read files for as long as the page cache holds them all. One thread calls it,
+   * several times a second. Smaller stores need no such reads, and a wide row takes too long.
+   */
+  public void checkFileResidency() {
+    if (StoredSnapshot.exceedsBlockCache(rocksDb) && wideRows.getPrefixes().isEmpty()) {
+      fileResidency.checkIfDue();
+    } else {
+      fileResidency.invalidate();
     }
   }
 

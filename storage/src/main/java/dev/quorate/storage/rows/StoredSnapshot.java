@@ -11,12 +11,8 @@ import org.rocksdb.Snapshot;
 
 /** A snapshot of RocksDB alone, which every {@link RowSnapshot} of one write buffer shares. */
 final class StoredSnapshot extends ReferenceCounted {
-  /**
-   * Lets event loops read files. Where the page cache holds all the data, that saves a hand-off to
-   * a worker for each miss of the block cache. It is off because a read from the disk would stall
-   * every session of the loop. See journal/large-data.md.
-   */
-  private static final boolean INLINE_FILE_READS = Boolean.getBoolean("quorate.inlineFileReads");
+  /** About half a millisecond of tombstones, after which a scan leaves its event loop. */
+  private static final int MAX_RESIDENT_SKIPPED_KEY_COUNT = 4_096;
 
   /**
    * Where the files exceed the block cache, one read in this many adds its blocks to the cache.
@@ -33,15 +29,20 @@ final class StoredSnapshot extends ReferenceCounted {
   private final Snapshot snapshot;
 
   StoredSnapshot(RocksDB rocksDb) {
+    this(rocksDb, exceedsBlockCache(rocksDb));
+  }
+
+  StoredSnapshot(RocksDB rocksDb, boolean exceedsBlockCache) {
     this.rocksDb = rocksDb;
-    exceedsBlockCache = exceedsBlockCache(rocksDb);
+    this.exceedsBlockCache = exceedsBlockCache;
     snapshot = rocksDb.getSnapshot();
     readOptions = new ReadOptions().setSnapshot(snapshot);
     cacheOnlyOptions = new ReadOptions(readOptions).setReadTier(ReadTier.BLOCK_CACHE_TIER);
     noFillOptions = new ReadOptions(readOptions).setFillCache(false);
   }
 
-  private static boolean exceedsBlockCache(RocksDB rocksDb) {
+  /** Sums all files under RocksDB's mutex. */
+  static boolean exceedsBlockCache(RocksDB rocksDb) {
     try {
       return rocksDb.getLongProperty("rocksdb.live-sst-files-size")
           > rocksDb.getLongProperty("rocksdb.block-cache-capacity");
@@ -55,7 +56,7 @@ final class StoredSnapshot extends ReferenceCounted {
     if (!exceedsBlockCache) {
       return get(key, policy);
     }
-    if (mayReadFiles(policy)) {
+    if (policy.mayReadDisk()) {
       // Each compaction replaces the blocks of a busy table, which should then miss only once.
       return hitRates.isMostlyCached(key) ? rocksDb.get(readOptions, key) : get(key, policy);
     }
@@ -73,7 +74,7 @@ final class StoredSnapshot extends ReferenceCounted {
   }
 
   byte @Nullable [] get(byte[] key, DiskPolicy policy) throws RocksDBException {
-    if (mayReadFiles(policy)) {
+    if (policy.mayReadDisk()) {
       return rocksDb.get(chooseFileReadOptions(), key);
     }
     // Unlike get, this reads only caches and throws neither for an absent key nor for a miss.
@@ -89,19 +90,21 @@ final class StoredSnapshot extends ReferenceCounted {
     return value == null || value.length == 0 ? rocksDb.get(cacheOnlyOptions, key) : value;
   }
 
-  /** Returns options with which a read fails as incomplete where {@code policy} forbids waiting. */
-  ReadOptions getReadOptions(DiskPolicy policy) {
-    return mayReadFiles(policy) ? chooseFileReadOptions() : cacheOnlyOptions;
+  /**
+   * Returns options for an iterator, which the caller closes. With them, a step fails as incomplete
+   * where {@code policy} forbids its wait or its cost.
+   */
+  ReadOptions createIteratorOptions(DiskPolicy policy, boolean readsResidentFiles) {
+    if (readsResidentFiles) {
+      return new ReadOptions(chooseFileReadOptions()).setMaxSkippableInternalKeys(MAX_RESIDENT_SKIPPED_KEY_COUNT);
+    }
+    return new ReadOptions(policy.mayReadDisk() ? chooseFileReadOptions() : cacheOnlyOptions);
   }
 
   private ReadOptions chooseFileReadOptions() {
     return exceedsBlockCache && ThreadLocalRandom.current().nextInt(READS_PER_CACHE_FILL) > 0
         ? noFillOptions
         : readOptions;
-  }
-
-  static boolean mayReadFiles(DiskPolicy policy) {
-    return INLINE_FILE_READS || policy.mayReadDisk();
   }
 
   @Override

@@ -11,12 +11,16 @@ public final class StatementControl implements DiskPolicy {
   /** About half a millisecond of cached reads. */
   private static final int NON_BLOCKING_ROW_BUDGET = 400;
 
+  /** About half a millisecond of reads that decompress a block. */
+  private static final int RESIDENT_READ_BUDGET = 12;
+
   private static final int THROTTLE_INTERVAL_ROWS = 4_000;
 
   private Runnable throttle = () -> {};
   private boolean blocking = true;
   private boolean diskReadsAllowed = true;
   private int remainingRows;
+  private int remainingResidentReads;
 
   /** True from a statement's first attempt to its end, the waits between attempts included. */
   private volatile boolean running;
@@ -45,6 +49,11 @@ public final class StatementControl implements DiskPolicy {
     }
   }
 
+  @Override
+  public boolean tryChargeResidentRead() {
+    return remainingResidentReads-- > 0;
+  }
+
   public boolean isBlocking() {
     return blocking;
   }
@@ -59,6 +68,7 @@ public final class StatementControl implements DiskPolicy {
       running = true;
     }
     remainingRows = NON_BLOCKING_ROW_BUDGET;
+    remainingResidentReads = RESIDENT_READ_BUDGET;
     checkInterrupt();
   }
 

@@ -258,6 +258,13 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Calls {@link RowStore#checkFileResidency} of the current store. */
+  public void checkFileResidency() {
+    try (RowStore rows = acquireStore()) {
+      rows.checkFileResidency();
+    }
+  }
+
   /** Makes everything applied so far durable in the row store. */
   public void flush() {
     try (RowStore rows = acquireStore()) {

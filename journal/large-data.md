@@ -98,7 +98,7 @@ a second. It kept up, with no level-0 stall. Switching at run time was the first
 
 | Option | Result | Why not |
 |---|---|---|
-| Inline reads (`-Dquorate.inlineFileReads=true`), with 20 or 24 event loops | 5.3-6.3 cores for SQL, against 6.1-7.0; the same p99 | A slow disk would stall whole loops |
+| Inline reads, with 20 or 24 event loops | 5.3-6.3 cores for SQL, against 6.1-7.0; the same p99 | A slow disk would stall whole loops. They [later became the default for resident files](row-store-layout.md) |
 | Compaction at nice 19 | No visible change, in three intervals | |
 | Compaction under `SCHED_IDLE` | With the cores divided, the median p99 of a second was 29 and 22 ms, against 39 and 35 in the intervals after each. No change when they were not | It starved in the long run, below |
 | Ten cores for the coordinator, eight for the rest | p99 24, 28 and 1,283 ms, against 570, 1,101 and 1,332, alternating | An option of the benchmark |

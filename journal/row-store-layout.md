@@ -1,15 +1,15 @@
 # Filters, uncached reads and compaction
 
 - Area: Storage
-- Decision: Filter partitions of 1,000 keys on every level, and a hit rate for each table; leveled compaction stays
-- Measured: In a scaled model with similar partitions, absent keys that need a worker fell from 89% to 3-13%
+- Decision: Leveled compaction with a fan-out of 6, filter partitions of 6,500 keys, and reads on the event loop while the page cache holds every file
+- Measured: In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction
 
 ## Problem
 
-With 110 million shipments, RocksDB's reads were a quarter of a follower's CPU. A `block_size_deviation` of 99 had shrunk
-filter partitions to 64 bytes.
+With 110 million shipments, RocksDB's reads were a quarter of a follower's CPU, and compaction took up to 3.7 of the host's 32 cores.
+A `block_size_deviation` of 99 had shrunk filter partitions to 64 bytes.
 
-## Experiments
+## First round: filters and block sizes
 
 `LedgerStoreBenchmark` ran 400,000 transactions over 3.44 million shipments in 160 MiB. A patched `RowStoreOptions` and `RowStore`
 divided the memtables, files, base level and write buffer by 32. **Each row is one run**, with up to four at once on four cores.
@@ -29,9 +29,9 @@ Times are µs of CPU for each transaction. The third column is the share of abse
 | 4 KiB, 3.3 KB, LZ4 | | 3% | 1.2 | 4.9 | 4.8 | 17.9 | 481 |
 
 Decompression was expected to dominate, but LZ4 saves a fifth for nearly twice the disk. Ending files at tables gained nothing.
-The chosen settings resemble the second row, with uncompressed index partitions of 32 KiB instead of 128. They were not run.
+The settings of this round resemble the second row, with uncompressed index partitions of 32 KiB instead of 128.
 
-## Changes with tests, but no measurement
+These changes have tests, but were not measured by themselves:
 
 - `MaxKeyCache` bounds the drained keys, so an insert that commits out of order skips RocksDB.
 - `HitRates` skips cache-only attempts in tables that miss, and always fills the cache for tables that hit. Its thresholds are estimates.
@@ -39,9 +39,76 @@ The chosen settings resemble the second row, with uncompressed index partitions 
 - Deep levels have larger files, and so longer compactions. The estimated backlog no longer throttles writes.
 - From cluster version 4, a large deleted range ends in a separator row, to stop backward seeks.
 
+## What large data costs the cluster
+
+Five nodes and pgjdbc shared a quiet 32-core host at 12,000 writes a second, with the first round's settings and 1,000 MiB for each row store.
+Each row is one run of 28 s, in this order.
+
+| Shipments, connections | Other | Cores | Loops | Workers | Compaction | Clients | p50, p99 in ms |
+|---|---|---|---|---|---|---|---|
+| 300,000, 384 | Cached; syncs of up to 75 ms | 23.4 | 11.4 | 0.1 | 0.9 | 7.2 | 7, 139 |
+| 12 million, 384 | Directly after the load | 26.7 | 10.8 | 1.9 | 4.6 | 6.8 | A backlog: 1,509, 3,099 |
+| The same | All reads on the loops | 24.5 | 12.7 | 0.0 | 1.1 | 7.1 | 8, 38 |
+| The same | Four loops for each node | 25.3 | 11.0 | 2.0 | 2.1 | 6.9 | 11, 57 |
+| 12 million, 34,000 | | 26.5 | 10.0 | 1.9 | 1.7 | 10.1 | 53, 596 |
+| The same | Four loops | 29.0 | 10.6 | 1.7 | 2.3 | 11.0 | Collapsed |
+
+The host is three quarters busy before any row is uncached, and latency rises steeply from about 26 cores. So the two or three cores that
+storage adds decide the result, and so do their bursts. Below 30 ms of sync in the other runs, the disk did not explain the tail.
+
+A second series with 34,000 connections, the layout below and reads on workers had 1 to 3.5% steal. Three of its six runs reached their timeout,
+and three never cleared the backlog of a 36 s warm-up. They showed 2.1 to 2.6 cores in workers, and 0.7 to 1.3 in row writers, whose drain stops at each open snapshot.
+
+## Second round: compaction
+
+The model now divides sizes by 8, and runs 3 million transactions over the equivalent of 110 million shipments, or 1.5 million over less.
+Each figure is one run on a busy host, in µs of compaction for each transaction. A flush adds 2.4, and the drain 5.
+
+| Memtable, level-0 files, fan-out | Compression level | 20 million | 40 million | 110 million | Its MiB | Incompressible, 20 million |
+|---|---|---|---|---|---|---|
+| 133 MiB, 4, 10 (before) | Default | 17.3 | 22.8 | 27.9 | 1,067 | 27.4 |
+| 200, 4, 10 | 1 | 16.1 | 22.2 | 25.9 | 1,093 | |
+| 200, 4, 6 | 1 | 15.6 | 17.5 | 21.2 | 1,155 | |
+| 200, 6, 6 | 1 | 12.8 | 16.1 | 18.3 | 1,156 | 21.7 |
+| **200, 6, 6** | **Default** | | | 17.8 | 1,145 | 22.7 |
+| 200, 6, 6 | -1 | | | 16.8 | 1,345 | |
+
+Six files cost a scan 6 to 18% more, so a store that fits its block cache when it opens keeps four.
+
+- **Short runs mislead.** Over 1.2 million transactions, the old settings took 14.7, because the last level had hardly been rewritten.
+  In those runs, universal compaction took 32.1, Zstandard in the base level 16.9, and LZ4 throughout 8.9 for 1.8 times the disk.
+- **Level 1 is not a faster level.** RocksDB applies it to LZ4 too, where it selects LZ4HC: flushes of incompressible rows took 6.8 instead of 2.4.
+- **Writing appended rows once was the plan, and was not built.** Moves and the customer index spread updates over three of the four large key ranges.
+  Those updates cause the rewrites, at any layout of levels. The loaded rows mostly reach the last level by moves of whole files.
+- **A column family for each table was not built.** It needs atomic flushes and a memtable for each table. One key space already lets a bulk load ingest files,
+  and a dropped table covers whole files apart from its two ends, which `deleteFilesInRanges` can remove once no older snapshot is open.
+- Each replica draws the size of its write buffer and its flush interval at random, since all five drained at the same moment. That was not measured.
+
+## Second round: reads
+
+| Change | Result |
+|---|---|
+| Unpartitioned filters and indexes | An absent key from 1.5 to 0.7 µs, a cold row from 6.9 to 5.4. Rejected: at terabytes, one miss would read megabytes |
+| **Filter partitions of 8 KiB**, by a deviation of 75 and longer separators | From 1.8 to 1.4 and from 6.6 to 5.9, together with larger memtables |
+| A row cache that protects reused rows | Not built. Hot rows that miss it cost 2.2 µs, or 0.1 core for the cluster |
+| **Reads on the loop while the page cache holds all files** | On a small busy cluster, workers went from 0.43 cores to none, and the loops did not grow |
+
+`FileResidency` asks `mincore` about every table file, in 2% of a core. An attempt may then make 12 reads of files before it moves to a worker.
+The first version required every page, and stayed off on three of five nodes: the kernel evicted a megabyte now and then with 98 GiB free.
+A check now reloads up to 1% of the files. A page that is evicted after a check makes its loop wait for the disk, so a disk that hangs can stall loops until the result expires.
+It gains nothing for files beyond memory, and stays off after a reboot or an ingestion until the files have been read.
+
+## Two faults at terabytes
+
+- Suspended cursors kept more files open than `max_open_files`, which halted a node. Charging each iterator for its files would have refused
+  ordinary scans. Beyond a sixteenth of that limit, a scan instead copies 16 KiB at a time and keeps no iterator.
+- The daily comparison was paced by uncompressed bytes, so 2 TB of files took 87 hours under one snapshot. It is now paced by bytes of files, at five times the ledger's earlier CPU rate.
+
 ## Remaining bottlenecks, ranked
 
-1. Compaction, at 20 of about 41 µs. Eight level-0 files are the best lead; their cost to scans of small databases is unknown.
-2. Cold lookups and scans, at 11 µs plus the hand-off to a worker, which the model omits.
-3. Drain and flush, at 6.6 µs.
-4. Incompressible rows were not run, and iterators can still exceed `max_open_files`.
+1. The statement path and the clients, at 19 of the host's cores.
+2. Compaction: 1.1 cores on average, in bursts of one or two for each node. It is neither paced nor at a low priority. RocksDB offers only nice 19, which would starve it on a saturated
+   host, and its threads share malloc's arenas with the loops. Nice 10, or a rate that follows the backlog, is untried.
+3. The hand-off to a worker, where the files exceed memory: about 200 µs with the read.
+4. The drain and the flush, at 7.5 µs, and more under a backlog.
+5. A short scan reads a block of each file of level 0.

@@ -1,7 +1,10 @@
 package dev.quorate.storage.rows;
 
+import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -9,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Whether the kernel's page cache holds every table file. A read of them then waits for no disk, so
@@ -21,6 +26,19 @@ final class FileResidency {
 
   /** A check takes time in proportion to the files, and gets this fraction of a core. */
   private static final int CPU_DIVISOR = 50;
+
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** A kernel evicts a few pages even if memory is free. A check reloads up to this fraction. */
+  private static final int RELOAD_DIVISOR = 100;
+
+  private static final int MAX_RELOADED_CHUNK_COUNT = 256;
+
+  private record Chunk(Path file, long offset) {}
+
+  private interface FileAction {
+    void run(FileChannel channel) throws IOException;
+  }
 
   private final Path directory;
 
@@ -38,10 +56,10 @@ final class FileResidency {
   }
 
   /** One thread calls this, several times a second. */
-  void checkIfDue() {
+  void checkIfDue(long storedBytes) {
     long startNanos = System.nanoTime();
     if (startNanos - nextCheckNanos >= 0) {
-      boolean isResident = areFilesResident();
+      boolean isResident = tryMakeFilesResident(storedBytes);
       long intervalNanos =
           Math.max(MIN_CHECK_INTERVAL_NANOS, (System.nanoTime() - startNanos) * CPU_DIVISOR);
       nextCheckNanos = startNanos + Math.min(intervalNanos, MAX_VALIDITY_NANOS / 2);
@@ -55,11 +73,24 @@ final class FileResidency {
     residentUntilNanos = System.nanoTime();
   }
 
-  private boolean areFilesResident() {
+  /** Returns false, and reads nothing, if too many chunks are outside the page cache. */
+  private boolean tryMakeFilesResident(long storedBytes) {
+    long maxChunkCount =
+        Math.min(storedBytes / RELOAD_DIVISOR / CHUNK_BYTES, MAX_RELOADED_CHUNK_COUNT);
+    List<Chunk> evictedChunks = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.sst")) {
       for (Path file : files) {
-        if (!isFileResident(file)) {
+        useFile(file, channel -> addEvictedChunks(file, channel, evictedChunks));
+        if (evictedChunks.size() > maxChunkCount) {
           return false;
+        }
+      }
+      try (Arena arena = Arena.ofConfined()) {
+        ByteBuffer buffer = arena.allocate(CHUNK_BYTES).asByteBuffer();
+        for (Chunk chunk : evictedChunks) {
+          useFile(
+              chunk.file(),
+              channel -> DurableFiles.readOrZeroFill(channel, buffer.clear(), chunk.offset()));
         }
       }
       return true;
@@ -69,13 +100,25 @@ final class FileResidency {
     }
   }
 
-  private static boolean isFileResident(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file);
-        Arena arena = Arena.ofConfined()) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).isLoaded();
+  /** The mapping is never accessed, so it adds nothing to the resident size of the process. */
+  private static void addEvictedChunks(Path file, FileChannel channel, List<Chunk> evictedChunks)
+      throws IOException {
+    long sizeBytes = channel.size();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment content = channel.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
+      for (long offset = 0; offset < sizeBytes; offset += CHUNK_BYTES) {
+        if (!content.asSlice(offset, Math.min(CHUNK_BYTES, sizeBytes - offset)).isLoaded()) {
+          evictedChunks.add(new Chunk(file, offset));
+        }
+      }
+    }
+  }
+
+  private static void useFile(Path file, FileAction action) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      action.run(channel);
     } catch (NoSuchFileException _) {
       // A compaction has replaced it.
-      return true;
     }
   }
 }

@@ -113,7 +113,9 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** Returns whether a reader that may not wait for the disk can make one read of files anyway. */
   private boolean tryStartResidentRead(DiskPolicy policy) {
-    return !policy.mayReadDisk() && store.fileResidency.isResident() && policy.tryChargeResidentRead();
+    return !policy.mayReadDisk()
+        && store.fileResidency.isResident()
+        && policy.tryChargeResidentRead();
   }
 
   /** Returns a bound on the known wide rows of all tables, or 0 if there is none. */

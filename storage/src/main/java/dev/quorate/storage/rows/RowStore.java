@@ -148,11 +148,7 @@ public final class RowStore extends ReferenceCounted {
 
   /** Returns RocksDB's estimate of the bytes to rewrite until each level is within its target. */
   public long getPendingCompactionBytes() {
-    try {
-      return rocksDb.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
-    } catch (RocksDBException e) {
-      throw new RowStoreException(e);
-    }
+    return StoredSnapshot.getProperty(rocksDb, "rocksdb.estimate-pending-compaction-bytes");
   }
 
   /**
@@ -161,7 +157,7 @@ public final class RowStore extends ReferenceCounted {
    */
   public void checkFileResidency() {
     if (StoredSnapshot.exceedsBlockCache(rocksDb) && wideRows.getPrefixes().isEmpty()) {
-      fileResidency.checkIfDue();
+      fileResidency.checkIfDue(StoredSnapshot.getFileBytes(rocksDb));
     } else {
       fileResidency.invalidate();
     }

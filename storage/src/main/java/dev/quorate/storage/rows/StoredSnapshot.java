@@ -41,11 +41,18 @@ final class StoredSnapshot extends ReferenceCounted {
     noFillOptions = new ReadOptions(readOptions).setFillCache(false);
   }
 
-  /** Sums all files under RocksDB's mutex. */
   static boolean exceedsBlockCache(RocksDB rocksDb) {
+    return getFileBytes(rocksDb) > getProperty(rocksDb, "rocksdb.block-cache-capacity");
+  }
+
+  /** Sums all files under RocksDB's mutex. */
+  static long getFileBytes(RocksDB rocksDb) {
+    return getProperty(rocksDb, "rocksdb.live-sst-files-size");
+  }
+
+  static long getProperty(RocksDB rocksDb, String name) {
     try {
-      return rocksDb.getLongProperty("rocksdb.live-sst-files-size")
-          > rocksDb.getLongProperty("rocksdb.block-cache-capacity");
+      return rocksDb.getLongProperty(name);
     } catch (RocksDBException e) {
       throw new RowStoreException(e);
     }
@@ -96,7 +103,8 @@ final class StoredSnapshot extends ReferenceCounted {
    */
   ReadOptions createIteratorOptions(DiskPolicy policy, boolean readsResidentFiles) {
     if (readsResidentFiles) {
-      return new ReadOptions(chooseFileReadOptions()).setMaxSkippableInternalKeys(MAX_RESIDENT_SKIPPED_KEY_COUNT);
+      return new ReadOptions(chooseFileReadOptions())
+          .setMaxSkippableInternalKeys(MAX_RESIDENT_SKIPPED_KEY_COUNT);
     }
     return new ReadOptions(policy.mayReadDisk() ? chooseFileReadOptions() : cacheOnlyOptions);
   }

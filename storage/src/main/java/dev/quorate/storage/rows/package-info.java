@@ -8,7 +8,8 @@
  *   <li>RocksDB's own WAL is off, and there is one column family, so after a crash the store holds
  *       a prefix of the batches written. The replicated log supplies the rest.
  *   <li>A snapshot is immutable runs over a snapshot of RocksDB. Every read must consult both.
- *   <li>A reader whose {@link dev.quorate.storage.rows.DiskPolicy} forbids it reads no file, unless the page cache held them all at the last check.
+ *   <li>A reader whose {@link dev.quorate.storage.rows.DiskPolicy} forbids it reads no file, unless
+ *       the page cache held them all at the last check.
  *   <li>Native handles are reference counted. A store closes when its last snapshot or iterator
  *       does, so no reader can touch a freed handle.
  * </ul>

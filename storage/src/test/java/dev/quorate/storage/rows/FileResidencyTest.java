@@ -66,10 +66,28 @@ class FileResidencyTest {
   void oneFileOutsideThePageCacheKeepsReadsOnWorkers() throws IOException {
     writeRows(ROW_COUNT, ROW_BYTES);
     try (RowStore store = RowStore.open(directory, 0);
-        RandomAccessFile sparse = new RandomAccessFile(directory.resolve("sparse.sst").toFile(), "rw")) {
+        RandomAccessFile sparse =
+            new RandomAccessFile(directory.resolve("sparse.sst").toFile(), "rw")) {
       sparse.setLength(1 << 20);
       assertCheckKeepsReadsOnWorkers(store);
     }
+  }
+
+  @Test
+  void checkReloadsOnlyASmallShareOfTheFiles() throws IOException {
+    try (RandomAccessFile sparse =
+        new RandomAccessFile(directory.resolve("sparse.sst").toFile(), "rw")) {
+      sparse.setLength(2 << 20);
+    }
+    assertThat(isResidentAfterCheck(100 << 20)).isFalse();
+    assertThat(isResidentAfterCheck(200 << 20)).isTrue();
+    assertThat(isResidentAfterCheck(0)).isTrue();
+  }
+
+  private boolean isResidentAfterCheck(long storedBytes) {
+    FileResidency residency = new FileResidency(directory);
+    residency.checkIfDue(storedBytes);
+    return residency.isResident();
   }
 
   @Test
@@ -104,7 +122,8 @@ class FileResidencyTest {
     }
   }
 
-  private static void assertNeedsWorker(RowSnapshot snapshot, boolean scans, int id, DiskPolicy policy) {
+  private static void assertNeedsWorker(
+      RowSnapshot snapshot, boolean scans, int id, DiskPolicy policy) {
     assertThatThrownBy(() -> readRow(snapshot, scans, id, policy))
         .isInstanceOf(CacheOnlyPolicy.DiskReadException.class);
   }
@@ -113,7 +132,8 @@ class FileResidencyTest {
     if (!scans) {
       return snapshot.get(encodeKey(id), policy);
     }
-    try (RowIterator rows = snapshot.iterate(encodeKey(id), encodeKey(Integer.MAX_VALUE), false, policy)) {
+    try (RowIterator rows =
+        snapshot.iterate(encodeKey(id), encodeKey(Integer.MAX_VALUE), false, policy)) {
       assertThat(rows.next()).isTrue();
       return rows.getValue();
     }

@@ -14,7 +14,7 @@ enum SqlKind {
   READ,
   /** A query that calls a function whose effect needs no commit. */
   IMMEDIATE_EFFECT,
-  /** Changes rows, and cannot end a transaction block. */
+  /** Changes rows, or calls a function that may, and cannot end a transaction block. */
   WRITE,
   /** May commit. */
   CONTROL,
@@ -42,6 +42,25 @@ enum SqlKind {
       Pattern.compile(
           "\\b(?:setval|pg_cancel_backend|pg_terminate_backend|"
               + "quorate_(?!status|idempotency_|set_idempotency_key)\\w++)[\\s\"]*+\\(",
+          Pattern.CASE_INSENSITIVE);
+
+  /** A name before a parenthesis, unless it is an alias or a type; group 1 is its qualifier. */
+  private static final Pattern CALL =
+      Pattern.compile(
+          "(?:\\bas\\s++|::\\s*+)[\\w$]++|([\\w$]++\\s*+\\.\\s*+|\"\\s*+\\.\\s*+)?([\\w$]++|\")(\\s*+\\()?",
+          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
+
+  /** Keywords, and the common built-in functions. Any other function may be a user's, and write. */
+  private static final Pattern NON_WRITING_NAME =
+      Pattern.compile(
+          "select|values|from|join|lateral|on|using|where|and|or|not|in|exists|any|all|some|between|like|ilike|case|when|then|else|"
+              + "distinct|by|having|union|intersect|except|limit|offset|first|next|over|filter|group|grouping|sets|rollup|cube|array|row|"
+              + "cast|coalesce|nullif|greatest|least|count|sum|min|max|avg|every|bool_and|bool_or|string_agg|array_agg|"
+              + "row_number|rank|dense_rank|lag|lead|abs|round|ceil|floor|trunc|mod|random|lower|upper|length|char_length|"
+              + "concat|concat_ws|substr|substring|position|replace|trim|left|right|format|md5|now|clock_timestamp|date_trunc|date_part|extract|"
+              + "to_char|to_date|to_timestamp|to_jsonb?|row_to_json|jsonb?_(?:agg|object_agg|build_object|build_array)|"
+              + "unnest|cardinality|array_length|generate_series|gen_random_uuid|nextval|currval|lastval|setval|"
+              + "version|current_(?:setting|schema|database)|set_config|txid_\\w++|pg_\\w++|quorate_\\w++",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern INTO = Pattern.compile("\\binto\\b", Pattern.CASE_INSENSITIVE);
@@ -134,10 +153,22 @@ enum SqlKind {
   }
 
   private static SqlKind classifyQuery(String sql) {
-    if (INTO.matcher(sql).find() || WRITING_FUNCTION.matcher(sql).find()) {
+    if (INTO.matcher(sql).find()
+        || WRITING_FUNCTION.matcher(sql).find()
+        || mayCallUserFunction(sql)) {
       return classifyQueryWithTarget(sql);
     }
     return IMMEDIATE_FUNCTION.matcher(sql).find() ? IMMEDIATE_EFFECT : READ;
+  }
+
+  private static boolean mayCallUserFunction(String sql) {
+    return CALL.matcher(sql)
+        .results()
+        .filter(match -> match.group(3) != null)
+        .anyMatch(call ->
+            call.group(1) == null
+                ? !NON_WRITING_NAME.matcher(call.group(2)).matches()
+                : !call.group(1).toLowerCase(Locale.ROOT).matches("pg_catalog\\s*+\\.\\s*+"));
   }
 
   private static SqlKind classifyQueryWithTarget(String sql) {

@@ -12,6 +12,7 @@ import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
+import dev.quorate.sql.dml.DeferredTriggers;
 import dev.quorate.sql.dml.DomainConstraints;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
@@ -31,6 +32,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.runtime.StatementStoppedException;
+import dev.quorate.sql.runtime.TriggerData;
 import dev.quorate.sql.runtime.UnindexedRowScans;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
@@ -466,16 +468,21 @@ public final class SqlEngine {
    * Returns whether {@link #finishTransaction} must run before the session's transaction commits.
    */
   public boolean hasDeferredWork(SessionState session) {
-    return DeferredChecks.hasPendingChecks(session) || hasCommitActions(session);
+    return DeferredChecks.hasPendingChecks(session)
+        || DeferredTriggers.hasPendingEvents(session)
+        || hasCommitActions(session);
   }
 
   /**
-   * Checks deferred constraints and runs ON COMMIT actions. If it throws, the transaction must be
-   * rolled back.
+   * Fires deferred triggers, checks deferred constraints and runs ON COMMIT actions. If it throws,
+   * the transaction must be rolled back.
    */
   public void finishTransaction(SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
     transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
+    DeferredTriggers.fireAll(context);
+    // A trigger may have changed the schema.
+    context = createContext(session, transaction);
     DeferredChecks.checkAll(context);
     if (hasCommitActions(session) && transaction.hasEffects()) {
       TemporaryDdl.runCommitActions(context, catalogStore);
@@ -558,6 +565,13 @@ public final class SqlEngine {
   }
 
   CompiledStatement getPlan(SqlStatement statement, ExecutionContext context) {
+    TriggerData trigger = context.getTrigger();
+    if (trigger != null
+        && statement.getVariables() == null
+        && !trigger.transitionTables().isEmpty()) {
+      // Other callers share the plans of dynamic SQL, and have no such tables.
+      return new StatementCompiler(this, catalogStore, context, statement).compile();
+    }
     CompiledStatement plan =
         findCachedPlan(
             statement,
@@ -565,6 +579,7 @@ public final class SqlEngine {
             context.getPlanEnvironment(),
             context.getStatementTimestamp());
     if (plan == null) {
+
       plan = new StatementCompiler(this, catalogStore, context, statement).compile();
       statementCache.addPlan(statement, plan);
     }

@@ -78,4 +78,12 @@ public interface KeyWriter {
 
   /** Returns whether the running statement or substatement has written {@code key}. */
   boolean isWrittenByStatement(byte[] key);
+
+  /**
+   * Returns whether the newest write of {@code key} is from a statement nested in the running one,
+   * and not before the write position {@code firstPosition}.
+   */
+  default boolean isWrittenByNestedStatement(byte[] key, int firstPosition) {
+    return false;
+  }
 }

@@ -31,6 +31,14 @@ public sealed interface AlterAction {
 
   record AlterConstraint(String name, TableConstraint.Deferral deferral) implements AlterAction {}
 
+  /**
+   * ENABLE or DISABLE TRIGGER; {@code name} is null for USER, and for ALL, which {@code
+   * includesForeignKeys}.
+   */
+  record EnableTrigger(
+      @Nullable String name, boolean includesForeignKeys, TriggerStatement.Enablement enablement)
+      implements AlterAction {}
+
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements AlterAction {}
 
   record DropColumn(String column, boolean ifExists, boolean cascade) implements AlterAction {}

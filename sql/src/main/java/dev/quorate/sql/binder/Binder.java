@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.LockRows;
@@ -244,7 +245,10 @@ public final class Binder {
   public Target bindTarget(
       Scope outer, BoundTable table, List<FromItem> from, @Nullable Expr where) {
     Scope scope = outer.withTable(table);
-    LogicalNode rows = new LogicalNode.TableScan(table);
+    ViewDefinition view =
+        statement.resolver.getCatalog().find(ViewDefinition.class, table.getTable().oid());
+    LogicalNode rows =
+        view == null ? new LogicalNode.TableScan(table) : bindViewRows(outer, view, table);
     if (!from.isEmpty()) {
       FromBinder.Result others = new FromBinder(outer, null).bindItems(from);
       scope = scope.withSources(others.sources());
@@ -269,6 +273,20 @@ public final class Binder {
     RowLock lock =
         new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(revealedValues));
     return planner.plan(new LogicalNode.Lock(target.rows(), lock), consumers);
+  }
+
+  /** Puts the rows of {@code view} into the slots of {@code table}, which stands for it. */
+  private static LogicalNode bindViewRows(Scope scope, ViewDefinition view, BoundTable table) {
+    FromBinder.Result rows = new FromBinder(scope, null).bindView(view, table.getName());
+    return LogicalNode.createProject(
+        rows.node(), table.getColumns(), BoundColumn.getValues(rows.getColumns()));
+  }
+
+  /** Plans the rows of a {@code target} that is a view: all its columns, and no lock. */
+  public Operator planViewTarget(Target target, List<Scalar> consumers) {
+    List<Scalar> required = new ArrayList<>(consumers);
+    required.addAll(target.table().getColumns());
+    return planner.plan(target.rows(), required);
   }
 
   /** Joins {@code source} to {@code table}, with an outer join if {@code keepsUnmatched}. */

@@ -27,6 +27,7 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.TriggerData;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -97,6 +98,13 @@ final class FromBinder {
           scan.node(),
           Source.of(name.name(), scan.columns(), Lockable.NONE).withAlias(item.alias()));
     }
+    TriggerData trigger = statement.context.getTrigger();
+    if (trigger != null
+        && name.schema() == null
+        && !scope.resolver.isForStoredText()
+        && trigger.transitionTables().containsKey(name.name())) {
+      return bindTransitionTable(item, trigger.relation());
+    }
     Relation relation = scope.resolver.resolveReadableRelation(name);
     String referenceName = item.getReferenceName();
     Result result =
@@ -140,6 +148,23 @@ final class FromBinder {
     return new Result(result.node(), source);
   }
 
+  private Result bindTransitionTable(FromItem.Relation item, Relation relation) {
+    String name = item.name().name();
+    statement.effects.add(Effect.READS_RELATIONS);
+    Result scan =
+        bindComputed(
+            relation,
+            name,
+            context ->
+                Objects.requireNonNull(
+                    Objects.requireNonNull(context.getTrigger()).transitionTables().get(name)));
+    List<BoundColumn> columns =
+        scan.getColumns().stream()
+            .map(column -> BoundColumn.of(column.name(), column.value()))
+            .toList();
+    return new Result(scan.node(), Source.of(name, columns, Lockable.NONE).withAlias(item.alias()));
+  }
+
   private static List<Object[]> readSequence(Sequence sequence, ExecutionContext context) {
     SequenceState state =
         Objects.requireNonNullElse(
@@ -179,7 +204,7 @@ final class FromBinder {
         Source.ofRelation(name, relation, slots, Lockable.NONE));
   }
 
-  private Result bindView(ViewDefinition view, String name) {
+  Result bindView(ViewDefinition view, String name) {
     statement.planSize.addText(view.query());
     Query definition = Parser.parseQuery(view.query());
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));

@@ -8,6 +8,7 @@ import dev.quorate.sql.type.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -311,6 +312,22 @@ public final class Catalog {
         }
       }
     }
+  }
+
+  /**
+   * Returns the triggers of the relation {@code relationOid} by name, the order in which they fire.
+   */
+  public List<Trigger> getTriggers(int relationOid) {
+    PMap<Integer, Trigger> triggers = maps.triggersByRelation.get(relationOid);
+    return triggers == null
+        ? List.of()
+        : triggers.values().stream()
+            .sorted(Comparator.comparing(Trigger::name, Types.NAME::compare))
+            .toList();
+  }
+
+  public @Nullable Trigger findTrigger(int relationOid, String name) {
+    return findByName(Trigger.class, relationOid, name);
   }
 
   /** Returns the overloads of the routine {@code name} in the schema {@code schemaOid}. */

@@ -61,7 +61,8 @@ final class CatalogCodec {
           DomainType.class,
           RoutineDefinition.class,
           InstalledExtension.class,
-          RangeType.class);
+          RangeType.class,
+          Trigger.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

@@ -45,6 +45,7 @@ final class CatalogMaps {
 
   PMap<Integer, PMap<Integer, Table>> partitionsByParent = HashTreePMap.empty();
   PMap<NameKey, PMap<Integer, RoutineDefinition>> routinesByName = HashTreePMap.empty();
+  PMap<Integer, PMap<Integer, Trigger>> triggersByRelation = HashTreePMap.empty();
   RecordDigests digests = RecordDigests.EMPTY;
 
   CatalogMaps copy() {
@@ -63,6 +64,7 @@ final class CatalogMaps {
     copy.sequencesByTable = sequencesByTable;
     copy.partitionsByParent = partitionsByParent;
     copy.routinesByName = routinesByName;
+    copy.triggersByRelation = triggersByRelation;
     return copy;
   }
 
@@ -127,6 +129,9 @@ final class CatalogMaps {
       case RoutineDefinition routine ->
           routinesByName =
               updateGroup(routinesByName, getNameKey(routine), routine.oid(), routine, adds);
+      case Trigger trigger ->
+          triggersByRelation =
+              updateGroup(triggersByRelation, trigger.relationOid(), trigger.oid(), trigger, adds);
       case Sequence sequence when sequence.owner() != null ->
           sequencesByTable =
               updateGroup(
@@ -141,6 +146,7 @@ final class CatalogMaps {
       case RoutineDefinition routine ->
           new NameKey(RoutineDefinition.class, routine.schemaOid(), routine.name());
       case UserType type -> new NameKey(UserType.class, type.schemaOid(), type.name());
+      case Trigger trigger -> new NameKey(Trigger.class, trigger.relationOid(), trigger.name());
       default -> new NameKey(object.getClass(), GLOBAL_SCOPE, object.name());
     };
   }

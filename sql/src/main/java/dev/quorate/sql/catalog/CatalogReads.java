@@ -108,6 +108,10 @@ public final class CatalogReads {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
       markIfRenamed(transaction, before, after, oid);
+      if ((oldObject == null ? newObject : oldObject) instanceof Trigger trigger) {
+        transaction.markAltered(trigger.relationOid());
+        markRows(transaction, after, before, after.find(Relation.class, trigger.relationOid()));
+      }
       markRows(transaction, before, after, oldObject);
       markRows(transaction, after, before, newObject);
       if (newObject instanceof Table table

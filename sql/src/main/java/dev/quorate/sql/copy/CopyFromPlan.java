@@ -1,5 +1,6 @@
 package dev.quorate.sql.copy;
 
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Column;
@@ -9,6 +10,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ddl.BulkLoad;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
+import dev.quorate.sql.dml.StatementTriggers;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.dml.TableWriter;
 import dev.quorate.sql.error.SqlException;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public final class CopyFromPlan implements StatementPlan {
   private final List<Column> columns;
   private final CopyOptions options;
   private final RowInserter inserter;
+  private final StatementTriggers triggers;
   private final @Nullable Scalar condition;
 
   /** By position; null for the columns that the input supplies. */
@@ -60,6 +64,8 @@ public final class CopyFromPlan implements StatementPlan {
         new CopyOptions(statement.options(), columns.stream().map(Column::name).toList(), true);
     TableExpressions expressions = new TableExpressions(context, table);
     inserter = TableWriter.forInsert(expressions);
+    triggers =
+        new StatementTriggers(context, table, List.of(TriggerStatement.Event.INSERT), new BitSet());
     condition =
         statement.where() == null
             ? null
@@ -114,6 +120,7 @@ public final class CopyFromPlan implements StatementPlan {
         .getCatalog()
         .listSubtree(table)
         .forEach(member -> context.getTransaction().lockTable(member.oid(), TableLockMode.WRITE));
+    triggers.fireBefore(context);
     Destination destination = new Destination(context);
     context.getTransaction().forbidRerun();
     boolean isBinary = options.format == CopyOptions.Format.BINARY;
@@ -126,6 +133,7 @@ public final class CopyFromPlan implements StatementPlan {
       long rowCount = copyRows(context, reader, destination);
       destination.finish();
       input.transferTo(OutputStream.nullOutputStream());
+      triggers.queueAfter(context);
       context.runEndActions();
       return new CommandResult("COPY", rowCount);
     } catch (IOException e) {
@@ -145,7 +153,8 @@ public final class CopyFromPlan implements StatementPlan {
       context.chargeWork(1);
       try {
         Object[] row = completeRow(context, values);
-        if (condition == null || condition.test(row, context)) {
+        if ((condition == null || condition.test(row, context))
+            && inserter.fireBeforeTriggers(context, row)) {
           inserter.prepare(context, row);
           destination.addRow(row, reader.getLineNumber());
           rowCount++;
@@ -179,8 +188,7 @@ public final class CopyFromPlan implements StatementPlan {
   }
 
   private SqlException addLocation(SqlException error, long lineNumber, String position) {
-    return error.with(
-        SqlException.Field.CONTEXT, "COPY " + table.name() + ", line " + lineNumber + position);
+    return error.addContext("COPY " + table.name() + ", line " + lineNumber + position);
   }
 
   private SqlException createTooLargeError(TransactionException cause, RowReader reader) {
@@ -205,7 +213,9 @@ public final class CopyFromPlan implements StatementPlan {
     Destination(ExecutionContext context) {
       this.context = context;
       mayBulkLoad =
-          inserter.allowsBulkLoad() && BulkLoad.isTableEmpty(context.getTransaction(), table);
+          inserter.allowsBulkLoad()
+              && triggers.isEmpty()
+              && BulkLoad.isTableEmpty(context.getTransaction(), table);
       if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
         bulkLoad = new BulkLoad(context, store, table);
       }

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.RoutineStatement;
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogReads;
@@ -103,6 +104,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
+      case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
       case DdlStatement.Extended extended ->
           RoutineDdl.execute(context, (RoutineStatement) extended);
       case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
@@ -139,6 +141,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
     RowTypeChanges.checkUsers(context);
+    TriggerDdl.reconcileTables(context);
     DefinitionCheck.checkChanges(context);
     StandardBodies.checkChanges(context);
     TemporaryDependencies.checkRenames(context);

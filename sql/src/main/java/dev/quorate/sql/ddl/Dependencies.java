@@ -18,6 +18,7 @@ import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Parser;
@@ -76,6 +77,7 @@ final class Dependencies {
   /** Returns what is dropped with {@code item} even without CASCADE. */
   List<Item> findOwnedItems(Item item) {
     List<Item> owned = new ArrayList<>();
+    TriggerDdl.findOwned(catalog, item).forEach(trigger -> owned.add(Item.of(trigger)));
     if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
       if (catalog.get(CatalogObject.class, item.oid()) instanceof InstalledExtension extension) {
         extension.memberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
@@ -154,6 +156,7 @@ final class Dependencies {
   List<Item> findDependents(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
     List<Item> dependents = new ArrayList<>();
+    TriggerDdl.findDependents(context, item).forEach(trigger -> dependents.add(Item.of(trigger)));
     if (object instanceof Schema) {
       for (CatalogObject member : catalog.list(CatalogObject.class)) {
         if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
@@ -256,6 +259,12 @@ final class Dependencies {
   /** Returns {@code item} as error messages name it. */
   String describe(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
+    if (object instanceof Trigger trigger) {
+      return "trigger "
+          + trigger.name()
+          + " on "
+          + describe(new Item(trigger.relationOid(), Part.WHOLE, 0));
+    }
     if (object instanceof RoutineDefinition routine) {
       return "function " + RoutineInvoker.formatSignature(routine, context);
     }

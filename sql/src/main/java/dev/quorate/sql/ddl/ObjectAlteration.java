@@ -22,6 +22,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
@@ -87,6 +88,8 @@ final class ObjectAlteration {
                 context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.ENABLED, enabled));
         case AlterAction.ForceRowSecurity(boolean forced) when object instanceof Table ->
             changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
+        case AlterAction.EnableTrigger enable when object instanceof Table table ->
+            TriggerDdl.setEnablement(context, table, enable, statement.name().isOnly());
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
         case AlterAction.SetStorageOptions set when object instanceof ViewDefinition view ->
@@ -147,6 +150,8 @@ final class ObjectAlteration {
   static void lockObject(DdlContext context, CatalogObject object, TableLockMode mode) {
     if (object instanceof Table || object instanceof ViewDefinition) {
       context.lockTable(object.oid(), mode);
+    } else if (object instanceof Trigger trigger) {
+      context.lockTable(trigger.relationOid(), mode);
     } else if (object instanceof Sequence sequence) {
       SequenceDdl.lock(context, sequence);
     }
@@ -200,6 +205,7 @@ final class ObjectAlteration {
     }
     if (!isTemporary) {
       RoutineDependencies.translateDefaults(context, names, changedNames);
+      TriggerDdl.translateConditions(context, names);
     }
     for (DomainType domain : catalog.list(DomainType.class)) {
       if (!isTemporary && StoredExpressions.mayNameAny(domain.toTable(), changedNames)) {

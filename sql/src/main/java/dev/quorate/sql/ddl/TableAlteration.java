@@ -92,7 +92,8 @@ final class TableAlteration {
           TableLockMode.SHARE_UPDATE_EXCLUSIVE;
       case AlterAction.AddConstraint(TableConstraint.ForeignKey _) ->
           TableLockMode.SHARE_UPDATE_EXCLUSIVE;
-      case AlterAction.AddConstraint(TableConstraint.Check _) -> TableLockMode.SHARE_ROW_EXCLUSIVE;
+      case AlterAction.AddConstraint(TableConstraint.Check _), AlterAction.EnableTrigger _ ->
+          TableLockMode.SHARE_ROW_EXCLUSIVE;
       default -> TableLockMode.EXCLUSIVE;
     };
   }

@@ -2,15 +2,19 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.StatementTriggers;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -65,8 +69,17 @@ final class Truncation {
         }
       }
     }
+    tables.forEach(table -> context.lockTable(table.oid(), TableLockMode.EXCLUSIVE));
+    ExecutionContext execution = context.createExecutionContext();
+    List<StatementTriggers> triggers =
+        tables.stream()
+            .map(table ->
+                new StatementTriggers(
+                    execution, table, List.of(TriggerStatement.Event.TRUNCATE), new BitSet()))
+            .filter(candidate -> !candidate.isEmpty())
+            .toList();
+    fireTriggers(context, triggers, () -> triggers.forEach(each -> each.fireBefore(execution)));
     for (Table table : tables) {
-      context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
       context.discardStorage(table);
       context.editor.put(StorageBuilder.assignNewStorage(context, table).withEstimatedRowCount(-1));
       if (statement.restartIdentity()) {
@@ -75,6 +88,32 @@ final class Truncation {
           SequenceDdl.restart(context, sequence, sequence.range().start());
         }
       }
+    }
+    fireTriggers(
+        context,
+        triggers,
+        () -> {
+          triggers.forEach(each -> each.queueAfter(execution));
+          execution.runEndActions();
+        });
+  }
+
+  /** The editor would overwrite a schema change that a trigger made. */
+  private static void fireTriggers(
+      DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
+    if (triggers.isEmpty()) {
+      return;
+    }
+    context.editor.publish();
+    firing.run();
+    ExecutionContext execution = context.createExecutionContext();
+    if (!execution
+        .getEnvironment()
+        .statements()
+        .readCatalog(execution)
+        .getPermanent()
+        .equals(context.getCatalog().getPermanent())) {
+      throw SqlException.unsupported("a schema change or TRUNCATE in a TRUNCATE trigger");
     }
   }
 }

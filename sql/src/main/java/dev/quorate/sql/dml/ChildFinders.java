@@ -25,6 +25,15 @@ final class ChildFinders implements AutoCloseable {
     findersByConstraint.values().forEach(finder -> finder.recordWrite(table, key, value, result));
   }
 
+  /** Runs {@code code}, whose statements can write any table. */
+  void runUserCode(Runnable code) {
+    int writePosition = context.getTransaction().getWritePosition();
+    code.run();
+    if (context.getTransaction().getWritePosition() != writePosition) {
+      clearCaches();
+    }
+  }
+
   void clearCaches() {
     findersByConstraint.values().forEach(ChildFinder::clearCache);
   }

@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
@@ -45,7 +46,8 @@ public final class DeferredChecks implements SessionState.Resource {
 
   private static final int CHECK_OVERHEAD_BYTES = 24;
 
-  private record NamedConstraint(Table table, Constraint constraint) {}
+  /** A constraint or a constraint trigger, with the OIDs of its copies in partitions. */
+  private record NamedConstraint(boolean isDeferrable, List<Integer> oids) {}
 
   private record ConstraintId(int tableOid, int constraintOid) {}
 
@@ -71,19 +73,17 @@ public final class DeferredChecks implements SessionState.Resource {
             : session.getSessionSettings().constraintModes();
     for (QualifiedName name : statement.constraints()) {
       for (NamedConstraint named : resolveConstraints(context.createResolver(), name)) {
-        Constraint constraint = named.constraint();
-        if (statement.deferred()
-            && named.table().getTiming(constraint) == Constraint.Timing.NOT_DEFERRABLE) {
+        if (statement.deferred() && !named.isDeferrable()) {
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
         }
-        for (Constraint inheritor :
-            context.getCatalog().listInheritors(Constraint.class, named.table(), constraint)) {
-          modes = modes.withMode(inheritor.oid(), statement.deferred());
+        for (int oid : named.oids()) {
+          modes = modes.withMode(oid, statement.deferred());
         }
       }
     }
     session.setSessionSettings(session.getSessionSettings().withConstraintModes(modes));
+    DeferredTriggers.fireImmediateEvents(context);
     getInstance(session).check(context, false);
   }
 
@@ -223,14 +223,23 @@ public final class DeferredChecks implements SessionState.Resource {
         name.schema() == null
             ? resolver.getPathSchemas(true)
             : List.of(resolver.resolveSchema(name.schema()))) {
-      List<NamedConstraint> found =
-          resolver.getCatalog().list(Table.class).stream()
-              .filter(table -> table.schemaOid() == schema.oid())
-              .flatMap(table ->
-                  table.constraints().stream()
-                      .map(constraint -> new NamedConstraint(table, constraint)))
-              .filter(named -> named.constraint().name().equals(name.name()))
-              .toList();
+      Catalog catalog = resolver.getCatalog();
+      List<NamedConstraint> found = new ArrayList<>();
+      for (Table table : catalog.list(Table.class)) {
+        Constraint constraint =
+            table.schemaOid() == schema.oid() ? table.findConstraint(name.name()) : null;
+        if (constraint != null) {
+          found.add(
+              new NamedConstraint(
+                  table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE,
+                  catalog.listInheritors(Constraint.class, table, constraint).stream()
+                      .map(Constraint::oid)
+                      .toList()));
+        }
+      }
+      DeferredTriggers.findConstraintTriggers(catalog, schema, name.name())
+          .forEach(trigger ->
+              found.add(new NamedConstraint(trigger.isDeferrable(), List.of(trigger.oid()))));
       if (!found.isEmpty()) {
         return found;
       }

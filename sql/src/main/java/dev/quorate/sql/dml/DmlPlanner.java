@@ -3,6 +3,7 @@ package dev.quorate.sql.dml;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.ModificationPlanner;
 import dev.quorate.sql.binder.Scope;
@@ -23,6 +24,7 @@ import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.LockMode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -54,6 +56,9 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
         yield checkReads(binder, table, planDelete(binder, scope, table, delete));
       }
       case DataStatement.Merge merge -> {
+        if (resolver.resolveRelation(merge.table().name()) instanceof ViewDefinition view) {
+          throw SqlException.unsupported("MERGE into view \"" + view.name() + "\"");
+        }
         Privilege privilege = MergePlanner.getPrivilege(merge.clauses().getFirst().action());
         BoundTable table = bindTarget(binder, merge.table(), privilege);
         yield checkReads(
@@ -71,8 +76,14 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
         resolver.requirePrivilege(table, privilege);
         yield table;
       }
-      case ViewDefinition _ ->
-          throw SqlException.unsupported(privilege + " through view \"" + relation.name() + "\"");
+      case ViewDefinition view -> {
+        if (!ViewModification.hasInsteadTrigger(resolver.getCatalog(), view, privilege)) {
+          throw SqlException.unsupported(
+              privilege + " through view \"" + view.name() + "\" without an INSTEAD OF trigger");
+        }
+        resolver.requirePrivilege(view, privilege);
+        yield TriggerConditions.toTable(view).withAcl(view.acl());
+      }
       case VirtualTable _ ->
           throw new SqlException(
               SqlState.INSUFFICIENT_PRIVILEGE,
@@ -117,6 +128,12 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     int firstSlot = table.getFirstSlot();
     SortedMap<Integer, Scalar> assignments =
         Assignments.bind(binder, target.scope(), expressions, firstSlot, update.assignments());
+    BitSet targetColumns = TableWriter.findTargetColumns(expressions, assignments);
+    if (ViewModification.isView(context.getCatalog(), table.getTable())) {
+      Operator root =
+          ViewModification.plan(context, binder, target, assignments, returning.values());
+      return createPlan(binder, table, Event.UPDATE, targetColumns, returning, root);
+    }
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, firstSlot);
     binder.recordWrite(updater.removesParents());
     List<Scalar> revealedValues = new ArrayList<>(returning.values());
@@ -138,13 +155,33 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
             table.getKeySlot(),
             table.getValueSlot(),
             action);
-    return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+    return createPlan(binder, table, Event.UPDATE, targetColumns, returning, root);
+  }
+
+  private QueryPlan createPlan(
+      Binder binder,
+      BoundTable table,
+      Event event,
+      BitSet targetColumns,
+      Binder.Outputs returning,
+      Operator root) {
+    return StatementTriggers.addToPlan(
+        context,
+        binder,
+        table.getTable(),
+        List.of(event),
+        targetColumns,
+        new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize()));
   }
 
   private QueryPlan planDelete(
       Binder binder, Scope scope, BoundTable table, DataStatement.Delete delete) {
     Binder.Target target = binder.bindTarget(scope, table, delete.using(), delete.where());
     Binder.Outputs returning = binder.bindReturning(delete.returning(), target.scope());
+    if (ViewModification.isView(context.getCatalog(), table.getTable())) {
+      Operator root = ViewModification.plan(context, binder, target, null, returning.values());
+      return createPlan(binder, table, Event.DELETE, new BitSet(), returning, root);
+    }
     RowDeleter deleter =
         TableWriter.forDelete(
             new TableExpressions(context, table.getTable()).reportEffectsTo(binder));
@@ -160,6 +197,6 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
             table.getKeySlot(),
             table.getValueSlot(),
             action);
-    return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+    return createPlan(binder, table, Event.DELETE, new BitSet(), returning, root);
   }
 }

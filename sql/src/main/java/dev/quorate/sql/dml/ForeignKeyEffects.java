@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Constraint.Action;
@@ -34,6 +35,14 @@ final class ForeignKeyEffects {
         boolean setsDefault = actions.contains(Action.SET_DEFAULT);
         boolean updatesChild =
             setsDefault || actions.contains(Action.SET_NULL) || key.onUpdate() == Action.CASCADE;
+        if (updatesChild || key.onDelete() == Action.CASCADE) {
+          effects =
+              effects.union(
+                  StatementTriggers.findEffects(
+                      context.getCatalog(),
+                      context.getCatalog().listAncestry(referrer.table()).getLast(),
+                      List.of(TriggerStatement.Event.UPDATE, TriggerStatement.Event.DELETE)));
+        }
         if (updatesChild) {
           List<Integer> defaultPositions = setsDefault ? key.columns() : List.of();
           effects = effects.union(findUpdateEffects(context, referrer.table(), defaultPositions));

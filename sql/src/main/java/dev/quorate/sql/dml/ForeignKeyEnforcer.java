@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
@@ -30,6 +31,7 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +58,7 @@ final class ForeignKeyEnforcer {
       implements ForeignKeyEvent {
     @Override
     public void run(ExecutionContext context, ChildFinders finders) {
-      enforcer.applyActions(context, finders, this);
+      context.runAsTrigger(() -> enforcer.applyActions(context, finders, this));
     }
   }
 
@@ -95,6 +97,7 @@ final class ForeignKeyEnforcer {
   // Compiled on first use, because foreign keys may form cycles.
   private final Map<Boolean, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
   private volatile @Nullable RowDeleter childDeleter;
+  private final Map<Boolean, StatementTriggers> childTriggers = new ConcurrentHashMap<>();
 
   /** Maps the referenced table to its partition whose rows {@link #checkReferencedRow} gets. */
   private final ColumnMap writtenColumns;
@@ -255,6 +258,15 @@ final class ForeignKeyEnforcer {
         action == Action.CASCADE && removal.newParentRow() == null
             ? LockMode.EXCLUSIVE
             : action == Action.RESTRICT ? LockMode.KEY_SHARE : LockMode.UPDATE;
+    StatementTriggers triggers =
+        action == Action.RESTRICT
+            ? null
+            : getChildTriggers(context, removal.newParentRow() == null && action == Action.CASCADE);
+    if (triggers != null && !triggers.isEmpty()) {
+      context
+          .getSecurity()
+          .runAsOwner(mapping.child, () -> finders.runUserCode(() -> triggers.fireBefore(context)));
+    }
     finders
         .getFinder(mapping)
         .lockChildren(
@@ -270,6 +282,28 @@ final class ForeignKeyEnforcer {
                   .runAsOwner(
                       mapping.child, () -> applyAction(context, finders, removal, key, value));
             });
+    if (triggers != null) {
+      triggers.queueAfter(context);
+    }
+  }
+
+  private StatementTriggers getChildTriggers(ExecutionContext context, boolean deletesChild) {
+    return childTriggers.computeIfAbsent(
+        deletesChild,
+        _ -> {
+          Table table = mapping.findDeclaringTable(context.getCatalog());
+          BitSet columns = new BitSet();
+          mapping
+              .constraint
+              .columns()
+              .forEach(position ->
+                  columns.set(table.resolveColumn(mapping.child.columns().get(position).name())));
+          return new StatementTriggers(
+              context,
+              table,
+              List.of(deletesChild ? TriggerStatement.Event.DELETE : TriggerStatement.Event.UPDATE),
+              columns);
+        });
   }
 
   private void applyAction(
@@ -281,8 +315,13 @@ final class ForeignKeyEnforcer {
     Object[] newParentRow = removal.newParentRow();
     Action action = getAction(newParentRow);
     if (action == Action.CASCADE && newParentRow == null) {
-      getChildDeleter(context).delete(context, childKey, childValue);
-      finders.recordWrite(mapping.child, childKey, childValue, null);
+      RowDeleter deleter = getChildDeleter(context);
+      if (deleter.delete(context, childKey, childValue)) {
+        finders.recordWrite(mapping.child, childKey, childValue, null);
+      }
+      if (deleter.hasBeforeTriggers()) {
+        finders.clearCaches();
+      }
       return;
     }
     Object[] frame =
@@ -296,6 +335,13 @@ final class ForeignKeyEnforcer {
     // removed next.
     context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
     StoredRow result = updater.update(context, childKey, childValue, frame);
+    if (result == null || updater.hasBeforeTriggers()) {
+      // The triggers may have written other children.
+      finders.clearCaches();
+      if (result == null) {
+        return;
+      }
+    }
     if (KeySpace.getId(result.key()) != mapping.child.storageId()) {
       // The row has moved to another partition, so it has another reference.
       finders.clearCaches();

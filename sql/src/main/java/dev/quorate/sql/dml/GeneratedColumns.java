@@ -6,7 +6,6 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
@@ -39,7 +38,7 @@ public final class GeneratedColumns {
         assignments.put(position, expressions.compileDefault(position));
       }
     }
-    updater = TableWriter.forUpdate(expressions, assignments, Slot.NO_INDEX);
+    updater = TableWriter.forRepair(expressions, assignments);
   }
 
   public static boolean existIn(Table table) {

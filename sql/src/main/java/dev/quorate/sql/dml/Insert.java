@@ -77,6 +77,9 @@ record Insert(
       Scalar value = index >= 0 && index < values.length ? values[index] : defaults[position];
       row[position] = value.evaluate(frame, context);
     }
+    if (!inserter.fireBeforeTriggers(context, row)) {
+      return false;
+    }
     inserter.prepare(context, row);
     if (conflictHandler != null) {
       ConflictHandler.Resolution resolution = conflictHandler.resolve(context, row, frame);

@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
@@ -35,6 +36,7 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,9 @@ final class InsertPlanner {
   private final DataStatement.Insert insert;
   private final TableExpressions expressions;
   private final List<Integer> targetPositions = new ArrayList<>();
+
+  /** The columns of DO UPDATE, for UPDATE OF. */
+  private final BitSet updateTargets = new BitSet();
 
   /** The targets that are not whole columns, by their index in {@link #targetPositions}. */
   private final Map<Integer, ColumnPart> partsByIndex = new HashMap<>();
@@ -153,7 +158,15 @@ final class InsertPlanner {
             conflictHandler,
             firstSlot,
             xmax == null ? -1 : xmax.index());
-    return new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize());
+    return StatementTriggers.addToPlan(
+        context,
+        binder,
+        table,
+        conflictHandler == null || conflictHandler.update() == null
+            ? List.of(TriggerStatement.Event.INSERT)
+            : List.of(TriggerStatement.Event.INSERT, TriggerStatement.Event.UPDATE),
+        updateTargets,
+        new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize()));
   }
 
   /** Returns the first {@code count} targets of {@code row}, so a plan grows only with its text. */
@@ -328,6 +341,7 @@ final class InsertPlanner {
             : binder.bindCondition(clause.where(), updateScope, Clause.WHERE);
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, target.getFirstSlot());
     binder.recordWrite(updater.removesParents());
+    updateTargets.or(TableWriter.findTargetColumns(expressions, assignments));
     long revealedMask =
         condition == null && returnedValues.isEmpty() ? ColumnMasks.NONE : ColumnMasks.ALL;
     return ConflictHandler.create(

@@ -97,11 +97,16 @@ record Merge(
       case DoNothing _ -> {
         return false;
       }
-      case InsertRow(Scalar[] values, RowInserter inserter) ->
-          inserter.insert(context, inserter.prepare(context, values, frame));
+      case InsertRow(Scalar[] values, RowInserter inserter) -> {
+        return inserter.tryInsert(context, values, frame);
+      }
       case ModifyRow modify -> {
         if (!modify.modification().tryApply(context, key, Objects.requireNonNull(value), frame)) {
-          throw createSecondWriteError();
+          if (LockRows.isAlreadyModified(context.getTransaction(), key)) {
+            throw createSecondWriteError();
+          }
+          // A trigger has skipped the row.
+          return false;
         }
       }
     }
@@ -126,7 +131,7 @@ record Merge(
         mode,
         recheck.reader().columnMask(),
         currentKey -> {
-          if (transaction.isWrittenByStatement(currentKey)) {
+          if (LockRows.isAlreadyModified(transaction, currentKey)) {
             throw createSecondWriteError();
           }
           return LockRows.isInSamePartition(transaction, key, currentKey);

@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.MergeAction;
+import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
@@ -15,8 +16,12 @@ import dev.quorate.sql.planner.QueryPlan;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.LockMode;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /** Plans one MERGE. */
 final class MergePlanner {
@@ -28,6 +33,9 @@ final class MergePlanner {
 
   /** The expressions of the clauses, whose inputs the join must provide. */
   private final List<Scalar> consumers = new ArrayList<>();
+
+  private final Set<Event> events = EnumSet.noneOf(Event.class);
+  private final BitSet updateTargets = new BitSet();
 
   MergePlanner(ExecutionContext context, NameResolver resolver, Binder binder, BoundTable target) {
     this.context = context;
@@ -70,7 +78,13 @@ final class MergePlanner {
             target.getKeySlot(),
             target.getValueSlot(),
             List.copyOf(clauses));
-    return new QueryPlan(List.of(), List.of(), root, binder.getFrameSize());
+    return StatementTriggers.addToPlan(
+        context,
+        binder,
+        target.getTable(),
+        Stream.of(Event.INSERT, Event.UPDATE, Event.DELETE).filter(events::contains).toList(),
+        updateTargets,
+        new QueryPlan(List.of(), List.of(), root, binder.getFrameSize()));
   }
 
   private Merge.Action planAction(MergeAction action, Scope scope) {
@@ -80,6 +94,7 @@ final class MergePlanner {
         Scalar[] values =
             new InsertPlanner(context, resolver, binder, scope, target, insert).bindOnlyRow();
         consumers.addAll(List.of(values));
+        events.add(Event.INSERT);
         yield new Merge.InsertRow(values, TableWriter.forInsert(expressions));
       }
       case MergeAction.UpdateRow update -> {
@@ -87,6 +102,8 @@ final class MergePlanner {
             Assignments.bind(
                 binder, scope, expressions, target.getFirstSlot(), update.assignments());
         consumers.addAll(assignments.values());
+        events.add(Event.UPDATE);
+        updateTargets.or(TableWriter.findTargetColumns(expressions, assignments));
         RowUpdater updater = TableWriter.forUpdate(expressions, assignments, target.getFirstSlot());
         binder.recordWrite(updater.removesParents());
         yield new Merge.ModifyRow(
@@ -95,6 +112,7 @@ final class MergePlanner {
                 updater.tryUpdate(execution, key, value, frame, Slot.NO_INDEX));
       }
       case MergeAction.DeleteRow _ -> {
+        events.add(Event.DELETE);
         RowDeleter deleter = TableWriter.forDelete(expressions);
         binder.recordWrite(deleter.removesParents());
         yield new Merge.ModifyRow(

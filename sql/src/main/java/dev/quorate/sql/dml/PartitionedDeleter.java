@@ -22,7 +22,9 @@ final class PartitionedDeleter extends RowDeleter {
   }
 
   @Override
-  void delete(ExecutionContext context, byte[] key, byte[] value) {
-    deleters.getPlan(context, LeafPlans.lockLeaf(context, root, key)).delete(context, key, value);
+  boolean delete(ExecutionContext context, byte[] key, byte[] value) {
+    return deleters
+        .getPlan(context, LeafPlans.lockLeaf(context, root, key))
+        .delete(context, key, value);
   }
 }

@@ -1,22 +1,74 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
+import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
+import java.util.List;
+import java.util.Objects;
 
 /** Inserts each row with the inserter of its leaf. */
 final class PartitionedInserter extends RowInserter {
   private final PartitionRouter router;
+  private final boolean hasTriggers;
   private final LeafPlans<RowInserter> inserters =
       new LeafPlans<>((expressions, _) -> forInsert(expressions));
 
   PartitionedInserter(TableExpressions expressions) {
     super(expressions, new RowRules(expressions));
     router = new PartitionRouter(expressions);
+    hasTriggers =
+        !StatementTriggers.findEffects(
+                expressions.getCatalog(),
+                expressions.getTable(),
+                List.of(TriggerStatement.Event.INSERT))
+            .equals(PlanEffects.NONE);
   }
 
   @Override
   public boolean allowsBulkLoad() {
     return false;
+  }
+
+  @Override
+  public boolean fireBeforeTriggers(ExecutionContext context, Object[] row) {
+    if (!hasTriggers) {
+      return true;
+    }
+    PartitionTree leaf = router.lockLeaf(context, row);
+    return fireLeafTriggers(context, router, leaf, inserters.getPlan(context, leaf), row);
+  }
+
+  /**
+   * Is {@link #fireBeforeTriggers} for {@code leaf}, with {@code row} in the positions of the root.
+   */
+  static boolean fireLeafTriggers(
+      ExecutionContext context,
+      PartitionRouter router,
+      PartitionTree leaf,
+      RowInserter inserter,
+      Object[] row) {
+    if (!inserter.hasBeforeTriggers()) {
+      return true;
+    }
+    Object[] leafRow = leaf.getColumns().toPartitionRow(row);
+    if (!inserter.fireBeforeTriggers(context, leafRow)) {
+      return false;
+    }
+    System.arraycopy(leaf.getColumns().toParentRow(leafRow), 0, row, 0, row.length);
+    if (!router.lockLeaf(context, row).equals(leaf)) {
+      throw Objects.requireNonNull(inserter.triggers).hasCopiedBeforeTrigger()
+          ? SqlException.unsupported(
+              "moving a row to another partition during a BEFORE FOR EACH ROW trigger")
+          : new SqlException(
+              SqlState.CHECK_VIOLATION,
+              "new row for relation \""
+                  + leaf.getTable().name()
+                  + "\" violates partition constraint");
+    }
+    return true;
   }
 
   @Override

@@ -1,14 +1,19 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Updates each row with the updater of its leaf, or moves it to the leaf of its new key. */
 final class PartitionedUpdater extends RowUpdater {
@@ -16,6 +21,7 @@ final class PartitionedUpdater extends RowUpdater {
   private final SortedMap<Integer, Scalar> assignments;
   private final boolean changesKey;
   private final boolean hasReferrers;
+  private final boolean hasTriggers;
 
   /** These evaluate the assignments on the statement's frame. */
   private final LeafPlans<RowUpdater> directUpdaters;
@@ -33,7 +39,13 @@ final class PartitionedUpdater extends RowUpdater {
       RowRules rules,
       SortedMap<Integer, Scalar> assignments,
       int firstSlot) {
-    super(expressions, rules, assignments, firstSlot);
+    super(expressions, rules, assignments, firstSlot, null);
+    hasTriggers =
+        !StatementTriggers.findEffects(
+                expressions.getCatalog(),
+                expressions.getTable(),
+                List.of(TriggerStatement.Event.UPDATE))
+            .equals(PlanEffects.NONE);
     this.assignments = assignments;
     router = new PartitionRouter(expressions);
     changesKey = router.getKeyColumns().intersects(rules.getChangedColumns());
@@ -76,14 +88,17 @@ final class PartitionedUpdater extends RowUpdater {
       int firstSlot,
       boolean mayMove) {
     PartitionTree leaf = LeafPlans.lockLeaf(context, router.getRoot(), key);
-    if (!changesKey && leaf.getColumns().isIdentity()) {
+    if (!changesKey && !hasTriggers && leaf.getColumns().isIdentity()) {
       return directUpdaters.getPlan(context, leaf).tryUpdate(context, key, value, frame, firstSlot);
     }
     Object[] row = computeRow(context, leaf, value, frame);
-    if (context.getTransaction().isWrittenByStatement(key)) {
+    if (LockRows.isAlreadyModified(context.getTransaction(), key)) {
       return false;
     }
     StoredRow after = storeRow(context, leaf, key, value, row, mayMove);
+    if (after == null) {
+      return false;
+    }
     if (firstSlot != Slot.NO_INDEX) {
       System.arraycopy(
           router.getRoot().getLayout().getRowCodec(after.key()).decode(after.value()),
@@ -98,7 +113,7 @@ final class PartitionedUpdater extends RowUpdater {
 
   /** Returns the new version with the positions of its leaf. */
   @Override
-  StoredRow update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+  @Nullable StoredRow update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
     PartitionTree leaf = LeafPlans.lockLeaf(context, router.getRoot(), key);
     return storeRow(context, leaf, key, value, computeRow(context, leaf, value, frame), true);
   }
@@ -110,7 +125,7 @@ final class PartitionedUpdater extends RowUpdater {
     return row;
   }
 
-  private StoredRow storeRow(
+  private @Nullable StoredRow storeRow(
       ExecutionContext context,
       PartitionTree leaf,
       byte[] key,
@@ -118,9 +133,20 @@ final class PartitionedUpdater extends RowUpdater {
       Object[] row,
       boolean mayMove) {
     context.getTransaction().dependOnPendingChanges(key, ColumnMasks.ALL, null);
-    PartitionTree target = changesKey ? router.lockLeaf(context, row) : leaf;
+    RowUpdater updater = copyingUpdaters.getPlan(context, leaf);
+    if (updater.hasBeforeTriggers()) {
+      Object[] leafRow = leaf.getColumns().toPartitionRow(row);
+      if (!updater.fireBeforeTriggers(context, key, value, leafRow)) {
+        return null;
+      }
+      System.arraycopy(leaf.getColumns().toParentRow(leafRow), 0, row, 0, row.length);
+    }
+    PartitionTree target =
+        changesKey || updater.hasBeforeTriggers() ? router.lockLeaf(context, row) : leaf;
     if (target.equals(leaf)) {
-      return copyingUpdaters.getPlan(context, leaf).update(context, key, value, row);
+      return updater.hasBeforeTriggers()
+          ? updater.replaceRow(context, key, value, leaf.getColumns().toPartitionRow(row), row)
+          : updater.update(context, key, value, row);
     }
     if (!mayMove) {
       throw SqlException.unsupported(
@@ -129,7 +155,7 @@ final class PartitionedUpdater extends RowUpdater {
     return moveRow(context, leaf, key, value, target, row);
   }
 
-  private StoredRow moveRow(
+  private @Nullable StoredRow moveRow(
       ExecutionContext context,
       PartitionTree source,
       byte[] key,
@@ -137,10 +163,26 @@ final class PartitionedUpdater extends RowUpdater {
       PartitionTree target,
       Object[] row) {
     RowInserter inserter = inserters.getPlan(context, target);
+    RowDeleter deleter = deleters.getPlan(context, source);
+    if (!deleter.fireBeforeTriggers(context, key, value, null)) {
+      return null;
+    }
+    if (!PartitionedInserter.fireLeafTriggers(context, router, target, inserter, row)) {
+      // As in PostgreSQL, the deletion stands.
+      context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
+      deleter.writeRow(context, new StoredRow(key, value, deleter.codec.decode(value)), null);
+      return null;
+    }
     Object[] targetRow = target.getColumns().toPartitionRow(row);
     inserter.prepare(context, targetRow);
     context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
-    RowDeleter deleter = deleters.getPlan(context, source);
+    RowTriggers sourceTriggers = copyingUpdaters.getPlan(context, source).triggers;
+    if (sourceTriggers != null) {
+      sourceTriggers.captureMove(
+          context,
+          deleter.codec.decode(value),
+          source.getColumns().toPartitionRow(target.getColumns().toParentRow(targetRow)));
+    }
     return deleter.moveRow(
         context,
         new StoredRow(key, value, deleter.codec.decode(value)),

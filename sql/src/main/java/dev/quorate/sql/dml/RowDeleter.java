@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.ColumnMasks;
 import java.util.BitSet;
@@ -10,7 +12,7 @@ sealed class RowDeleter extends TableWriter permits PartitionedDeleter {
   private final long referencedMask;
 
   RowDeleter(TableExpressions expressions) {
-    super(expressions, WriteFootprint.ofDelete(expressions));
+    super(expressions, WriteFootprint.ofDelete(expressions), TriggerStatement.Event.DELETE);
     readPositions = footprint.keyColumns().stream().toArray();
     BitSet referencedColumns = new BitSet();
     for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
@@ -19,19 +21,24 @@ sealed class RowDeleter extends TableWriter permits PartitionedDeleter {
     referencedMask = ColumnMasks.of(referencedColumns);
   }
 
-  /** Deletes a statement's target row, or returns false if the statement has already written it. */
+  /**
+   * Deletes a statement's target row, or returns false if the statement has already written it or a
+   * trigger skips it.
+   */
   boolean tryDelete(ExecutionContext context, byte[] key, byte[] value) {
-    if (context.getTransaction().isWrittenByStatement(key)) {
-      return false;
-    }
-    delete(context, key, value);
-    return true;
+    return !LockRows.isAlreadyModified(context.getTransaction(), key)
+        && delete(context, key, value);
   }
 
-  void delete(ExecutionContext context, byte[] key, byte[] value) {
+  /** Returns false if a trigger skips the row. */
+  boolean delete(ExecutionContext context, byte[] key, byte[] value) {
+    if (!fireBeforeTriggers(context, key, value, null)) {
+      return false;
+    }
     if (referencedMask != ColumnMasks.NONE) {
       context.getTransaction().dependOnPendingChanges(key, referencedMask, null);
     }
     writeRow(context, decodeRow(key, value, readPositions), null);
+    return true;
   }
 }

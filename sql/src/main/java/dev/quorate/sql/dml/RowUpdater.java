@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns to a fixed set of columns of locked rows, and decodes only the columns that it needs. */
 sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
@@ -28,11 +30,13 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
       TableExpressions expressions,
       RowRules rules,
       SortedMap<Integer, Scalar> assignments,
-      int firstSlot) {
+      int firstSlot,
+      @Nullable RowTriggers triggers) {
     super(
         expressions,
         WriteFootprint.ofUpdate(expressions, rules.getChangedColumns()),
-        rules.getChangedColumns());
+        rules.getChangedColumns(),
+        triggers);
     Table table = expressions.getTable();
     this.rules = rules;
     assignedPositions = assignments.keySet().stream().mapToInt(Integer::intValue).toArray();
@@ -56,6 +60,9 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
             footprint.replacesKey());
     BitSet readColumns = (BitSet) footprint.keyColumns().clone();
     readColumns.or(rules.getReadColumns());
+    if (hasBeforeTriggers()) {
+      readColumns.or(rules.getChangedColumns());
+    }
     readPositions = readColumns.stream().toArray();
   }
 
@@ -65,15 +72,15 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
   }
 
   /**
-   * Updates a statement's target row, or returns false if the statement has already written it. It
-   * writes the changed columns to {@code frame} for RETURNING, unless {@code firstSlot} is {@link
-   * Slot#NO_INDEX}.
+   * Updates a statement's target row, or returns false if the statement has already written it or a
+   * trigger skips it. It writes the changed columns to {@code frame} for RETURNING, unless {@code
+   * firstSlot} is {@link Slot#NO_INDEX}.
    */
   boolean tryUpdate(
       ExecutionContext context, byte[] key, byte[] value, Object[] frame, int firstSlot) {
     StoredRow before = decodeRow(key, value, readPositions);
     Object[] newRow = computeNewRow(context, before, frame);
-    if (context.getTransaction().isWrittenByStatement(key)) {
+    if (newRow == null || LockRows.isAlreadyModified(context.getTransaction(), key)) {
       return false;
     }
     applyUpdate(context, before, newRow, frame);
@@ -92,18 +99,32 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
   }
 
   /**
-   * Updates the row that is stored as {@code value} under {@code key}, and returns its new version.
+   * Updates the row that is stored as {@code value} under {@code key}, and returns its new version,
+   * or null if a trigger skips it.
    */
-  StoredRow update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+  @Nullable StoredRow update(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
     StoredRow before = decodeRow(key, value, readPositions);
-    return applyUpdate(context, before, computeNewRow(context, before, frame), frame);
+    Object[] newRow = computeNewRow(context, before, frame);
+    return newRow == null ? null : applyUpdate(context, before, newRow, frame);
   }
 
-  private Object[] computeNewRow(ExecutionContext context, StoredRow before, Object[] frame) {
+  /** Is {@link #update} for a whole {@code newRow} that has been through the BEFORE triggers. */
+  final StoredRow replaceRow(
+      ExecutionContext context, byte[] key, byte[] value, Object[] newRow, Object[] frame) {
+    StoredRow before = decodeRow(key, value, readPositions);
+    prepareRow(context, rules, before, newRow);
+    return applyUpdate(context, before, newRow, frame);
+  }
+
+  private Object @Nullable [] computeNewRow(
+      ExecutionContext context, StoredRow before, Object[] frame) {
     // If no step reads the old row, both versions share one array.
     Object[] newRow = readPositions.length == 0 ? before.row() : before.row().clone();
     for (int index = 0; index < assignedPositions.length; index++) {
       newRow[assignedPositions[index]] = assignedValues[index].evaluate(frame, context);
+    }
+    if (!fireBeforeTriggers(context, before.key(), before.value(), newRow)) {
+      return null;
     }
     prepareRow(context, rules, before, newRow);
     return newRow;

@@ -104,6 +104,10 @@ public final class TableExpressions {
     return context.getEnvironment().functions();
   }
 
+  ExecutionContext getContext() {
+    return context;
+  }
+
   public Catalog getCatalog() {
     return context.getCatalog();
   }

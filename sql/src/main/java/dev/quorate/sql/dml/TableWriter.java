@@ -1,7 +1,9 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * foreign-key actions. Every row takes these steps, in this order:
  *
  * <ol>
+ *   <li>BEFORE ROW triggers, which can change the row or skip it.
  *   <li>{@link #prepareRow}: generated columns, NOT NULL, CHECK. It writes nothing, so the caller
  *       may still discard the row. A deletion has no such step.
  *   <li>{@link #writeRow}: the row under its key, the index entries, and then the events for the
@@ -32,12 +35,21 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDeleter {
   final RowCodec codec;
   final WriteFootprint footprint;
+
+  /** Null if the table has none for this kind of write. */
+  final @Nullable RowTriggers triggers;
+
   private final int columnCount;
   private final RowKeys keys;
   final int[] changedPositions;
   private final long changedMask;
 
-  TableWriter(TableExpressions expressions, WriteFootprint footprint, BitSet changedColumns) {
+  TableWriter(
+      TableExpressions expressions,
+      WriteFootprint footprint,
+      BitSet changedColumns,
+      @Nullable RowTriggers triggers) {
+    this.triggers = triggers;
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
     this.footprint = footprint;
@@ -48,11 +60,19 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   }
 
   /** Creates a writer of whole rows. */
-  TableWriter(TableExpressions expressions, WriteFootprint footprint) {
-    this(expressions, footprint, RowRules.getAllColumns(expressions.getTable()));
+  TableWriter(
+      TableExpressions expressions, WriteFootprint footprint, TriggerStatement.Event event) {
+    this(
+        expressions,
+        footprint,
+        RowRules.getAllColumns(expressions.getTable()),
+        RowTriggers.compile(expressions, event, new BitSet()));
   }
 
   public static RowInserter forInsert(TableExpressions expressions) {
+    if (ViewModification.isView(expressions.getCatalog(), expressions.getTable())) {
+      return new ViewInserter(expressions);
+    }
     return expressions.getTable().isPartitioned()
         ? new PartitionedInserter(expressions)
         : new RowInserter(expressions, new RowRules(expressions));
@@ -66,12 +86,70 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    */
   static RowUpdater forUpdate(
       TableExpressions expressions, SortedMap<Integer, Scalar> assignments, int firstSlot) {
+    RowRules rules = createRules(expressions, assignments);
+    if (expressions.getTable().isPartitioned()) {
+      return new PartitionedUpdater(expressions, rules, assignments, firstSlot);
+    }
+    RowTriggers triggers =
+        RowTriggers.compile(expressions, TriggerStatement.Event.UPDATE, rules.getChangedColumns());
+    // A BEFORE trigger can change any column.
+    boolean changesAll = triggers != null && triggers.hasBeforeTriggers();
+    return new RowUpdater(
+        expressions,
+        changesAll ? new RowRules(expressions) : rules,
+        assignments,
+        firstSlot,
+        triggers);
+  }
+
+  /** Plans an update that only corrects stored values, and so fires no trigger. */
+  static RowUpdater forRepair(
+      TableExpressions expressions, SortedMap<Integer, Scalar> assignments) {
+    return new RowUpdater(
+        expressions, createRules(expressions, assignments), assignments, Slot.NO_INDEX, null);
+  }
+
+  /**
+   * Returns the columns that UPDATE OF counts as targets: those assigned, and those generated from
+   * them.
+   */
+  static BitSet findTargetColumns(
+      TableExpressions expressions, SortedMap<Integer, Scalar> assignments) {
+    return expressions.getCatalog().getTriggers(expressions.getTable().oid()).isEmpty()
+        ? new BitSet()
+        : createRules(expressions, assignments).getChangedColumns();
+  }
+
+  private static RowRules createRules(
+      TableExpressions expressions, SortedMap<Integer, Scalar> assignments) {
     BitSet assignedColumns = new BitSet();
     assignments.keySet().forEach(assignedColumns::set);
-    RowRules rules = new RowRules(expressions, assignedColumns);
-    return expressions.getTable().isPartitioned()
-        ? new PartitionedUpdater(expressions, rules, assignments, firstSlot)
-        : new RowUpdater(expressions, rules, assignments, firstSlot);
+    return new RowRules(expressions, assignedColumns);
+  }
+
+  final boolean hasBeforeTriggers() {
+    return triggers != null && triggers.hasBeforeTriggers();
+  }
+
+  /**
+   * Returns false if a BEFORE trigger skips the change of the locked row {@code value}. Otherwise
+   * {@code newRow}, a whole row or null for a deletion, has the triggers' values.
+   */
+  final boolean fireBeforeTriggers(
+      ExecutionContext context, byte[] key, byte[] value, Object @Nullable [] newRow) {
+    if (triggers == null || !triggers.hasBeforeTriggers()) {
+      return true;
+    }
+    Transaction transaction = context.getTransaction();
+    transaction.dependOnPendingChanges(key, ColumnMasks.ALL, null);
+    int writePosition = transaction.getWritePosition();
+    if (!triggers.fireBefore(context, codec.decode(value), newRow)) {
+      return false;
+    }
+    if (transaction.isWrittenByNestedStatement(key, writePosition)) {
+      throw LockRows.createTriggeredChangeError();
+    }
+    return true;
   }
 
   static RowDeleter forDelete(TableExpressions expressions) {
@@ -85,7 +163,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    * rows and the indexes, and queues no event.
    */
   public boolean allowsBulkLoad() {
-    return Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
+    return triggers == null
+        && Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
         && footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
   }
 
@@ -128,6 +207,10 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    */
   final @Nullable StoredRow writeRow(
       ExecutionContext context, @Nullable StoredRow before, Object @Nullable [] newRow) {
+    if (triggers != null && before != null) {
+      // A trigger sees the whole row.
+      context.getTransaction().dependOnPendingChanges(before.key(), ColumnMasks.ALL, null);
+    }
     boolean isRewrite =
         before != null
             && footprint.replacesKey()
@@ -144,6 +227,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       writeIndexEntries(context, before, after);
     }
     queueEvents(context, before, after, isRewrite);
+    queueAfterTriggers(context, before, after);
     return after;
   }
 
@@ -169,8 +253,20 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
           targetAncestry.stream().anyMatch(table -> table.oid() == foreignKey.mapping.parent.oid());
       foreignKey.checkReferencedRow(context, before.row(), staysInTable ? newRow : null);
     }
+    queueAfterTriggers(context, before, null);
     target.queueEvents(context, null, after, false);
+    target.queueAfterTriggers(context, null, after);
     return after;
+  }
+
+  private void queueAfterTriggers(
+      ExecutionContext context, @Nullable StoredRow before, @Nullable StoredRow after) {
+    if (triggers != null && triggers.hasAfterWork()) {
+      triggers.queueAfter(
+          context,
+          before == null ? null : codec.decode(before.value()),
+          after == null ? null : codec.decode(after.value()));
+    }
   }
 
   private StoredRow storeNewRow(ExecutionContext context, Object[] row) {

@@ -33,7 +33,15 @@ public record LockRows(
       String tableName,
       LockMode mode,
       Query.WaitPolicy waitPolicy,
-      long revealedMask) {}
+      long revealedMask,
+      boolean isForModification) {
+    /** Returns whether to skip the row {@code key}, which the statement has written. */
+    boolean skipsWrittenRow(Transaction transaction, byte[] key) {
+      return isForModification
+          ? isAlreadyModified(transaction, key)
+          : transaction.isWrittenByStatement(key);
+    }
+  }
 
   /**
    * What a row that changed since it was scanned must still satisfy.
@@ -101,6 +109,29 @@ public record LockRows(
     };
   }
 
+  /**
+   * Returns whether the statement has written {@code key}, and so must skip that row. It throws if
+   * a trigger or a function has, because skipping the row and writing it would both lose a change.
+   */
+  public static boolean isAlreadyModified(Transaction transaction, byte[] key) {
+    if (!transaction.isWrittenByStatement(key)) {
+      return false;
+    }
+    if (transaction.isWrittenByNestedStatement(key, 0)) {
+      throw createTriggeredChangeError();
+    }
+    return true;
+  }
+
+  public static SqlException createTriggeredChangeError() {
+    return new SqlException(
+            SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
+            "tuple to be updated or deleted was already modified by an operation triggered by the current command")
+        .with(
+            SqlException.Field.HINT,
+            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.");
+  }
+
   private boolean lockOrSkipRow(SkippingScan scan, Object[] frame, QueryContext context) {
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
@@ -134,7 +165,7 @@ public record LockRows(
             lock.revealedMask,
             currentKey ->
                 isInSamePartition(transaction, key, currentKey)
-                    && !transaction.isWrittenByStatement(currentKey)
+                    && !lock.skipsWrittenRow(transaction, currentKey)
                     && tryLock(currentKey, transaction));
     if (row == null) {
       return false;

@@ -1,10 +1,10 @@
 package dev.quorate.sql.executor;
 
 /** A cursor that reads one other cursor, and closes it when it is closed. */
-abstract class PipelineCursor implements Cursor {
-  final Cursor source;
+public abstract class PipelineCursor implements Cursor {
+  protected final Cursor source;
 
-  PipelineCursor(Cursor source) {
+  protected PipelineCursor(Cursor source) {
     this.source = source;
   }
 

@@ -53,7 +53,7 @@ public record PointLookup(
       Transaction transaction = context.getTransaction();
       transaction.lockTable(lock.tableOid(), TableLockMode.WRITE);
       value =
-          transaction.isWrittenByStatement(key)
+          lock.skipsWrittenRow(transaction, key)
               ? null
               : transaction.findForUpdate(key, lock.mode(), lock.revealedMask());
     }

@@ -40,6 +40,9 @@ final class AlterParser {
 
   static DdlStatement parseAlter(TokenStream tokens) {
     tokens.expect("alter");
+    if (tokens.accept("trigger")) {
+      return TriggerParser.parseAlter(tokens);
+    }
     if (tokens.accept("default", "privileges")) {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
@@ -158,6 +161,10 @@ final class AlterParser {
       return isConstraint
           ? new AlterAction.DropConstraint(name, ifExists, cascade)
           : new AlterAction.DropColumn(name, ifExists, cascade);
+    }
+    AlterAction enablement = TriggerParser.acceptEnablement(tokens);
+    if (enablement != null) {
+      return enablement;
     }
     if (tokens.isAt("enable", "row") || tokens.isAt("disable", "row")) {
       boolean enabled = tokens.expectEither("enable", "disable");

@@ -47,6 +47,9 @@ final class CreateParser {
     tokens.expect("create");
 
     boolean orReplace = tokens.accept("or", "replace");
+    if (tokens.isAt("trigger") || tokens.isAt("constraint", "trigger")) {
+      return TriggerParser.parseCreate(tokens, orReplace);
+    }
     Persistence persistence = parsePersistence(tokens);
     if (tokens.accept("unique")) {
       tokens.expect("index");

@@ -47,7 +47,7 @@ final class ObjectParser {
           .collect(
               Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
 
-  private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS = Set.of("policy", "trigger");
+  private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS = Set.of("policy");
 
   private ObjectParser() {}
 
@@ -116,6 +116,9 @@ final class ObjectParser {
 
   static DdlStatement parseDrop(TokenStream tokens) {
     tokens.expect("drop");
+    if (tokens.accept("trigger")) {
+      return TriggerParser.parseDrop(tokens);
+    }
     if (tokens.isAt("owned")) {
       return RoleParser.parseDropOwned(tokens);
     }
@@ -139,7 +142,7 @@ final class ObjectParser {
     }
     List<QualifiedName> names =
         switch (kind) {
-          case "POLICY", "TRIGGER" -> {
+          case "POLICY" -> {
             String name = tokens.parseName();
             tokens.expect("on");
             tokens.parseQualifiedName();
@@ -186,6 +189,9 @@ final class ObjectParser {
 
   static DdlStatement parseComment(TokenStream tokens) {
     tokens.expect("comment", "on");
+    if (tokens.accept("trigger")) {
+      return TriggerParser.parseComment(tokens);
+    }
     ObjectKind kind;
     QualifiedName name;
     String member = null;

@@ -124,8 +124,8 @@ final class LockPlanner {
             rowLock.mode(),
             rowLock.waitPolicy(),
             table.getColumnMask(
-                SlotSets.unite(
-                    revealedSlots, SlotSets.unite(conditionSlots, full.getReadSlots()))));
+                SlotSets.unite(revealedSlots, SlotSets.unite(conditionSlots, full.getReadSlots()))),
+            rowLock.isForModification());
     TableReader reader = table.createReader(request.requiredSlots());
     // With another condition, the key is not locked until the row is known to satisfy it.
     if (Measured.unwrap(input.operator()) instanceof PointLookup lookup
@@ -139,7 +139,8 @@ final class LockPlanner {
               lock.tableName(),
               lock.mode(),
               lock.waitPolicy(),
-              table.getColumnMask(revealedSlots));
+              table.getColumnMask(revealedSlots),
+              lock.isForModification());
       return input.extend(lookup.withLock(keyLock, reader), 1);
     }
     return input.extend(

@@ -12,4 +12,9 @@ import org.jspecify.annotations.Nullable;
  *     it depends on all that are read
  */
 public record RowLock(
-    BoundTable table, LockMode mode, Query.WaitPolicy waitPolicy, @Nullable BitSet revealedSlots) {}
+    BoundTable table, LockMode mode, Query.WaitPolicy waitPolicy, @Nullable BitSet revealedSlots) {
+  /** Only UPDATE and DELETE know their revealed slots. */
+  boolean isForModification() {
+    return revealedSlots != null;
+  }
+}

@@ -2,6 +2,7 @@ package dev.quorate.sql.runtime;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,21 @@ public final class AfterEventQueue {
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
 
+  private @Nullable Map<Object, Object> statesByKey;
+
   AfterEventQueue() {}
+
+  /** Returns what the statement's events have stored under {@code key}, if anything. */
+  public <T> @Nullable T findState(Class<T> kind, Object key) {
+    return statesByKey == null ? null : kind.cast(statesByKey.get(key));
+  }
+
+  public void putState(Object key, Object state) {
+    if (statesByKey == null) {
+      statesByKey = new HashMap<>();
+    }
+    statesByKey.put(key, state);
+  }
 
   /** Schedules {@code action} to handle {@code item} when the statement has written its rows. */
   public <T> void addEndAction(EndAction<T> action, T item) {

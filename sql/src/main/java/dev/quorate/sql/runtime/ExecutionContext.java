@@ -75,6 +75,8 @@ public final class ExecutionContext implements QueryContext {
   /** The number of routines that are running in this context and its callers. */
   private int routineDepth;
 
+  private int triggerDepth;
+
   private boolean isRoutine;
   private boolean isNonVolatileRoutine;
   private @Nullable TriggerData trigger;
@@ -115,6 +117,7 @@ public final class ExecutionContext implements QueryContext {
     derived.parent = this;
     derived.caller = this;
     derived.routineDepth = routineDepth;
+    derived.triggerDepth = triggerDepth;
     derived.trigger = trigger;
     derived.bindingVersion = bindingVersion;
     derived.variables = variables;
@@ -130,6 +133,7 @@ public final class ExecutionContext implements QueryContext {
         new ExecutionContext(environment, nestedCatalog, session, transaction, nestedParameters);
     nested.caller = this;
     nested.routineDepth = routineDepth;
+    nested.triggerDepth = triggerDepth;
     nested.trigger = trigger;
     return nested;
   }
@@ -160,6 +164,7 @@ public final class ExecutionContext implements QueryContext {
     }
     ExecutionContext routine = createNested(catalog, parameters);
     routine.routineDepth++;
+    routine.triggerDepth += event == null ? 0 : 1;
     routine.isRoutine = true;
     // Otherwise each statement would search all its callers.
     Role assumedRole = findAssumedRole();
@@ -206,6 +211,21 @@ public final class ExecutionContext implements QueryContext {
       outermost = outermost.caller;
     }
     return outermost;
+  }
+
+  /** Returns {@code pg_trigger_depth()}. */
+  public int getTriggerDepth() {
+    return triggerDepth;
+  }
+
+  /** Runs a foreign-key {@code action}, which counts as a trigger, as in PostgreSQL. */
+  public void runAsTrigger(Runnable action) {
+    triggerDepth++;
+    try {
+      action.run();
+    } finally {
+      triggerDepth--;
+    }
   }
 
   /** Returns the event of the innermost routine, if a trigger has called it. */

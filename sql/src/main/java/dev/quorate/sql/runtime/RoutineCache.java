@@ -25,7 +25,8 @@ public final class RoutineCache {
       int routineOid,
       List<DataType> parameterTypes,
       DataType resultType,
-      int triggerRelationOid) {}
+      int triggerRelationOid,
+      Set<String> transitionNames) {}
 
   private record Entry(CompiledRoutine routine, long sizeBytes) {}
 

@@ -22,6 +22,7 @@ import dev.quorate.sql.type.Types;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +174,7 @@ public final class RoutineInvoker {
       Settings.Environment callerEnvironment,
       ExecutionContext context) {
     RoutineCache cache = context.getEnvironment().routines();
+    TriggerData trigger = context.getTrigger();
     return cache.getCompiled(
         new RoutineCache.Key(
             context.getCatalog(),
@@ -180,7 +182,8 @@ public final class RoutineInvoker {
             oid,
             parameterTypes,
             resultType,
-            triggerRelation == null ? 0 : triggerRelation.oid()),
+            triggerRelation == null ? 0 : triggerRelation.oid(),
+            trigger == null ? Set.of() : Set.copyOf(trigger.transitionTables().keySet())),
         () ->
             cache
                 .resolveLanguage(definition.body().language())

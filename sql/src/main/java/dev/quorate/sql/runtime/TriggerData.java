@@ -3,6 +3,7 @@ package dev.quorate.sql.runtime;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.type.RecordValue;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param operation INSERT, UPDATE, DELETE or TRUNCATE
  * @param oldRow a row of {@link ResolvedRoutine#resultType}, which must not be modified
  * @param newRow the same for the new version
+ * @param transitionTables the rows of each by its name, with the positions of {@code relation}
  */
 public record TriggerData(
     String triggerName,
@@ -23,4 +25,5 @@ public record TriggerData(
     String schemaName,
     List<String> arguments,
     @Nullable RecordValue oldRow,
-    @Nullable RecordValue newRow) {}
+    @Nullable RecordValue newRow,
+    Map<String, List<Object[]>> transitionTables) {}

@@ -29,7 +29,6 @@ final class DefinitionFunctions {
    */
   private static final List<String> ABSENT_OBJECT_PRINTERS =
       List.of(
-          "pg_get_triggerdef(oid, bool = false) text",
           "pg_get_statisticsobjdef(oid) text",
           "pg_get_statisticsobjdef_columns(oid) text",
           "pg_get_replica_identity_index(regclass) regclass");

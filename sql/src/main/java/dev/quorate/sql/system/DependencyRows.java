@@ -25,6 +25,7 @@ import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.RoutineDependencies;
@@ -86,6 +87,9 @@ final class DependencyRows {
                   SystemOids.PG_EXTENSION,
                   extension.oid()));
     }
+    for (Trigger trigger : catalog.list(Trigger.class)) {
+      writer.writeTrigger(trigger);
+    }
     for (ColumnDefault value : ColumnDefault.listDefaults(catalog)) {
       writer.addColumnDependencies(
           SystemOids.PG_ATTRDEF,
@@ -115,6 +119,24 @@ final class DependencyRows {
             .set("refobjid", roleOid)
             .set("deptype", roleOid == acl.ownerOid() ? "o" : "a");
       }
+    }
+  }
+
+  private void writeTrigger(Trigger trigger) {
+    addDependency(SystemOids.PG_TRIGGER, trigger.oid(), AUTOMATIC, PG_CLASS, trigger.relationOid());
+    addDependency(
+        SystemOids.PG_TRIGGER,
+        trigger.oid(),
+        NORMAL,
+        SystemOids.PG_PROC,
+        trigger.action().routineOid());
+    if (trigger.parentOid() != 0) {
+      addDependency(
+          SystemOids.PG_TRIGGER, trigger.oid(), 'P', SystemOids.PG_TRIGGER, trigger.parentOid());
+    }
+    if (trigger.condition() != null) {
+      addConstantDependencies(
+          SystemOids.PG_TRIGGER, trigger.oid(), Parser.parseExpression(trigger.condition()));
     }
   }
 

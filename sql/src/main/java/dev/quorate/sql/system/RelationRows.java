@@ -62,6 +62,7 @@ final class RelationRows {
                         : ArrayValue.of(List.of("security_barrier=" + view.securityBarrier())))
                 .set("reltype", relation.oid())
                 .set("relhasrules", true)
+                .set("relhastriggers", !catalog.getTriggers(view.oid()).isEmpty())
                 .set("relacl", AclItems.formatAcl(catalog, acl, AclItems.TABLE_PRIVILEGES));
         default ->
             rows.set("relkind", "r")
@@ -81,7 +82,7 @@ final class RelationRows {
             .set("relforcerowsecurity", acl.rowSecurity().contains(Acl.RowSecurity.FORCED))
             .set("relreplident", "d")
             .set("relhasindex", !table.indexes().isEmpty())
-            .set("relhastriggers", hasForeignKeys)
+            .set("relhastriggers", hasForeignKeys || !catalog.getTriggers(table.oid()).isEmpty())
             .set("relchecks", table.getConstraints(Constraint.Check.class).size());
         if (table.materialization() != null) {
           rows.set("relkind", "m")

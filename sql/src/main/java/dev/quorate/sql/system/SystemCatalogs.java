@@ -47,6 +47,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_extension", ExtensionRows::writeInstalled),
           Map.entry("pg_available_extensions", ExtensionRows::writeAvailable),
           Map.entry("pg_range", TypeRows::writeRanges),
+          Map.entry("pg_trigger", TriggerRows::writeTriggers),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
   /** The tables whose rows depend on the session or on the node. */
@@ -74,6 +75,7 @@ public final class SystemCatalogs implements Extension {
     PrivilegeFunctions.defineFunctions(functions);
     Descriptions.defineFunctions(functions);
     RoutinePrinter.defineFunctions(functions);
+    TriggerRows.defineFunctions(functions);
     SystemObjectNames.defineFunctions(functions);
   }
 

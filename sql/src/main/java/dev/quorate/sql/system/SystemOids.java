@@ -9,6 +9,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.UserType;
 
 /** The OIDs that PostgreSQL gives to the built-in objects that catalog rows refer to. */
@@ -23,6 +24,7 @@ final class SystemOids {
   static final int PG_CONSTRAINT = 2606;
   static final int PG_NAMESPACE = 2615;
   static final int PG_REWRITE = 2618;
+  static final int PG_TRIGGER = 2620;
   static final int PG_EXTENSION = 3079;
 
   static final int HEAP_ACCESS_METHOD = 2;
@@ -41,6 +43,7 @@ final class SystemOids {
       case CompositeType _ -> PG_TYPE;
       case Relation _ -> PG_CLASS;
       case Schema _ -> PG_NAMESPACE;
+      case Trigger _ -> PG_TRIGGER;
       case RoutineDefinition _ -> PG_PROC;
       case UserType _ -> PG_TYPE;
 

@@ -231,9 +231,21 @@ FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace,
 WHERE t.oid = a.type_oid
   AND (pg_has_role(proowner, 'USAGE') OR has_function_privilege(p.oid, 'EXECUTE'));
 
-CREATE TABLE information_schema.triggers (
-  trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,
-  event_object_catalog name, event_object_schema name, event_object_table name, action_order int4,
-  action_condition varchar, action_statement varchar, action_orientation varchar,
-  action_timing varchar
-);
+CREATE VIEW information_schema.triggers AS
+SELECT current_database()::name AS trigger_catalog, n.nspname AS trigger_schema,
+  t.tgname AS trigger_name, e.event::varchar AS event_manipulation,
+  current_database()::name AS event_object_catalog, n.nspname AS event_object_schema,
+  c.relname AS event_object_table,
+  (rank() OVER (PARTITION BY c.oid, e.mask, t.tgtype & 67 ORDER BY t.tgname))::int4 AS action_order,
+  CASE WHEN pg_has_role(c.relowner, 'USAGE') THEN pg_get_expr(t.tgqual, c.oid) END::varchar
+    AS action_condition,
+  substring(pg_get_triggerdef(t.oid) FROM 'EXECUTE FUNCTION .*')::varchar AS action_statement,
+  CASE t.tgtype & 1 WHEN 1 THEN 'ROW' ELSE 'STATEMENT' END::varchar AS action_orientation,
+  CASE t.tgtype & 66 WHEN 2 THEN 'BEFORE' WHEN 64 THEN 'INSTEAD OF' ELSE 'AFTER' END::varchar
+    AS action_timing,
+  t.tgoldtable AS action_reference_old_table, t.tgnewtable AS action_reference_new_table
+FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+  JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e(mask, event)
+    ON t.tgtype & e.mask <> 0
+WHERE pg_has_role(c.relowner, 'USAGE')
+  OR has_table_privilege(c.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER');

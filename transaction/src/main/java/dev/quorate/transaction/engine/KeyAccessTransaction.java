@@ -278,4 +278,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   public boolean isWrittenByStatement(byte[] key) {
     return getStatements().hasWritten(key);
   }
+
+  @Override
+  public boolean isWrittenByNestedStatement(byte[] key, int firstPosition) {
+    return getStatements().hasNestedWrite(key, firstPosition);
+  }
 }

@@ -131,6 +131,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
     // The error that was handled may come from a commit that is not durable yet.
     statements.getSnapshot().dependOnAll();
     undoTo(position);
+    statements.clearNestedWrites(position);
   }
 
   @Override

@@ -193,7 +193,7 @@ final class StatementRunner {
       replies.setDependency(snapshot.replies);
       snapshot.startAttempt(false, false);
     }
-    getFrame().firstWriteIndex = writes.size();
+    getFrame().startStatement(writes.size());
     if (statementCount % HEAP_CHECK_INTERVAL_STATEMENTS == HEAP_CHECK_INTERVAL_STATEMENTS - 1
         && memory.getUsedBytes() + snapshot.estimateReadBytes() > WriteLogger.BULK_BYTES
         && HeapMonitor.isCollectorBehind()) {
@@ -335,15 +335,21 @@ final class StatementRunner {
   <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
     control.countWork(1);
     checkNotStale();
-    return getMovingSnapshot()
-        .runNested(nested ->
-            runInFrame(
-                new StatementFrame(nested, nested, writes.size()),
-                writes.size(),
-                () -> {
-                  checkNotStale();
-                  return statement.get();
-                }));
+    StatementFrame outer = getFrame();
+    int firstIndex = writes.size();
+    try {
+      return getMovingSnapshot()
+          .runNested(nested ->
+              runInFrame(
+                  new StatementFrame(nested, nested, writes.size()),
+                  writes.size(),
+                  () -> {
+                    checkNotStale();
+                    return statement.get();
+                  }));
+    } finally {
+      outer.markNestedWrites(firstIndex, writes.size());
+    }
   }
 
   /** Runs {@code body} in {@code inner}, where reads see the first {@code exposedCount} writes. */
@@ -401,6 +407,19 @@ final class StatementRunner {
   }
 
   /** Returns whether the innermost statement, or one within it, has written {@code key}. */
+  boolean hasNestedWrite(byte[] key, int firstIndex) {
+    RowEntry entry = writes.size() == firstIndex ? null : coordinator.rows.find(new Key(key));
+    Version newest = entry == null ? null : entry.newest;
+    return newest != null
+        && writes.isOwn(newest)
+        && newest.index >= firstIndex
+        && getFrame().isNestedWrite(newest.index);
+  }
+
+  void clearNestedWrites(int index) {
+    getFrame().clearNestedWrites(index);
+  }
+
   boolean hasWritten(byte[] key) {
     int firstWriteIndex = getFrame().firstWriteIndex;
     if (writes.size() == firstWriteIndex) {

@@ -1,0 +1,27 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.runtime.EndAction;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.List;
+
+/**
+ * A foreign-key action, a check or an AFTER trigger that waits for the end of its statement.
+ *
+ * <p>As in PostgreSQL, all events form one queue in the order of their writes. Each event sees the
+ * effects of those before it, and appends its own events to the queue.
+ */
+interface AfterEvent {
+  EndAction<AfterEvent> QUEUE = AfterEvent::runAll;
+
+  /** Tells {@code finders} which children {@link #run} may look up. */
+  default void announceLookups(ChildFinders finders) {}
+
+  void run(ExecutionContext context, ChildFinders finders);
+
+  private static void runAll(ExecutionContext context, List<AfterEvent> events) {
+    try (ChildFinders finders = new ChildFinders(context)) {
+      events.forEach(event -> event.announceLookups(finders));
+      events.forEach(event -> event.run(context, finders));
+    }
+  }
+}

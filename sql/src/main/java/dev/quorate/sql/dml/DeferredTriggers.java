@@ -1,0 +1,110 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Trigger;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The events of constraint triggers that wait for the commit of a session's transaction. */
+public final class DeferredTriggers implements SessionState.Resource {
+  private List<RowTriggers.RowEvent> events = new ArrayList<>();
+
+  public static boolean hasPendingEvents(SessionState session) {
+    DeferredTriggers deferred = session.findResource(DeferredTriggers.class);
+    return deferred != null && !deferred.events.isEmpty();
+  }
+
+  /** Returns whether a trigger of the relation {@code relationOid} has an event. */
+  public static boolean hasPendingEvents(SessionState session, int relationOid) {
+    return hasPendingEvents(session)
+        && getInstance(session).events.stream()
+            .anyMatch(event -> event.trigger().relation.oid() == relationOid);
+  }
+
+  /** Keeps {@code event} for later if its trigger is deferred, and returns whether it is. */
+  static boolean tryDefer(ExecutionContext context, RowTriggers.RowEvent event) {
+    SessionState session = context.getSession();
+    if (!isDeferred(session, event)) {
+      return false;
+    }
+    List<RowTriggers.RowEvent> pending = getInstance(session).events;
+    pending.add(event);
+    session.addUndoAction(pending::removeLast);
+    return true;
+  }
+
+  /** Fires every event, and those that they leave, as a commit does. */
+  public static void fireAll(ExecutionContext context) {
+    fireEvents(context, _ -> true);
+  }
+
+  /** Fires the events that SET CONSTRAINTS has made immediate. */
+  static void fireImmediateEvents(ExecutionContext context) {
+    fireEvents(context, event -> !isDeferred(context.getSession(), event));
+  }
+
+  private static void fireEvents(ExecutionContext context, Predicate<RowTriggers.RowEvent> isDue) {
+    SessionState session = context.getSession();
+    while (hasPendingEvents(session)) {
+      DeferredTriggers deferred = getInstance(session);
+      List<RowTriggers.RowEvent> previous = deferred.events;
+      List<RowTriggers.RowEvent> due = previous.stream().filter(isDue).toList();
+      if (due.isEmpty()) {
+        return;
+      }
+      deferred.events =
+          previous.stream().filter(isDue.negate()).collect(Collectors.toCollection(ArrayList::new));
+      session.addUndoAction(() -> deferred.events = previous);
+      for (RowTriggers.RowEvent event : due) {
+        // The event of a trigger that has been dropped since is void.
+        if (context.getCatalog().find(Trigger.class, event.trigger().trigger.oid()) != null) {
+          event.fire(context);
+        }
+      }
+    }
+  }
+
+  private static boolean isDeferred(SessionState session, RowTriggers.RowEvent event) {
+    Trigger trigger = event.trigger().trigger;
+    return trigger.isDeferrable()
+        && session
+            .getSessionSettings()
+            .constraintModes()
+            .isDeferred(trigger.oid(), trigger.isInitiallyDeferred());
+  }
+
+  /** Returns the constraint triggers called {@code name} in {@code schema}, copies included. */
+  static List<Trigger> findConstraintTriggers(Catalog catalog, Schema schema, String name) {
+    List<Trigger> named =
+        catalog.list(Trigger.class).stream()
+            .filter(trigger ->
+                trigger.action().constraintTiming() != null && trigger.name().equals(name))
+            .toList();
+    return named.stream()
+        .filter(trigger ->
+            Stream.iterate(
+                    trigger,
+                    Objects::nonNull,
+                    copy -> catalog.find(Trigger.class, copy.parentOid()))
+                .anyMatch(source ->
+                    catalog.get(Relation.class, source.relationOid()).schemaOid() == schema.oid()))
+        .toList();
+  }
+
+  private static DeferredTriggers getInstance(SessionState session) {
+    return session.getResource(DeferredTriggers.class, DeferredTriggers::new);
+  }
+
+  @Override
+  public void resetTransactionState() {
+    events.clear();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.ast.TriggerStatement;
+import dev.quorate.sql.ast.TriggerStatement.Event;
+import dev.quorate.sql.ast.TriggerStatement.Timing;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Trigger;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.table.ColumnMap;
+import dev.quorate.sql.type.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The row triggers of one table for one kind of write, and the transition tables that it feeds. */
+final class RowTriggers {
+  private static final int EVENT_OVERHEAD_BYTES = 48;
+
+  /** The transition tables of the table itself, or of a partitioned table above it. */
+  private record Capture(int relationOid, ColumnMap columns, boolean keepsOld, boolean keepsNew) {}
+
+  /** One call of an AFTER ROW trigger. */
+  record RowEvent(
+      CompiledTrigger trigger,
+      Object @Nullable [] oldRow,
+      Object @Nullable [] newRow,
+      @Nullable TriggerState state)
+      implements AfterEvent {
+    @Override
+    public void run(ExecutionContext context, ChildFinders finders) {
+      if (!DeferredTriggers.tryDefer(context, this)) {
+        finders.runUserCode(() -> fire(context));
+      }
+    }
+
+    void fire(ExecutionContext context) {
+      trigger.fire(
+          context, oldRow, newRow, state == null ? Map.of() : state.readTables(trigger.trigger));
+    }
+  }
+
+  private final Event event;
+  private final List<CompiledTrigger> beforeTriggers;
+  private final List<CompiledTrigger> afterTriggers;
+  private final List<Capture> captures = new ArrayList<>(0);
+  private final int[] generatedPositions;
+
+  private RowTriggers(ExecutionContext context, Table table, Event event, BitSet assignedColumns) {
+    this.event = event;
+    beforeTriggers =
+        CompiledTrigger.compileAll(context, table, event, Timing.BEFORE, true, assignedColumns);
+    afterTriggers =
+        CompiledTrigger.compileAll(context, table, event, Timing.AFTER, true, assignedColumns);
+    for (Table ancestor : context.getCatalog().listAncestry(table)) {
+      List<TriggerStatement.TransitionNames> names =
+          context.getCatalog().getTriggers(ancestor.oid()).stream()
+              .map(Trigger::action)
+              .filter(
+                  action -> action.events().contains(event) && !action.transitionNames().isEmpty())
+              .map(Trigger.Action::transitionNames)
+              .toList();
+      if (!names.isEmpty()) {
+        captures.add(
+            new Capture(
+                ancestor.oid(),
+                ColumnMap.of(ancestor, table),
+                names.stream().anyMatch(pair -> pair.oldName() != null),
+                names.stream().anyMatch(pair -> pair.newName() != null)));
+      }
+    }
+    generatedPositions =
+        IntStream.range(0, table.columns().size())
+            .filter(
+                position -> table.columns().get(position).generation() == Column.Generation.STORED)
+            .toArray();
+  }
+
+  /**
+   * Returns null if there is nothing to do, as for a partitioned table, whose leaves have copies.
+   */
+  static @Nullable RowTriggers compile(
+      TableExpressions expressions, Event event, BitSet assignedColumns) {
+    Table table = expressions.getTable();
+    Catalog catalog = expressions.getCatalog();
+    if (table.isPartitioned()
+        || catalog.listAncestry(table).stream()
+            .allMatch(member -> catalog.getTriggers(member.oid()).isEmpty())) {
+      return null;
+    }
+    RowTriggers triggers = new RowTriggers(expressions.getContext(), table, event, assignedColumns);
+    return triggers.hasBeforeTriggers() || triggers.hasAfterWork() ? triggers : null;
+  }
+
+  boolean hasBeforeTriggers() {
+    return !beforeTriggers.isEmpty();
+  }
+
+  /** Returns whether a BEFORE trigger is the copy of one of a partitioned table. */
+  boolean hasCopiedBeforeTrigger() {
+    return beforeTriggers.stream().anyMatch(before -> before.trigger.parentOid() != 0);
+  }
+
+  boolean hasAfterWork() {
+    return !afterTriggers.isEmpty() || !captures.isEmpty();
+  }
+
+  /**
+   * Returns false if a trigger skips the row. Otherwise {@code newRow} has the triggers' values.
+   */
+  boolean fireBefore(
+      ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+    if (newRow != null && hasBeforeTriggers()) {
+      Arrays.stream(generatedPositions).forEach(position -> newRow[position] = null);
+    }
+    Object[] result = CompiledTrigger.fireInChain(beforeTriggers, context, oldRow, newRow);
+    if (result != null && newRow != null) {
+      System.arraycopy(result, 0, newRow, 0, newRow.length);
+    }
+    return result != null;
+  }
+
+  /** Queues the AFTER triggers of a written row, and adds it to the transition tables. */
+  void queueAfter(
+      ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+    int referenceCount = captureRows(context, oldRow, newRow);
+    for (CompiledTrigger trigger : afterTriggers) {
+      if (trigger.isApplicable(context, oldRow, newRow)) {
+        TriggerState state =
+            trigger.trigger.action().transitionNames().isEmpty()
+                ? null
+                : TriggerState.open(context, trigger.relation.oid(), event);
+        context
+            .getAfterEvents()
+            .addEndAction(AfterEvent.QUEUE, new RowEvent(trigger, oldRow, newRow, state));
+        referenceCount++;
+      }
+    }
+    reserveMemory(context, referenceCount, oldRow, newRow);
+  }
+
+  /**
+   * Is {@link #queueAfter} for a row that moves to another partition, which fires no AFTER UPDATE
+   * trigger.
+   */
+  void captureMove(
+      ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+    reserveMemory(context, captureRows(context, oldRow, newRow), oldRow, newRow);
+  }
+
+  private int captureRows(
+      ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+    int count = 0;
+    for (Capture capture : captures) {
+      TriggerState state = TriggerState.findOpen(context, capture.relationOid(), event);
+      if (state != null) {
+        if (capture.keepsOld() && oldRow != null) {
+          state.oldRows.add(capture.columns().toParentRow(oldRow));
+        }
+        if (capture.keepsNew() && newRow != null) {
+          state.newRows.add(capture.columns().toParentRow(newRow));
+        }
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private static void reserveMemory(
+      ExecutionContext context,
+      int referenceCount,
+      Object @Nullable [] oldRow,
+      Object @Nullable [] newRow) {
+    if (referenceCount > 0) {
+      context
+          .getTransaction()
+          .reserveMemory(
+              (long) referenceCount * EVENT_OVERHEAD_BYTES
+                  + (oldRow == null ? 0 : Values.estimateRowBytes(oldRow))
+                  + (newRow == null ? 0 : Values.estimateRowBytes(newRow)));
+    }
+  }
+}

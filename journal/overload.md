@@ -24,7 +24,7 @@ It recurs with five nodes and 6,000 pgjdbc clients on four cores, which carry ab
 | A window on the open transactions of a node, sized by the clients' response times | Not built. A queue in the client costs nothing, while one on the node costs 1.4 keep-alive messages and a third of a refusal each second for each client. For these 6,000, that is an estimated 80% of the capacity |
 | A timeout for every wait for a row | Rejected. Programs wait on purpose, and a queue behind one idle holder is no overload |
 | **Locks stay deferred while many transactions fall idle together** | Chosen. 32 in 2 s on a node, for up to 10 s each |
-| **A deadline of 1.5 s for rows, while 500 transactions are open, slow ones end, and their number does not fall** | Chosen. PostgreSQL rarely has that many connections, so its programs do not meet it |
+| **A deadline of 2 s for rows, while 500 transactions are open, slow ones end, and their number does not fall** | Chosen. PostgreSQL rarely has that many connections, so its programs do not meet it |
 | **The queues count a request's time in its socket** | Chosen, up to 1.5 s, so that a paused node still refuses nothing. It costs one `getsockopt` for each transaction that reaches the coordinator |
 | A timeout of 1 s for the start, once a backlog has lasted 5 s | Removed. By the same estimate, earlier refusals cost more than the keep-alives that they save. Neither was measured by itself |
 
@@ -32,7 +32,7 @@ The load generator also took a 53000 at `COMMIT` for an uncertain commit, and re
 
 ## Results
 
-One run each of the command above, on a shared machine. The changes were not measured one by one.
+One run each of the command above, on a shared machine. The changes were not measured one by one. The deadline for rows was 1.5 s in every run here.
 
 | Isolation | Build | Longest request of a node, s | Writes a second | Elections |
 |---|---|---|---|---|
@@ -43,3 +43,13 @@ One run each of the command above, on a shared machine. The changes were not mea
 
 What remains over 2.5 s is probably the event loops' own iterations, which compete with the compilers for these four cores.
 At READ COMMITTED, a refusal wastes the transaction's earlier statements, and its retry meets the same row. The election was a coordinator that heard no majority for 500 ms; its cause was not found.
+
+On a quiet 32-core host with a million shipments and `CLIENT_NODES=avoid-coordinator`, one run each. The capacity is that of 1,200 connections in a closed loop.
+
+| Isolation | Capacity | Offered to 34,000 connections | Committed | Longest request, s | Refusals a second | Elections |
+|---|---|---|---|---|---|---|
+| Default | 20,692 | 70,000 | 19,326, or 93% | 2.7 | Under 100 | 0 |
+| READ COMMITTED, forwarded | 13,936 | 50,000 | 9,465, or 68% | 2.5 | About 3,000 | 0 |
+
+The closed loop at READ COMMITTED had 491 refusals itself, so the deadline became 2 s. Batches starve in such an overload: none committed in the first row's 12 s, since
+each must pass the row locks of transactions that take seconds.

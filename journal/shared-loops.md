@@ -104,4 +104,4 @@ Six fixed loops were first rejected, because a node that takes all the clients o
 3.7, 3.2, 4.2 and 3.1 s with 14 shared loops, and 2.6, 2.5, 2.4 and 2.2 s with six. The 3 s are a promise, so **members with one host name now divide a large host**. The cost to a node
 that takes all the clients was not measured. Three more trials with six gave 3.6, 2.3 and 2.3 s, and closed loops gave 24,200 to 27,800 writes a second with 35% of the host idle, against 28,100 to 31,400 on another
 host with 14: the coordinator's six loops are probably the limit. Why six are better is not known; fewer forwarding channels, and fewer starts by the pacer, are the candidates.
-Sharing now applies only to a node with nine loops or more, beside other programs or on a host of 45 cores or more. If that proves rare, it should be deleted.
+Sharing now applies only to a node with nine loops or more, beside other programs or on a host of 45 cores or more. It also applies to [a node with 1,000 connections](many-connections.md#wake-ups).

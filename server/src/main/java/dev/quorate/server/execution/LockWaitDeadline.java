@@ -22,7 +22,7 @@ final class LockWaitDeadline {
   /**
    * A waiter keeps its other locks, so a longer wait would spread one row's queue to other rows.
    */
-  static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
 
   private final ExecutionServices services;
   private final ScheduledExecutorService eventLoop;

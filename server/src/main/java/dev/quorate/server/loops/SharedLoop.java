@@ -120,6 +120,11 @@ final class SharedLoop extends SingleThreadIoEventLoop {
     LockSupport.unpark(homeThread);
   }
 
+  /** It is thread-safe. */
+  int getChannelCount() {
+    return getNumOfRegisteredChannels();
+  }
+
   SchedulerStatistics readHomeThreadStatistics() {
     Path directory = homeThreadDirectory;
     return directory == null ? SchedulerStatistics.ZERO : SchedulerStatistics.read(directory);

@@ -27,6 +27,9 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   /** The pause of a thread whose loops were all idle. */
   static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(150);
 
+  /** The same with {@link ThreadCountPolicy#MANY_CONNECTIONS}. */
+  private static final long LONG_POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(400);
+
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -42,6 +45,8 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
    * and any other while those are idle.
    */
   private volatile int threadCount;
+
+  private volatile boolean hasManyConnections;
 
   /** How often a sharing thread has found no work in any loop. */
   private final LongAdder idleCount = new LongAdder();
@@ -98,7 +103,7 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
         LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
       } else if (!pollLoops(threadIndex, count) && !pollLoops(0, 1)) {
         idleCount.increment();
-        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        LockSupport.parkNanos(hasManyConnections ? LONG_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
       }
     }
   }
@@ -116,6 +121,9 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
     long nowNanos = System.nanoTime();
     List<SchedulerStatistics> statistics =
         loops.stream().map(SharedLoop::readHomeThreadStatistics).toList();
+    hasManyConnections =
+        loops.stream().mapToInt(SharedLoop::getChannelCount).sum()
+            >= ThreadCountPolicy.MANY_CONNECTIONS;
     if (!lastStatistics.isEmpty()) {
       setThreadCount(
           ThreadCountPolicy.isHostDedicated(SYSTEM.getProcessCpuLoad(), SYSTEM.getCpuLoad())
@@ -126,7 +134,8 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
                       lastStatistics,
                       statistics,
                       nowNanos - lastSampleNanos,
-                      idleCount.sumThenReset())));
+                      idleCount.sumThenReset()),
+                  hasManyConnections));
     }
     lastStatistics = statistics;
     lastSampleNanos = nowNanos;

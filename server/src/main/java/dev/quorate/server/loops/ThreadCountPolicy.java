@@ -25,6 +25,15 @@ final class ThreadCountPolicy {
   /** The rest of a thread's time goes to waits for a core and to bursts, or latency multiplies. */
   private static final double TARGET_UTILIZATION = 0.55;
 
+  /**
+   * With so many connections, a pause between polls cannot limit the throughput, and a wake-up for
+   * each request is the larger cost. See journal/many-connections.md.
+   */
+  static final int MANY_CONNECTIONS = 1_000;
+
+  private static final double MANY_CONNECTIONS_CONTENTION_TO_SHARE = 0.1;
+  private static final double MANY_CONNECTIONS_UTILIZATION = 0.65;
+
   /** The part of its estimate of the demand that the policy keeps from one sample to the next. */
   private static final double DEMAND_DECAY = 0.97;
 
@@ -61,22 +70,25 @@ final class ThreadCountPolicy {
   }
 
   /** Returns {@code loopCount}, for one thread to each loop, or the number that share them. */
-  int chooseThreadCount(int threadCount, Load load) {
+  int chooseThreadCount(int threadCount, Load load, boolean hasManyConnections) {
     boolean isSharing = threadCount < loopCount;
-    double neededCount = load.running() / TARGET_UTILIZATION;
+    double neededCount =
+        load.running() / (hasManyConnections ? MANY_CONNECTIONS_UTILIZATION : TARGET_UTILIZATION);
     if (isSharing && load.hasBacklog()) {
       // The demand is unknown, and too few threads cost more than too many.
       neededCount = Math.max(neededCount, Math.min(1.5 * threadCount, loopCount - 1));
     }
     demand = isSharing ? Math.max(neededCount, DEMAND_DECAY * demand) : neededCount;
+    double contentionToShare =
+        hasManyConnections ? MANY_CONNECTIONS_CONTENTION_TO_SHARE : CONTENTION_TO_SHARE;
+    boolean mayShare = hasManyConnections || loopCount >= MIN_LOOPS_TO_SHARE;
     boolean shouldShare =
         isSharing
             ? load.running() >= MIN_CORES_WHILE_SHARING
                 && load.queued() >= MIN_CONTENTION_WHILE_SHARING * load.running()
-            : loopCount >= MIN_LOOPS_TO_SHARE
-                && load.running() >= MIN_CORES_TO_SHARE
-                && load.queued() >= CONTENTION_TO_SHARE * load.running();
-    return shouldShare ? Math.clamp(Math.round(demand), 1, loopCount) : loopCount;
+            : load.running() >= MIN_CORES_TO_SHARE
+                && load.queued() >= contentionToShare * load.running();
+    return mayShare && shouldShare ? Math.clamp(Math.round(demand), 1, loopCount) : loopCount;
   }
 
   /**

@@ -35,19 +35,29 @@ class ThreadCountPolicyTest {
       boolean hasBacklog,
       int expectedCount) {
     Load load = new Load(running, queued, hasBacklog);
-    assertThat(new ThreadCountPolicy(loopCount).chooseThreadCount(threadCount, load))
+    assertThat(new ThreadCountPolicy(loopCount).chooseThreadCount(threadCount, load, false))
         .as(scenario)
         .isEqualTo(expectedCount);
   }
 
   @Test
+  void sixLoopsShareOnlyWhileTheyHaveManyConnections() {
+    ThreadCountPolicy policy = new ThreadCountPolicy(6);
+    Load load = new Load(2.7, 0.5, false);
+    assertThat(policy.chooseThreadCount(6, load, false)).isEqualTo(6);
+    assertThat(policy.chooseThreadCount(6, new Load(2.7, 0.1, false), true)).isEqualTo(6);
+    assertThat(policy.chooseThreadCount(6, load, true)).isEqualTo(4);
+    assertThat(policy.chooseThreadCount(4, load, false)).isEqualTo(6);
+  }
+
+  @Test
   void givesUpThreadsSlowly() {
     ThreadCountPolicy policy = new ThreadCountPolicy(14);
-    int threadCount = policy.chooseThreadCount(4, new Load(4.4, 1, false));
+    int threadCount = policy.chooseThreadCount(4, new Load(4.4, 1, false), false);
     Load low = new Load(1.1, 0.3, false);
-    assertThat(policy.chooseThreadCount(threadCount, low)).isEqualTo(8);
+    assertThat(policy.chooseThreadCount(threadCount, low, false)).isEqualTo(8);
     for (int sample = 0; sample < 50; sample++) {
-      threadCount = policy.chooseThreadCount(threadCount, low);
+      threadCount = policy.chooseThreadCount(threadCount, low, false);
     }
     assertThat(threadCount).isEqualTo(2);
   }

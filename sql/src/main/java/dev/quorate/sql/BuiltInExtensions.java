@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.plpgsql.CursorFunctions;
 import dev.quorate.sql.builtin.AdvisoryLockFunctions;
 import dev.quorate.sql.builtin.IdempotencyKeys;
 import dev.quorate.sql.builtin.Notifications;
@@ -34,6 +35,7 @@ final class BuiltInExtensions {
     all.add(new AdvisoryLockFunctions());
     all.add(new IdempotencyKeys());
     all.add(new TemporaryStorageFunctions());
+    all.add(new CursorFunctions());
     all.add(new SystemCatalogs());
     all.addAll(extensions);
     return all;

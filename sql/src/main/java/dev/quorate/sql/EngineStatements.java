@@ -1,5 +1,7 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.runtime.TransactionControl;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
@@ -66,7 +68,18 @@ final class EngineStatements implements NestedStatements {
   }
 
   @Override
+  public void finishTransaction(ExecutionContext context) {
+    if (engine.hasDeferredWork(context.getSession())) {
+      engine.finishTransaction(context.getSession(), context.getTransaction());
+    }
+  }
+
+  @Override
   public Catalog readCatalog(ExecutionContext caller) {
+    TransactionControl control = caller.getTransactionControl();
+    if (control != null) {
+      return control.runStatement(caller, this::getCatalog);
+    }
     Transaction transaction = caller.getTransaction();
     // The caller's frame does not see the schema changes of the statements nested in it.
     return transaction.getSchemaVersion() >= 0
@@ -98,6 +111,10 @@ final class EngineStatements implements NestedStatements {
 
     @Override
     public StatementPlan getPlan(ExecutionContext caller) {
+      TransactionControl control = caller.getTransactionControl();
+      if (control != null) {
+        return control.runStatement(caller, this::getPlan);
+      }
       return engine
           .getPlan(statement, caller.createNested(readCatalog(caller), SqlEngine.NO_PARAMETERS))
           .plan();
@@ -115,6 +132,28 @@ final class EngineStatements implements NestedStatements {
 
     @Override
     public CommandResult execute(ExecutionContext caller, Object[] parameters, NestedSink sink) {
+      TransactionControl control = caller.getTransactionControl();
+      if (control == null) {
+        return executeAtomically(caller, parameters, sink);
+      }
+      StatementPlan plan =
+          (getSyntaxTree() instanceof UtilityStatement.Call || getSyntaxTree() instanceof UtilityStatement.Do)
+                  && parameters.length >= statement.getParameterCount()
+              ? getPlan(caller)
+              : null;
+      if (plan == null || !plan.mayEndTransaction()) {
+        return control.runStatement(caller, context -> executeAtomically(context, parameters, sink));
+      }
+      ExecutionContext context = caller.createNested(readCatalog(caller), parameters);
+      context.setTransactionControl(control);
+      try {
+        return plan.execute(context, sink);
+      } finally {
+        context.close();
+      }
+    }
+
+    private CommandResult executeAtomically(ExecutionContext caller, Object[] parameters, NestedSink sink) {
       if (caller.isNonVolatileRoutine()) {
         requireReadOnly();
       }
@@ -174,7 +213,7 @@ final class EngineStatements implements NestedStatements {
 
     @Override
     public @Nullable InlineExpression findInlineExpression(ExecutionContext context) {
-      if (!statement.isSingleExpression()) {
+      if (!statement.isSingleExpression() || context.getTransactionControl() != null) {
         return null;
       }
       CompiledStatement compiled = engine.getPlan(statement, context);

@@ -175,8 +175,8 @@ final class StatementCompiler {
             catalogs, create, binder.getParameterTypes(statement.getParameterCount()));
       }
       case DdlStatement ddl -> new DdlPlan(catalogs, ddl, List.of());
-      case UtilityStatement.Do block -> new DoPlan(block.body());
-      case UtilityStatement.Call call -> new CallPlan(binder, call);
+      case UtilityStatement.Do block -> DoPlan.create(block.body(), context);
+      case UtilityStatement.Call call -> new CallPlan(binder, call, context);
       case UtilityStatement.Explain explain -> planExplain(explain, binder);
       case UtilityStatement.Analyze analyze ->
           (execution, _) -> Maintenance.analyze(execution, catalogs, analyze.tables());

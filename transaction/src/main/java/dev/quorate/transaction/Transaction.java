@@ -57,6 +57,12 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   Transaction beginInSameLockGroup();
 
   /**
+   * Begins a blocking transaction of the same term and {@link LockGroup} on behalf of the running
+   * statement. Its statements share that one's throttle, and the interrupts that arrive during them.
+   */
+  Transaction beginInnerTransaction(Isolation isolation);
+
+  /**
    * Declares that a running statement of {@code parent} waits for this transaction. A switchover
    * that waits for {@code parent} then does not delay this one.
    */

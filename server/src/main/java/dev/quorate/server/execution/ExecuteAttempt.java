@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -71,6 +72,11 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   private boolean isCopyOutput;
   private boolean isEffectAnnounced;
+  private boolean isCommitAnnounced;
+
+  /** A copy of the notices in the output, which a failure discards. Null if there are none. */
+  private @Nullable ByteBuf unsentNotices;
+
   private boolean isPauseDue;
   private RowEffects rowEffects = RowEffects.NONE;
 
@@ -106,6 +112,9 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
           ? reply
           : reply.withDetail(new Reply.Recording(recording, summarizeLocks(volatileValues)));
     } finally {
+      if (unsentNotices != null) {
+        running.setFailureOutput(ByteBufUtil.getBytes(unsentNotices));
+      }
       volatileValues.endAttempt();
       session.setStatementHost(null);
     }
@@ -118,6 +127,16 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       running.announceStart();
     }
     isEffectAnnounced = true;
+  }
+
+  /** It also sends the notices so far, which show the progress of a long procedure. */
+  @Override
+  public void announceCommit() {
+    if (!isCommitAnnounced || unsentNotices != null) {
+      running.forbidRefusal();
+      running.announceCommit(takeOutput());
+    }
+    isCommitAnnounced = true;
   }
 
   private LockSummary summarizeLocks(VolatileValues volatileValues) {
@@ -243,7 +262,12 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   @Override
   public void addNotice(Notice notice) {
+    int start = output.writerIndex();
     super.addNotice(notice);
+    if (unsentNotices == null) {
+      unsentNotices = Unpooled.buffer();
+    }
+    unsentNotices.writeBytes(output, start, output.writerIndex() - start);
     sendFullChunk();
   }
 
@@ -334,6 +358,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   private byte[] takeOutput() {
     byte[] bytes = output.isReadable() ? ByteBufUtil.getBytes(output) : Reply.NO_OUTPUT;
     output.clear();
+    unsentNotices = null;
     return bytes;
   }
 

@@ -66,6 +66,9 @@ public record Reply(
   /** The tag of a READ COMMITTED statement whose access log held, so its local reply stands. */
   public static final String VALIDATED_TAG = "VALIDATED";
 
+  /** The tag of a {@link Status#PARTIAL} reply of a CALL or DO that is about to commit a part. */
+  public static final String COMMITTING_TAG = "COMMITTING";
+
   /** What only some kinds of request return. */
   public sealed interface Detail permits Analysis, Recording, Confirmation, Mismatch, DrawnValues {}
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.StatementStoppedException;
@@ -94,6 +95,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   // These hold for one attempt.
   private ReplyKind replyKind = ReplyKind.DIRECT;
   private @Nullable RuntimeException streamingError;
+  private byte[] failureOutput = Reply.NO_OUTPUT;
 
   /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
   RunningStatement(
@@ -212,6 +214,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   @Override
   public Reply get() {
+    failureOutput = Reply.NO_OUTPUT;
     // The transaction ignores an interrupt that came before the statement's first attempt.
     RuntimeException reason = interruptReason;
     if (reason != null) {
@@ -271,6 +274,17 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     if (!hasTakenFollowUp) {
       awaitFollowUp();
     }
+  }
+
+  /** Sends {@code output}, and waits until the session knows that a part may commit. */
+  void announceCommit(byte[] output) {
+    sendIntermediate(Reply.Status.PARTIAL, output, Reply.COMMITTING_TAG);
+    awaitFollowUp();
+  }
+
+  /** Sets the notices that precede the error, if the running attempt fails. */
+  void setFailureOutput(byte[] notices) {
+    failureOutput = notices;
   }
 
   /** Sends {@code output} once the session has asked for it, and returns without waiting more. */
@@ -477,12 +491,15 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  private static Reply toReply(Throwable failure) {
+  private Reply toReply(Throwable failure) {
     Reply reply =
         Errors.toReply(
             failure instanceof StatementStoppedException
                 ? new SqlException(SqlState.QUERY_CANCELED, "the statement was stopped")
                 : failure);
+    if (reply.status() == Reply.Status.FAILED && failureOutput.length > 0) {
+      return new Reply(reply.status(), failureOutput, "", 0, null, reply.error());
+    }
     // Only a side transaction can be in doubt here. The statement's own has ended with the term.
     return reply.status() == Reply.Status.IN_DOUBT ? Reply.createLost() : reply;
   }

@@ -110,6 +110,9 @@ final class CoordinatorLink {
   /** Whether the transaction's first statement commits parts of its work as it runs. */
   private boolean commitsInSteps;
 
+  /** Whether that statement is a CALL or DO, which announces its first commit. */
+  private boolean hasCommittingProcedure;
+
   private @Nullable CompletableFuture<?> interruptibleWait;
   private @Nullable SqlException interruptReason;
   private boolean isClosed;
@@ -170,6 +173,7 @@ final class CoordinatorLink {
   /** Sends the unsent steps and then {@code last}, if any. The reply is never in doubt. */
   CompletableFuture<Reply> send(@Nullable ReplayStep last) {
     if (state == State.UNOPENED) {
+      hasCommittingProcedure = false;
       commitsInSteps =
           last != null
               && last.request() instanceof Request.Execute execute
@@ -366,6 +370,10 @@ final class CoordinatorLink {
   }
 
   private void recordSuccess(Call call, Reply reply) {
+    if (reply.status() == Status.PARTIAL && reply.tag().equals(Reply.COMMITTING_TAG)) {
+      commitsInSteps = true;
+      hasCommittingProcedure = true;
+    }
     if (call.scope == Scope.RECORD) {
       record.markAllSent();
       if (call.step != null && call.step.request() != Step.CREATE_SAVEPOINT) {
@@ -429,7 +437,7 @@ final class CoordinatorLink {
     if (!isRetried) {
       return aborted
           .thenCompose(_ -> awaitRouteIfIsolated())
-          .thenApply(_ -> commitsInSteps ? createPartialBuildReply() : failure);
+          .thenApply(_ -> commitsInSteps ? createPartialCommitReply() : failure);
     }
     if (route != null && routes.supportsExclusionCheck()) {
       record.markSentAsGranted(route.getTerm());
@@ -521,7 +529,15 @@ final class CoordinatorLink {
   }
 
   /** A second run would add another index, or with IF NOT EXISTS accept the invalid one. */
-  private static Reply createPartialBuildReply() {
+  private Reply createPartialCommitReply() {
+    if (hasCommittingProcedure) {
+      return Reply.createFailure(
+          Status.FAILED,
+          new SqlException(
+                  SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                  "the coordinator changed or became unreachable during a procedure that commits")
+              .with(SqlException.Field.HINT, "Some of its transactions may have committed. It was not run again."));
+    }
     return Reply.createFailure(
         Status.FAILED,
         new SqlException(

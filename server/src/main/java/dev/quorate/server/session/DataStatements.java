@@ -401,8 +401,9 @@ final class DataStatements {
   }
 
   private void writeFinal(Portal portal, Reply reply) {
-    session.output.writeMessages(reply.requireSuccess().output());
-    String tag = reply.tag();
+    // The output of a failure is the notices that preceded it.
+    session.output.writeMessages(reply.output());
+    String tag = reply.requireSuccess().tag();
     portal.completedTag = tag;
     session.meter.setRowCount(
         hasCount(tag)

@@ -1,5 +1,7 @@
 package dev.quorate.server.session;
 
+import dev.quorate.sql.plpgsql.CursorFunctions;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
@@ -56,7 +58,7 @@ final class SessionCommands {
               .thenApply(
                   target -> new Description(declaredTypeOids, getDescription(target).columns()));
       case SessionStatement.Fetch fetch when !fetch.isMove() ->
-          completedFuture(new Description(declaredTypeOids, findColumns(fetch.cursorName())));
+          adoptRoutineCursor(fetch.cursorName()).thenApply(_ -> new Description(declaredTypeOids, findColumns(fetch.cursorName())));
       default -> completedFuture(new Description(declaredTypeOids, null));
     };
   }
@@ -69,7 +71,7 @@ final class SessionCommands {
               prepared -> executePrepared(execute, prepared, portal, options).thenAccept(_ -> {}));
     }
     if (statement instanceof SessionStatement.Fetch fetch) {
-      return fetch(fetch, portal, options);
+      return Steps.runAfter(adoptRoutineCursor(fetch.cursorName()), () -> fetch(fetch, portal, options));
     }
     dispatcher.writeDescription(portal, null, options.describeFlags());
     return switch (statement) {
@@ -162,9 +164,13 @@ final class SessionCommands {
       String cast = type == null ? "" : "::pg_catalog." + Identifiers.quote(type.getName());
       sql.add("(" + SqlPrinter.print(arguments.get(index)) + ")" + cast);
     }
-    Formats formats = Formats.of(isBinary);
+    return queryRow(sql.toString(), Formats.of(isBinary));
+  }
+
+  /** Runs a query of one row in the session's transaction. */
+  private CompletableFuture<Parameters> queryRow(String sql, Formats formats) {
     return dispatcher
-        .parseStatement(sql.toString(), NO_TYPES)
+        .parseStatement(sql, NO_TYPES)
         .thenCompose(query -> {
           Portal portal = new Portal(query, Parameters.NONE, formats);
           return dataStatements
@@ -361,9 +367,36 @@ final class SessionCommands {
       return Steps.runAfter(
           session.portals.closeCursors(), () -> session.output.complete("CLOSE CURSOR ALL"));
     }
-    session.portals.get(name, "cursor");
     return Steps.runAfter(
-        session.portals.close(name), () -> session.output.complete("CLOSE CURSOR"));
+        adoptRoutineCursor(name),
+        () -> {
+          session.portals.get(name, "cursor");
+          return Steps.runAfter(session.portals.close(name), () -> session.output.complete("CLOSE CURSOR"));
+        });
+  }
+
+  /** Makes the cursor {@code name} one of the session's, if a routine has opened it. */
+  private CompletableFuture<?> adoptRoutineCursor(String name) {
+    if (session.portals.find(name) != null
+        || !session.transaction.isStarted()
+        || !session.transaction.supportsPortalCalls()) {
+      return Steps.DONE;
+    }
+    String lookup = "SELECT pg_catalog.%s(%s)".formatted(CursorFunctions.QUERY_FUNCTION, Identifiers.quoteLiteral(name));
+    return session
+        .prepareForStatement()
+        .thenCompose(_ -> queryRow(lookup, Formats.TEXT))
+        .thenCompose(row ->
+            row.values()[0] == null
+                ? completedFuture(null)
+                : prepare(new String(row.values()[0], UTF_8), NO_TYPES)
+                    .thenCompose(query -> {
+                      Portal cursor = new Portal(query, Parameters.NONE, Formats.TEXT);
+                      cursor.isCursor = true;
+                      session.portals.add(name, cursor);
+                      // A row limit of 0 would leave the routine's cursor open until a fetch.
+                      return dataStatements.openQuery(cursor, Request.Execute.BOTH_FORMATS, 1, true);
+                    }));
   }
 
   private static Description getDescription(PreparedStatement analyzed) {

@@ -1,5 +1,7 @@
 package dev.quorate.sql.plpgsql;
 
+import java.util.function.Supplier;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one call of a routine, or of one attempt at a DO block. */
 final class Activation {
   /** The state to which a handler rolls back. */
-  record Savepoint(int writePosition, SessionState.Checkpoint checkpoint) {}
+  record Savepoint(int position, SessionState.Checkpoint checkpoint) {}
 
   final RoutineCall call;
   final Object[] values;
@@ -35,6 +37,9 @@ final class Activation {
   /** Its parameters are those of the inline expression that is being evaluated. */
   private final ExecutionContext context;
 
+  /** Null unless the code can commit. Its statements are then not nested in the caller's. */
+  private final @Nullable TransactionControl control;
+
   private boolean isCatalogCurrent;
   private @Nullable Command runningCommand;
 
@@ -46,6 +51,7 @@ final class Activation {
     this.call = call;
     values = new Object[program.slotCount()];
     context = call.context();
+    control = context.getTransactionControl();
     context.startRoutineBody(new Object[program.maxParameterCount()], this::describeCall);
   }
 
@@ -74,13 +80,25 @@ final class Activation {
     return statement.findInlineExpression(getContext());
   }
 
+  /** Is {@link #execute} for dynamic SQL, in which a procedure cannot commit. */
+  CommandResult executeAtomically(Command command, RowSink sink) {
+    if (control == null) {
+      return execute(command, sink);
+    }
+    return runCommand(command, sink, () -> control.runStatement(context, statementContext -> command.execute(statementContext, sink)));
+  }
+
   CommandResult execute(Command command, RowSink sink) {
+    return runCommand(command, sink, () -> command.execute(context, sink));
+  }
+
+  private CommandResult runCommand(Command command, RowSink sink, Supplier<CommandResult> execution) {
     // The errors of a loop's body are not those of its query.
     boolean isInContext = !sink.runsStatements() && !command.isSimpleExpression();
     runningCommand = isInContext ? command : null;
     isCatalogCurrent = false;
     try {
-      return command.statement().execute(context, command.parameters(), sink);
+      return execution.get();
     } catch (SqlException e) {
       throwInterrupt();
       throw isInContext || e.getFields().containsKey(SqlException.Field.POSITION)
@@ -99,6 +117,9 @@ final class Activation {
 
   Savepoint createSavepoint() {
     SessionState session = context.getSession();
+    if (control != null) {
+      return new Savepoint(control.enterSubtransaction(), session.createCheckpoint());
+    }
     if (session.getSettings().getLockTimeoutMillis() != 0) {
       // Otherwise a lock wait would end the attempt, and time out where no handler sees it.
       context.requireBlocking();
@@ -106,9 +127,20 @@ final class Activation {
     return new Savepoint(context.getTransaction().getWritePosition(), session.createCheckpoint());
   }
 
+  /** Follows {@link #createSavepoint}, when the statements that it guards have ended. */
+  void leaveSavepoint() {
+    if (control != null) {
+      control.leaveSubtransaction();
+    }
+  }
+
   void rollBackTo(Savepoint savepoint) {
     Transaction transaction = context.getTransaction();
-    transaction.undoWritesSince(savepoint.writePosition());
+    if (control == null) {
+      transaction.undoWritesSince(savepoint.position());
+    } else {
+      control.rollBackToSavepoint(savepoint.position());
+    }
     context.getSession().rollBackTo(savepoint.checkpoint());
     transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
     isCatalogCurrent = false;
@@ -151,6 +183,13 @@ final class Activation {
 
   /** Returns whether other statements can run between the rows of {@code command}. */
   boolean mayStreamRows(Command command) {
-    return command.statement().isQueryWithoutWrites();
+    return control == null && command.statement().isQueryWithoutWrites();
+  }
+
+  void endTransaction(boolean commits, boolean chains) {
+    if (control == null) {
+      throw new SqlException(SqlState.INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+    }
+    control.endTransaction(commits, chains);
   }
 }

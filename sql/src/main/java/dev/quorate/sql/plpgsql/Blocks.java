@@ -70,6 +70,8 @@ final class Blocks {
     } catch (TransactionException e) {
       activation.throwInterrupt();
       error = convertIfRecoverable(e);
+    } finally {
+      activation.leaveSavepoint();
     }
     activation.throwInterrupt();
     Handler handler = findHandler(handlers, error);

@@ -1,5 +1,7 @@
 package dev.quorate.sql.plpgsql;
 
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.NestedStatement;
 
@@ -15,6 +17,10 @@ record Command(
     String description,
     String text,
     int prefixLength) {
+  CommandResult execute(ExecutionContext caller, RowSink sink) {
+    return statement.execute(caller, parameters, sink);
+  }
+
   /** As in PostgreSQL, the context of an error has no line for a simple expression. */
   boolean isSimpleExpression() {
     return prefixLength > 0 && statement.isSingleExpression();

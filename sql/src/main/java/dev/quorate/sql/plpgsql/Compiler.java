@@ -33,6 +33,7 @@ final class Compiler {
   Namespace namespace;
 
   private final ResolvedRoutine routine;
+  private final ExecutionContext context;
   private final List<Variable> parameters = new ArrayList<>();
   private final ReturnStatements returns;
   private int slotCount;
@@ -41,6 +42,7 @@ final class Compiler {
 
   private Compiler(ResolvedRoutine routine, ExecutionContext context, boolean checksSyntax) {
     this.routine = routine;
+    this.context = context;
     this.checksSyntax = checksSyntax;
     scanner = new BodyScanner(routine.definition().body().source());
     resolver = context.createResolver();
@@ -52,7 +54,7 @@ final class Compiler {
     String source = routine.definition().body().source();
     new PlanSize(context).addText(source);
     try {
-      return new Compiler(routine, context, checksSyntax).compileProgram(context);
+      return new Compiler(routine, context, checksSyntax).compileProgram();
     } catch (SqlException e) {
       throw e.getFields().containsKey(SqlException.Field.POSITION)
           ? e.addStatementContext("body", source, 0)
@@ -87,7 +89,7 @@ final class Compiler {
     return outputs;
   }
 
-  private Program compileProgram(ExecutionContext context) {
+  private Program compileProgram() {
     TriggerVariables triggerVariables = null;
     if (isTrigger()) {
       if (!parameters.isEmpty()) {
@@ -145,6 +147,12 @@ final class Compiler {
     Variable variable = new Variable(name, allocateSlot(), type, false, false, null);
     namespace.add(name, variable);
     return variable;
+  }
+
+  void checkShadowing(String name) {
+    if (checksSyntax && namespace.find(List.of(name)) != null) {
+      ExtraCheck.SHADOWED_VARIABLES.reportViolation(context, "variable \"" + name + "\" shadows a previously defined variable");
+    }
   }
 
   int allocateSlot() {

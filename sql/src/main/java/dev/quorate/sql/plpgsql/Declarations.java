@@ -47,7 +47,9 @@ final class Declarations {
     if (scanner.isAtName() && compiler.namespace.declares(scanner.peek().text())) {
       throw scanner.createSyntaxError("duplicate declaration");
     }
-    return scanner.readName();
+    String name = scanner.readName();
+    compiler.checkShadowing(name);
+    return name;
   }
 
   private static @Nullable Action parseDeclaration(Compiler compiler) {

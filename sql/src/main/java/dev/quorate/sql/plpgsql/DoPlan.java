@@ -1,5 +1,7 @@
 package dev.quorate.sql.plpgsql;
 
+import dev.quorate.sql.binder.PlanSize;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.function.Volatility;
@@ -14,11 +16,20 @@ import java.util.List;
 import java.util.Map;
 
 /** The plan of DO: a procedure without a name or parameters, which each execution compiles. */
-public record DoPlan(String source) implements StatementPlan {
+public record DoPlan(String source, boolean mayEndTransaction) implements StatementPlan {
   private static final String NAME = "inline_code_block";
+
+  public static DoPlan create(String source, ExecutionContext context) {
+    new PlanSize(context).addText(source);
+    return new DoPlan(source, TransactionCommands.mayEndTransaction(source, context.getCatalog()));
+  }
 
   @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
+    return mayEndTransaction ? TransactionControl.runCode(context, () -> runBlock(context)) : runBlock(context);
+  }
+
+  private CommandResult runBlock(ExecutionContext context) {
     context.requireBlocking();
     RoutineDefinition definition =
         new RoutineDefinition(

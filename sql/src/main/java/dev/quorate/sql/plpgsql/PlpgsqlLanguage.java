@@ -1,5 +1,7 @@
 package dev.quorate.sql.plpgsql;
 
+import java.util.Objects;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.function.PolymorphicTypes;
 import dev.quorate.sql.runtime.CompiledRoutine;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -18,6 +20,11 @@ public final class PlpgsqlLanguage implements RoutineLanguage {
   }
 
   @Override
+  public boolean mayEndTransaction(String source, Catalog catalog) {
+    return TransactionCommands.mayEndTransaction(source, catalog);
+  }
+
+  @Override
   public void validate(ResolvedRoutine routine, ExecutionContext context) {
     ResolvedRoutine sample =
         new ResolvedRoutine(
@@ -33,6 +40,9 @@ public final class PlpgsqlLanguage implements RoutineLanguage {
   private static DataType instantiateType(DataType type) {
     if (type.is(Types.ANYARRAY) || type.is(Types.ANYCOMPATIBLEARRAY)) {
       return Types.INT4.getArrayType();
+    }
+    if (type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE)) {
+      return Objects.requireNonNull(Types.findByName(type.is(Types.ANYRANGE) ? "int4range" : "int4multirange"));
     }
     return PolymorphicTypes.isPolymorphic(type) ? Types.INT4 : type;
   }

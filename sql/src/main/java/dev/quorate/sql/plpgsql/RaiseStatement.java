@@ -49,7 +49,7 @@ record RaiseStatement(
     Expression message = compiler.scanner.accept(",") ? compiler.parseExpression(";") : null;
     return Action.of(activation -> {
       ExecutionContext context = activation.getContext();
-      String isEnabled = context.getSession().getSettings().find("plpgsql.check_asserts");
+      String isEnabled = context.getSession().getSettings().findCustom("plpgsql.check_asserts");
       if ((isEnabled == null
               || isEnabled.isEmpty()
               || (Boolean) Types.BOOL.parseText(isEnabled, context))

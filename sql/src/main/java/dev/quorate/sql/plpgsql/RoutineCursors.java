@@ -1,5 +1,6 @@
 package dev.quorate.sql.plpgsql;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -62,6 +63,11 @@ final class RoutineCursors implements SessionState.Resource {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "routines cannot have more than " + MAX_COUNT + " open cursors in a session");
     }
+  }
+
+  @Nullable RoutineCursor find(String name) {
+    Entry entry = entriesByName.get(name);
+    return entry == null ? null : entry.cursor();
   }
 
   /** Returns a cursor that the running statement is about to move or close. */

@@ -204,8 +204,11 @@ final class SqlFragment {
         indexesByNames.computeIfAbsent(
             names,
             _ -> {
-              references.add(reference);
-              return references.size() - 1;
+              // GROUP BY needs all names of one variable to be the same parameter.
+              if (!references.contains(reference)) {
+                references.add(reference);
+              }
+              return references.indexOf(reference);
             });
       }
     }

@@ -92,13 +92,17 @@ final class SqlStatements {
   private static Action createStatic(SqlFragment sql, @Nullable Into into) {
     boolean setsFound = sql.findSyntaxTree() instanceof DataStatement;
     boolean isModification = setsFound && !(sql.findSyntaxTree() instanceof Query);
-    long rowLimit = into == null ? FirstRowSink.NO_LIMIT : into.isStrict() ? 2 : 1;
     return Action.of(activation -> {
+      boolean countsRows = into != null && (into.isStrict() || ExtraCheck.TOO_MANY_ROWS.isEnabled(activation.call.context()));
+      long rowLimit = into == null ? FirstRowSink.NO_LIMIT : countsRows ? 2 : 1;
       FirstRowSink sink = run(activation, sql.bind(activation), rowLimit);
       if (setsFound) {
         activation.setFound(activation.rowCount > 0);
       }
       if (into != null) {
+        if (sink.rowCount > 1 && !into.isStrict() && !isModification) {
+          ExtraCheck.TOO_MANY_ROWS.reportViolation(activation.call.context(), "query returned more than one row");
+        }
         into.assign(activation, sink, isModification);
       } else if (sink.getColumns() != null) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "query has no destination for result data")
@@ -134,7 +138,8 @@ final class SqlStatements {
                   SqlException.Field.HINT,
                   "Use EXECUTE ... INTO or EXECUTE CREATE TABLE ... AS instead.");
         }
-        lastSink = run(activation, command, FirstRowSink.NO_LIMIT);
+        lastSink = new FirstRowSink(activation, command, FirstRowSink.NO_LIMIT);
+        activation.rowCount = Math.max(activation.executeAtomically(command, lastSink).rowCount(), lastSink.rowCount);
       }
       if (into != null) {
         into.assign(activation, lastSink, false);

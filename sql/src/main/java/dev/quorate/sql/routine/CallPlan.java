@@ -1,5 +1,8 @@
 package dev.quorate.sql.routine;
 
+import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -24,12 +27,19 @@ public final class CallPlan implements StatementPlan {
   private final @Nullable List<ResultColumn> columns;
   private final RoutineDefinition procedure;
   private final List<Integer> argumentPositions;
+  private final boolean mayEndTransaction;
 
-  public CallPlan(Binder binder, UtilityStatement.Call statement) {
+  public CallPlan(Binder binder, UtilityStatement.Call statement, ExecutionContext context) {
     call = binder.bindProcedureCall(statement.call());
     frameSize = binder.getFrameSize();
     procedure = Objects.requireNonNull(binder.findRoutine(statement.call()));
     argumentPositions = binder.getArgumentPositions(statement.call());
+    // As in PostgreSQL, a procedure that changes the role or the settings cannot commit.
+    mayEndTransaction =
+        !procedure.attributes().isSecurityDefiner()
+            && procedure.attributes().settings().isEmpty()
+            && context.getEnvironment().routines().resolveLanguage(procedure.body().language())
+                .mayEndTransaction(procedure.body().source(), context.getCatalog());
     List<DataType.Field> outputs = call.type().getFields();
     columns =
         outputs.isEmpty()
@@ -52,8 +62,30 @@ public final class CallPlan implements StatementPlan {
   }
 
   @Override
+  public boolean mayEndTransaction() {
+    return mayEndTransaction;
+  }
+
+  private @Nullable Object callProcedure(ExecutionContext context) {
+    TransactionControl control = context.getTransactionControl();
+    if (control == null) {
+      return call.evaluate(new Object[frameSize], context);
+    }
+    // The arguments may read and write, which is part of the procedure's first transaction.
+    List<Scalar> arguments =
+        control.runStatement(
+            context,
+            statementContext ->
+                Scalars.mapAll(
+                    call.getChildren(),
+                    argument -> new Constant(argument.type(), argument.evaluate(new Object[frameSize], statementContext))));
+    return call.withChildren(arguments).evaluate(new Object[0], context);
+  }
+
+  @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
-    Object result = call.evaluate(new Object[frameSize], context);
+    Object result =
+        mayEndTransaction ? TransactionControl.runCode(context, () -> callProcedure(context)) : callProcedure(context);
     if (columns != null) {
       if (!(result instanceof RecordValue outputs)) {
         throw new SqlException(SqlState.INTERNAL_ERROR, "procedure returned null record");

@@ -13,9 +13,4 @@ public interface CompiledRoutine {
    * RoutineCall#resultRows}.
    */
   @Nullable Object invoke(RoutineCall call);
-
-  /** Returns whether the body has COMMIT or ROLLBACK, or a CALL or DO, which may have them. */
-  default boolean mayEndTransaction() {
-    return false;
-  }
 }

@@ -69,7 +69,8 @@ public final class ExecutionContext implements QueryContext {
   private boolean repeatsParentChecks;
   private ClusterVersion bindingVersion = ClusterVersion.NEWEST;
   private @Nullable List<Notice> notices;
-  private @Nullable ResultSink clientSink;
+  private @Nullable NoticeSink clientSink;
+  private @Nullable TransactionControl transactionControl;
   private @Nullable Supplier<String> callDescription;
 
   /** The number of routines that are running in this context and its callers. */
@@ -166,6 +167,7 @@ public final class ExecutionContext implements QueryContext {
     routine.routineDepth++;
     routine.triggerDepth += event == null ? 0 : 1;
     routine.isRoutine = true;
+    routine.transactionControl = transactionControl;
     // Otherwise each statement would search all its callers.
     Role assumedRole = findAssumedRole();
     if (assumedRole != null) {
@@ -226,6 +228,15 @@ public final class ExecutionContext implements QueryContext {
     } finally {
       triggerDepth--;
     }
+  }
+
+  /** Returns null unless this is the context of a CALL or DO that can commit, or of its body. */
+  public @Nullable TransactionControl getTransactionControl() {
+    return transactionControl;
+  }
+
+  public void setTransactionControl(@Nullable TransactionControl control) {
+    transactionControl = control;
   }
 
   /** Returns the event of the innermost routine, if a trigger has called it. */
@@ -535,7 +546,7 @@ public final class ExecutionContext implements QueryContext {
   }
 
   /** Sets where {@link #sendNotice} sends the notices of this statement and those nested in it. */
-  public void setClientSink(ResultSink sink) {
+  public void setClientSink(NoticeSink sink) {
     clientSink = sink;
   }
 

@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.util.List;
 
 /** Receives the output of one attempt at a statement. */
-public interface ResultSink extends RowConsumer {
+public interface ResultSink extends RowConsumer, NoticeSink {
   /**
    * Is called once before the rows of a statement that returns rows.
    *
@@ -13,8 +13,6 @@ public interface ResultSink extends RowConsumer {
    * @param context the context in which to format values
    */
   void startRows(List<ResultColumn> columns, TypeContext context);
-
-  void addNotice(Notice notice);
 
   /** Returns whether {@link #addRow} runs other statements of the transaction. */
   default boolean runsStatements() {

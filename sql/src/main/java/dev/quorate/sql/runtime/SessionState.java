@@ -183,6 +183,13 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     }
   }
 
+  /** See {@link StatementHost#announceCommit}. */
+  void announceCommit() {
+    if (statementHost != null) {
+      statementHost.announceCommit();
+    }
+  }
+
   /** Tells the statements that run on a replica the transaction's ID on the coordinator. */
   public void setCoordinatorTransactionId(long transactionId) {
     coordinatorTransactionId = transactionId;

@@ -5,6 +5,9 @@ public interface StatementHost {
   /** Blocks until the session's node knows that it must not send the statement again. */
   void announceEffect();
 
+  /** Blocks until the session's node knows that a part of the statement may have committed. */
+  void announceCommit();
+
   /** Sends the session an intermediate reply without output, and blocks until its next request. */
   void yieldToSession();
 }

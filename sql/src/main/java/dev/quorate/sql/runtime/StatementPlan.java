@@ -11,5 +11,10 @@ public interface StatementPlan {
     return null;
   }
 
+  /** Returns whether this is a CALL or DO whose code may run COMMIT or ROLLBACK. */
+  default boolean mayEndTransaction() {
+    return false;
+  }
+
   CommandResult execute(ExecutionContext context, ResultSink sink);
 }

@@ -122,6 +122,11 @@ public final class Settings {
         : values.getOrDefault(definition.name(), definition.defaultValue());
   }
 
+  /** Is {@link #find} for a lower-case name with a dot, which has no definition. */
+  public @Nullable String findCustom(String name) {
+    return values.get(name);
+  }
+
   /** Returns the value of {@code name}, or throws 42704. */
   public String get(String name) {
     String value = find(name);

@@ -108,3 +108,14 @@ END $$
 CREATE FUNCTION recurse(depth int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN recurse(depth + 1); END $$
 SELECT recurse(0)
   ERROR 54001
+-- Extra checks
+SET plpgsql.extra_errors = 'too_many_rows, strict_multi_assignment, shadowed_variables'
+DO $$ DECLARE n int; BEGIN SELECT id INTO n FROM entry; END $$
+  ERROR P0003
+DO $$ DECLARE n int; BEGIN SELECT 1, 2 INTO n; END $$
+  ERROR 42804
+DO $$ DECLARE r entry; BEGIN SELECT 1 INTO r; END $$
+  ERROR 42804
+DO $$ DECLARE r record; BEGIN SELECT 1 INTO r; END $$
+CREATE FUNCTION shadow(n int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN END $$
+  ERROR 42712

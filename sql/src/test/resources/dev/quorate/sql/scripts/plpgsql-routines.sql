@@ -118,3 +118,6 @@ END $$
   INFO 1 1 (1,)
 DO $$ DECLARE y text := '2'; BEGIN CALL swap(1, 1, y, NULL); END $$
   ERROR 42601
+CREATE FUNCTION count_groups(size int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN count(*) FROM (SELECT id / $1 FROM account GROUP BY id / size) g; END $$
+SELECT count_groups(10)
+  1

@@ -28,6 +28,14 @@ public final class StatementControl implements DiskPolicy {
   private volatile @Nullable RuntimeException interruptReason;
   private volatile @Nullable CompletableFuture<?> wakeUp;
 
+  /** That of the last transaction that a statement has begun on its own behalf. */
+  private volatile @Nullable StatementControl inner;
+
+  public void setInner(StatementControl control) {
+    control.throttle = throttle;
+    inner = control;
+  }
+
   public void setBlocking(boolean blocking) {
     this.blocking = blocking;
     diskReadsAllowed = blocking;
@@ -132,6 +140,10 @@ public final class StatementControl implements DiskPolicy {
         interruptReason = reason;
       }
       wake();
+      StatementControl current = inner;
+      if (current != null) {
+        current.interrupt(reason);
+      }
     }
   }
 

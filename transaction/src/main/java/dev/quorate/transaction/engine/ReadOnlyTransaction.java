@@ -292,6 +292,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public Transaction beginInnerTransaction(Isolation innerIsolation) {
+    throw refuseWrite();
+  }
+
+  @Override
   public void refreshSnapshot() {
     throw refuseWrite();
   }

@@ -80,6 +80,15 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public Transaction beginInnerTransaction(Isolation innerIsolation) {
+    ReadWriteTransaction inner =
+        (ReadWriteTransaction) coordinator.begin(coordinator.reserveTransactionIds(1), innerIsolation, locks.getGroup());
+    inner.setParent(this);
+    control.setInner(inner.control);
+    return inner;
+  }
+
+  @Override
   public void setLockTimeout(long timeoutMillis) {
     locks.setTimeout(timeoutMillis);
   }

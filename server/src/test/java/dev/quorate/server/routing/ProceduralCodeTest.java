@@ -1,0 +1,112 @@
+package dev.quorate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.simulation.ClientConnection;
+import dev.quorate.server.simulation.ScriptedClusterTest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** PL/pgSQL through a follower: commits, failovers, cancels, raised codes and cursors. */
+class ProceduralCodeTest extends ScriptedClusterTest {
+  private static final String COUNT_ROWS = "SELECT count(*) FROM step";
+
+  private ClientConnection session;
+
+  @BeforeEach
+  void createProcedure() {
+    session = connect(FOLLOWER);
+    session.query(
+        """
+        CREATE TABLE step (number int);
+        CREATE TABLE gate AS SELECT 0 AS passes;
+        CREATE PROCEDURE run_steps(commits_first boolean) LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO step VALUES (1);
+          IF commits_first THEN COMMIT; END IF;
+          UPDATE gate SET passes = passes + 1;
+          INSERT INTO step VALUES (2);
+          COMMIT;
+        END $$
+        """);
+  }
+
+  private ClientConnection lockGate() {
+    ClientConnection holder = connect(1);
+    holder.query("SET quorate.local_execution = off; BEGIN; SELECT * FROM gate FOR UPDATE");
+    return holder;
+  }
+
+  @Test
+  void procedureThatHasCommittedDoesNotRunAgainAfterAFailover() {
+    lockGate();
+    var pending = session.sendQuery("CALL run_steps(true)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    failOver(true);
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("E(08007)");
+    assertThat(queryInOtherSession(COUNT_ROWS)).startsWith("D(1)");
+  }
+
+  @Test
+  void procedureThatHasNotCommittedRunsAgainAfterAFailover() {
+    lockGate();
+    var pending = session.sendQuery("CALL run_steps(false)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    failOver(true);
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("C(CALL)");
+    assertThat(queryInOtherSession(COUNT_ROWS)).startsWith("D(2)");
+  }
+
+  @Test
+  void conflictAfterACommitRerunsOnlyItsStatement() {
+    ClientConnection holder = lockGate();
+    var pending = session.sendQuery("CALL run_steps(true)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    holder.query("UPDATE gate SET passes = 10; COMMIT");
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("C(CALL)");
+    assertThat(session.query("SELECT passes + (" + COUNT_ROWS + ") FROM gate")).startsWith("D(13)");
+  }
+
+  @Test
+  void cancelEndsALockWaitAndKeepsEarlierCommits() {
+    lockGate();
+    var pending = session.sendQuery("CALL run_steps(true)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    session.cancel();
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("E(57014)");
+    assertThat(session.query(COUNT_ROWS)).startsWith("D(1)");
+  }
+
+  /** The server acts on each of these codes when the error is its own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"40001", "08007", "57P01", "57014", "25006", "LG001"})
+  void raisedCodeOnlyReachesTheClient(String code) {
+    session.query("CREATE SEQUENCE attempts");
+
+    assertThat(session.query("DO $$ BEGIN PERFORM nextval('attempts'); RAISE SQLSTATE '" + code + "'; END $$"))
+        .isEqualTo("E(" + code + ")");
+    assertThat(session.query("SELECT nextval('attempts')")).startsWith("D(2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "BEGIN READ ONLY"})
+  void clientFetchesFromTheCursorOfAFunction(String begin) {
+    session.query(
+        """
+        CREATE FUNCTION open_numbers() RETURNS refcursor STABLE LANGUAGE plpgsql AS $$
+        DECLARE numbers refcursor := 'numbers';
+        BEGIN OPEN numbers FOR SELECT generate_series(1, 4); MOVE numbers; RETURN numbers; END $$
+        """);
+    session.query(begin);
+
+    assertThat(session.query("SELECT open_numbers()")).startsWith("D(numbers)");
+    assertThat(session.query("FETCH 2 FROM numbers")).isEqualTo("D(2) D(3) C(FETCH 2)");
+    assertThat(session.query("CLOSE numbers")).isEqualTo("C(CLOSE CURSOR)");
+    assertThat(session.query("FETCH numbers")).isEqualTo("E(34000)");
+  }
+}

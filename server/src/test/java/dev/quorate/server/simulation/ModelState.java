@@ -35,6 +35,26 @@ public final class ModelState {
       CREATE TABLE slot (
         id int PRIMARY KEY, rank int UNIQUE DEFERRABLE INITIALLY DEFERRED,
         parent_id int REFERENCES slot DEFERRABLE INITIALLY DEFERRED, writer text);
+      CREATE FUNCTION sum_balances() RETURNS int STABLE LANGUAGE plpgsql AS $$
+      DECLARE total int := 0; each account;
+      BEGIN
+        FOR each IN SELECT * FROM account LOOP total := total + each.balance; END LOOP;
+        RETURN total;
+      END $$;
+      CREATE FUNCTION move_balance(source int, target int, sum int, marker text) RETURNS boolean
+      LANGUAGE plpgsql AS $$
+      BEGIN
+        UPDATE account SET balance = balance + sum, writer = marker WHERE id = target;
+        UPDATE account SET balance = balance - sum, writer = marker WHERE id = source;
+        RETURN FOUND;
+      EXCEPTION WHEN check_violation THEN RETURN false;
+      END $$;
+      CREATE PROCEDURE copy_balance(source int, target int, marker text) LANGUAGE plpgsql AS $$
+      DECLARE copied int;
+      BEGIN
+        SELECT balance INTO copied FROM account WHERE id = source;
+        UPDATE account SET balance = 1 + coalesce(copied, 0), writer = marker WHERE id = target;
+      END $$;
       INSERT INTO account VALUES (1, 3), (2, 3), (3, 3)\
       """;
 
@@ -141,6 +161,17 @@ public final class ModelState {
     }
     accounts.put(id, new Account(id, balance, account.code()));
     return (returnsBalance ? "D(" + balance + ") " : "") + "C(UPDATE 1)";
+  }
+
+  /** Is {@code SELECT move_balance(...)}, whose handler undoes the credit of a failed debit. */
+  String moveBalance(int sourceId, int targetId, int sum) {
+    int oldBalance = getBalance(targetId);
+    setBalance(targetId, oldBalance + sum, false);
+    String debit = setBalance(sourceId, getBalance(sourceId) - sum, false);
+    if (debit.startsWith("E")) {
+      setBalance(targetId, oldBalance, false);
+    }
+    return formatRows(Stream.of(debit.equals("C(UPDATE 1)") ? "t" : "f"));
   }
 
   String incrementBalances(int remainder) {

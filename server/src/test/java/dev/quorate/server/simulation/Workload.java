@@ -35,6 +35,7 @@ final class Workload {
   private final double advisoryLockShare;
   private final double deferredCheckShare;
   private final double copyShare;
+  private final double routineShare;
   private int transactionCount;
   private int entryCount;
 
@@ -58,6 +59,7 @@ final class Workload {
     advisoryLockShare = drawFeatureShare();
     deferredCheckShare = 2 * drawFeatureShare();
     copyShare = drawFeatureShare();
+    routineShare = 3 * drawFeatureShare();
   }
 
   /** Most of these statements end local execution and replay, so half of the seeds omit each. */
@@ -95,6 +97,9 @@ final class Workload {
       }
       if (isExplicit && kindCount == STATEMENT_KIND_COUNT && loop.drawBoolean(deferredCheckShare)) {
         plan.add(generateSlotWrite());
+      }
+      if (loop.drawBoolean(routineShare)) {
+        plan.add(generateRoutineCall(kindCount == STATEMENT_KIND_COUNT));
       }
       int kind = drawKind(kindCount);
       plan.add(generateStatement(kind, isReadCommitted));
@@ -149,6 +154,33 @@ final class Workload {
         "SELECT pg_advisory_xact_lock($1)",
         formatParameters(key),
         _ -> "D() C(SELECT 1)");
+  }
+
+  private Operation generateRoutineCall(boolean mayWrite) {
+    int sourceId = 1 + random.nextInt(ACCOUNT_COUNT);
+    int targetId = 1 + random.nextInt(ACCOUNT_COUNT);
+    int sum = 1 + random.nextInt(4);
+    return switch (mayWrite ? random.nextInt(4) : 0) {
+      case 0 -> create(Kind.READ, "SELECT sum_balances()", state -> state.sumBalances(1));
+      case 1 ->
+          createUnmarked(
+              "CALL copy_balance($1, $2, $3)",
+              state -> {
+                state.setBalance(targetId, 1 + state.getBalance(sourceId), false);
+                return "C(CALL)";
+              },
+              sourceId,
+              targetId,
+              marker);
+      default ->
+          createUnmarked(
+              "SELECT move_balance($1, $2, $3, $4)",
+              state -> state.moveBalance(sourceId, targetId, sum),
+              sourceId,
+              targetId,
+              sum,
+              marker);
+    };
   }
 
   private Operation generateSlotWrite() {

@@ -1,12 +1,12 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.plpgsql.CursorFunctions;
 import dev.quorate.sql.builtin.AdvisoryLockFunctions;
 import dev.quorate.sql.builtin.IdempotencyKeys;
 import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.builtin.SessionFunctions;
 import dev.quorate.sql.builtin.TransactionFunctions;
+import dev.quorate.sql.plpgsql.CursorFunctions;
 import dev.quorate.sql.plpgsql.PlpgsqlLanguage;
 import dev.quorate.sql.routine.SqlLanguage;
 import dev.quorate.sql.runtime.Extension;

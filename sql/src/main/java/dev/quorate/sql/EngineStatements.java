@@ -1,10 +1,9 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.runtime.TransactionControl;
-import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.ddl.DdlPlan;
@@ -21,6 +20,7 @@ import dev.quorate.sql.runtime.NestedStatements;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -137,12 +137,14 @@ final class EngineStatements implements NestedStatements {
         return executeAtomically(caller, parameters, sink);
       }
       StatementPlan plan =
-          (getSyntaxTree() instanceof UtilityStatement.Call || getSyntaxTree() instanceof UtilityStatement.Do)
+          (getSyntaxTree() instanceof UtilityStatement.Call
+                      || getSyntaxTree() instanceof UtilityStatement.Do)
                   && parameters.length >= statement.getParameterCount()
               ? getPlan(caller)
               : null;
       if (plan == null || !plan.mayEndTransaction()) {
-        return control.runStatement(caller, context -> executeAtomically(context, parameters, sink));
+        return control.runStatement(
+            caller, context -> executeAtomically(context, parameters, sink));
       }
       ExecutionContext context = caller.createNested(readCatalog(caller), parameters);
       context.setTransactionControl(control);
@@ -153,7 +155,8 @@ final class EngineStatements implements NestedStatements {
       }
     }
 
-    private CommandResult executeAtomically(ExecutionContext caller, Object[] parameters, NestedSink sink) {
+    private CommandResult executeAtomically(
+        ExecutionContext caller, Object[] parameters, NestedSink sink) {
       if (caller.isNonVolatileRoutine()) {
         requireReadOnly();
       }

@@ -58,7 +58,8 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
 
   /**
    * Begins a blocking transaction of the same term and {@link LockGroup} on behalf of the running
-   * statement. Its statements share that one's throttle, and the interrupts that arrive during them.
+   * statement. Its statements share that one's throttle, and the interrupts that arrive during
+   * them.
    */
   Transaction beginInnerTransaction(Isolation isolation);
 

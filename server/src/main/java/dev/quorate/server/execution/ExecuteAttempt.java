@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -33,6 +32,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at an {@link Execute} request. Its output is buffered, so that the attempt can be

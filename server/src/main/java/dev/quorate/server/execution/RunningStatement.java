@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.StatementStoppedException;

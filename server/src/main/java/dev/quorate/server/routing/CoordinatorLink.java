@@ -536,7 +536,9 @@ final class CoordinatorLink {
           new SqlException(
                   SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                   "the coordinator changed or became unreachable during a procedure that commits")
-              .with(SqlException.Field.HINT, "Some of its transactions may have committed. It was not run again."));
+              .with(
+                  SqlException.Field.HINT,
+                  "Some of its transactions may have committed. It was not run again."));
     }
     return Reply.createFailure(
         Status.FAILED,

@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.plpgsql.CursorFunctions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -21,6 +20,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.plpgsql.CursorFunctions;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.system.TemporaryStorageFunctions;
 import dev.quorate.sql.type.DataType;
@@ -58,7 +58,8 @@ final class SessionCommands {
               .thenApply(
                   target -> new Description(declaredTypeOids, getDescription(target).columns()));
       case SessionStatement.Fetch fetch when !fetch.isMove() ->
-          adoptRoutineCursor(fetch.cursorName()).thenApply(_ -> new Description(declaredTypeOids, findColumns(fetch.cursorName())));
+          adoptRoutineCursor(fetch.cursorName())
+              .thenApply(_ -> new Description(declaredTypeOids, findColumns(fetch.cursorName())));
       default -> completedFuture(new Description(declaredTypeOids, null));
     };
   }
@@ -71,7 +72,8 @@ final class SessionCommands {
               prepared -> executePrepared(execute, prepared, portal, options).thenAccept(_ -> {}));
     }
     if (statement instanceof SessionStatement.Fetch fetch) {
-      return Steps.runAfter(adoptRoutineCursor(fetch.cursorName()), () -> fetch(fetch, portal, options));
+      return Steps.runAfter(
+          adoptRoutineCursor(fetch.cursorName()), () -> fetch(fetch, portal, options));
     }
     dispatcher.writeDescription(portal, null, options.describeFlags());
     return switch (statement) {
@@ -371,7 +373,8 @@ final class SessionCommands {
         adoptRoutineCursor(name),
         () -> {
           session.portals.get(name, "cursor");
-          return Steps.runAfter(session.portals.close(name), () -> session.output.complete("CLOSE CURSOR"));
+          return Steps.runAfter(
+              session.portals.close(name), () -> session.output.complete("CLOSE CURSOR"));
         });
   }
 
@@ -382,7 +385,9 @@ final class SessionCommands {
         || !session.transaction.supportsPortalCalls()) {
       return Steps.DONE;
     }
-    String lookup = "SELECT pg_catalog.%s(%s)".formatted(CursorFunctions.QUERY_FUNCTION, Identifiers.quoteLiteral(name));
+    String lookup =
+        "SELECT pg_catalog.%s(%s)"
+            .formatted(CursorFunctions.QUERY_FUNCTION, Identifiers.quoteLiteral(name));
     return session
         .prepareForStatement()
         .thenCompose(_ -> queryRow(lookup, Formats.TEXT))
@@ -395,7 +400,8 @@ final class SessionCommands {
                       cursor.isCursor = true;
                       session.portals.add(name, cursor);
                       // A row limit of 0 would leave the routine's cursor open until a fetch.
-                      return dataStatements.openQuery(cursor, Request.Execute.BOTH_FORMATS, 1, true);
+                      return dataStatements.openQuery(
+                          cursor, Request.Execute.BOTH_FORMATS, 1, true);
                     }));
   }
 

@@ -88,7 +88,9 @@ class ProceduralCodeTest extends ScriptedClusterTest {
   void raisedCodeOnlyReachesTheClient(String code) {
     session.query("CREATE SEQUENCE attempts");
 
-    assertThat(session.query("DO $$ BEGIN PERFORM nextval('attempts'); RAISE SQLSTATE '" + code + "'; END $$"))
+    assertThat(
+            session.query(
+                "DO $$ BEGIN PERFORM nextval('attempts'); RAISE SQLSTATE '" + code + "'; END $$"))
         .isEqualTo("E(" + code + ")");
     assertThat(session.query("SELECT nextval('attempts')")).startsWith("D(2)");
   }

@@ -3,6 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.With;
@@ -123,6 +124,13 @@ public final class Binder {
   /** Lets the text of the statement, unlike views and stored expressions, name its variables. */
   public void enableVariables() {
     statement.variables = statement.context.getVariables();
+  }
+
+  /** Resolves a function of a new aggregate. Polymorphic {@code types} stand for integers. */
+  public SupportFunction resolveSupportFunction(QualifiedName name, List<DataType> types) {
+    Scope scope = createScope();
+    return new FunctionBinder(scope, new ExpressionBinder(scope))
+        .resolveSupportFunction(name, types);
   }
 
   /** Returns a scope with no names. */

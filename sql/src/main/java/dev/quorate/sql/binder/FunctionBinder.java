@@ -1,6 +1,7 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.ast.Window;
 import dev.quorate.sql.binder.RoutineBinder.BoundCall;
@@ -22,9 +23,13 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.FunctionOids;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.PolymorphicTypes;
 import dev.quorate.sql.function.ResolvedFunction;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.runtime.RoutineInvoker;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -187,6 +192,52 @@ final class FunctionBinder {
     BoundCall bound =
         new RoutineBinder(scope, Objects.requireNonNull(chosen)).bindCall(arguments, List.of());
     return Call.create(bound.routine(), bound.arguments());
+  }
+
+  /** Binds a call of a function of an aggregate, whose arguments are the slots of {@code types}. */
+  Call bindSupportCall(QualifiedName name, List<DataType> types) {
+    return bindSupportCall(Expr.FunctionCall.of(name, List.of()), types);
+  }
+
+  private Call bindSupportCall(Expr.FunctionCall call, List<DataType> types) {
+    List<Scalar> arguments = new ArrayList<>();
+    types.forEach(type -> arguments.add(new Slot(arguments.size(), type, "argument")));
+    BoundCall bound =
+        resolveCall(call, scope.resolver.findRoutines(call.name()), arguments, List.of());
+    if (bound.arguments().size() != types.size()
+        || bound.routine().implementation() instanceof Implementation.SetReturning
+        || bound.routine().implementation() instanceof Implementation.Aggregate
+        || bound.routine().implementation() instanceof Implementation.Window) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "function " + call.name() + " is not a scalar function of " + types);
+    }
+    return Call.create(bound.routine(), bound.arguments());
+  }
+
+  SupportFunction resolveSupportFunction(QualifiedName name, List<DataType> declaredTypes) {
+    Expr.FunctionCall call = Expr.FunctionCall.of(name, List.of());
+    List<DataType> types = declaredTypes.stream().map(PolymorphicTypes::instantiateSample).toList();
+    Routine bound = bindSupportCall(call, types).getRoutine();
+    RoutineDefinition routine = statement.calls.findRoutine(call);
+    if (routine != null) {
+      RoutineInvoker.requireExecute(
+          routine, scope.resolver.getCatalog(), statement.context.getCurrentRole());
+      return new SupportFunction(
+          routine.oid(),
+          RoutineTypes.getResultType(scope.resolver.getCatalog(), routine),
+          bound.resultType(),
+          bound.isStrict());
+    }
+    Signature signature =
+        FunctionRegistry.selectOverload(
+                name.name(), types, List.of(), statement.functions.findOverloads(name.name()))
+            .signature();
+    return new SupportFunction(
+        FunctionOids.getOid(signature),
+        signature.resultType(),
+        bound.resultType(),
+        bound.isStrict());
   }
 
   private BoundCall resolveCall(

@@ -5,7 +5,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
-import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.catalog.Schema;
@@ -96,12 +95,14 @@ final class RoutineBinder {
     }
   }
 
+  private final Scope scope;
   private final StatementState statement;
   private final Catalog catalog;
   private final RoutineOverloads.Candidate candidate;
   private final RoutineDefinition routine;
 
   RoutineBinder(Scope scope, RoutineOverloads.Candidate candidate) {
+    this.scope = scope;
     statement = scope.statement;
     catalog = scope.resolver.getCatalog();
     this.candidate = candidate;
@@ -158,7 +159,7 @@ final class RoutineBinder {
     if (resultType.equals(Types.RECORD) && !definedColumns.isEmpty()) {
       resultType = DataType.createRecord(definedColumns);
     }
-    if (routine.body().language().equals(RangeType.LANGUAGE)) {
+    if (routine.isRangeConstructor()) {
       return new BoundCall(
           new Routine(
               routine.name(),
@@ -173,6 +174,13 @@ final class RoutineBinder {
     }
     if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
       return bindExtensionCall(inputs, parameterTypes);
+    }
+    RoutineDefinition.Aggregation aggregation = routine.body().aggregation();
+    if (aggregation != null) {
+      DataType stateType =
+          bindings.resolveResult(RoutineTypes.getType(catalog, aggregation.stateTypeOid()));
+      return new BoundCall(
+          createAggregate(aggregation, stateType, parameterTypes, resultType), inputs, "");
     }
     statement.effects.addAll(RoutineInvoker.getEffects(routine));
     List<RoutineDefinition.Parameter> outputs = routine.listOutputs();
@@ -193,6 +201,22 @@ final class RoutineBinder {
         Routine.of(BundledExtension.resolveFunction(routine.body().source(), parameterTypes)),
         inputs,
         "");
+  }
+
+  private Routine createAggregate(
+      RoutineDefinition.Aggregation aggregation,
+      DataType stateType,
+      List<DataType> parameterTypes,
+      DataType resultType) {
+    RoutineInvoker.requireExecute(routine, catalog, statement.context.getCurrentRole());
+    return new Routine(
+        catalog.get(Schema.class, routine.schemaOid()).name() + "." + routine.name(),
+        parameterTypes,
+        resultType,
+        Volatility.STABLE,
+        false,
+        false,
+        UserAggregate.bind(scope, aggregation, stateType, parameterTypes));
   }
 
   private Routine createRoutine(
@@ -216,9 +240,9 @@ final class RoutineBinder {
   }
 
   private Scalar bindDefault(String text, DataType type) {
-    Scope scope = Scope.createRoot(statement, NameResolver.forStoredExpressions(catalog));
+    Scope stored = Scope.createRoot(statement, NameResolver.forStoredExpressions(catalog));
     return statement.literals.bindStoredText(
-        () -> bindDefault(statement.binder.parseStoredExpression(text), type, scope));
+        () -> bindDefault(statement.binder.parseStoredExpression(text), type, stored));
   }
 
   /** The default of a polymorphic parameter keeps its own type. */

@@ -32,7 +32,8 @@ public record RoutineDefinition(
   /** pg_proc.prokind. */
   public enum Kind {
     FUNCTION,
-    PROCEDURE
+    PROCEDURE,
+    AGGREGATE
   }
 
   /** pg_proc.proargmodes. {@code TABLE} is a column of RETURNS TABLE. */
@@ -68,7 +69,29 @@ public record RoutineDefinition(
    *     of every object that is not built in.
    * @param usedOids the objects that a standard body names
    */
-  public record Body(String language, String source, boolean isStandard, List<Integer> usedOids) {}
+  public record Body(
+      String language,
+      String source,
+      boolean isStandard,
+      List<Integer> usedOids,
+      @Nullable Aggregation aggregation) {
+    public Body(String language, String source, boolean isStandard, List<Integer> usedOids) {
+      this(language, source, isStandard, usedOids, null);
+    }
+  }
+
+  /**
+   * How an aggregate computes its result. Each function is built in or user-defined.
+   *
+   * @param finalOid 0 if the state is the result
+   * @param passesInputTypes whether the final function also takes a null for each input
+   */
+  public record Aggregation(
+      int stateTypeOid,
+      @Nullable String initialState,
+      int transitionOid,
+      int finalOid,
+      boolean passesInputTypes) {}
 
   /**
    * What ALTER FUNCTION can change.
@@ -188,6 +211,10 @@ public record RoutineDefinition(
         returnsSet,
         newBody,
         attributes);
+  }
+
+  public boolean isRangeConstructor() {
+    return kind == Kind.FUNCTION && body.language().equals(RangeType.LANGUAGE);
   }
 
   public boolean isProcedure() {

@@ -244,7 +244,7 @@ final class Dependencies {
       case Table table when table.isMaterializedView() && item.part() == Part.COLUMN ->
           Item.of(table);
       case RangeType type when type.multirange() -> new Item(type.partner().oid(), Part.WHOLE, 0);
-      case RoutineDefinition routine when routine.body().language().equals(RangeType.LANGUAGE) ->
+      case RoutineDefinition routine when routine.isRangeConstructor() ->
           findOwner(new Item(routine.resultTypeOid(), Part.WHOLE, 0));
       case RoutineDefinition _ ->
           catalog.list(InstalledExtension.class).stream()

@@ -39,6 +39,7 @@ final class RoutineAttributes {
 
   static RoutineDefinition applyClauses(
       DdlContext context, RoutineDefinition routine, RoutineStatement.Clauses clauses) {
+    RoutineDdl.rejectAggregate(routine);
     for (Option option : clauses.options()) {
       if (routine.isProcedure() && !PROCEDURE_OPTIONS.contains(option.name())) {
         throw option

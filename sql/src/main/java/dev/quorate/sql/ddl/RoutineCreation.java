@@ -37,6 +37,10 @@ final class RoutineCreation {
 
   static void create(DdlContext context, RoutineStatement.Create statement) {
     context.getCatalog().requireClusterVersion(ClusterVersion.V4, statement.getCommand());
+    if (statement.kind() == ObjectKind.AGGREGATE) {
+      AggregateCreation.create(context, statement);
+      return;
+    }
     Schema schema = context.createResolver().resolveCreationSchema(statement.name());
     RoutineDefinition.Body body = createBody(context, statement);
     boolean isProcedure = statement.kind() == ObjectKind.PROCEDURE;

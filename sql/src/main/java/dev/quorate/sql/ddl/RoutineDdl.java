@@ -1,6 +1,7 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.catalog.Catalog;
@@ -82,6 +83,13 @@ final class RoutineDdl {
     context.editor.put(routine);
   }
 
+  static void rejectAggregate(RoutineDefinition routine) {
+    if (routine.kind() == RoutineDefinition.Kind.AGGREGATE) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + routine.name() + "\" is an aggregate function");
+    }
+  }
+
   private static void drop(DdlContext context, RoutineStatement.Drop statement) {
     List<Item> targets = new ArrayList<>();
     for (RoutineStatement.Signature signature : statement.routines()) {
@@ -92,6 +100,9 @@ final class RoutineDdl {
       } catch (SqlException e) {
         context.skipOrThrow(statement.ifExists() && MISSING_STATES.contains(e.getState()), e);
         continue;
+      }
+      if (statement.kind() == DdlStatement.ObjectKind.FUNCTION) {
+        rejectAggregate(routine);
       }
       Schema schema = context.getCatalog().get(Schema.class, routine.schemaOid());
       if (!context.getCatalog().isMember(context.getCurrentRole(), schema.acl().ownerOid())) {

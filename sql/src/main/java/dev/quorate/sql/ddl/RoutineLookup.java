@@ -112,7 +112,7 @@ public final class RoutineLookup {
     return switch (kind) {
       case FUNCTION -> !routine.isProcedure();
       case PROCEDURE -> routine.isProcedure();
-      case AGGREGATE -> false;
+      case AGGREGATE -> routine.kind() == RoutineDefinition.Kind.AGGREGATE;
       default -> true;
     };
   }

@@ -94,7 +94,9 @@ final class StandardBodies {
             ? List.<RoutineDefinition>of()
             : context.getCatalog().list(RoutineDefinition.class)) {
       List<Integer> usedOids = routine.body().usedOids();
-      if (usedOids.isEmpty() || (!altersSchema && Collections.disjoint(usedOids, alteredOids))) {
+      if (!routine.body().isStandard()
+          || usedOids.isEmpty()
+          || (!altersSchema && Collections.disjoint(usedOids, alteredOids))) {
         continue;
       }
       context.editor.publish();

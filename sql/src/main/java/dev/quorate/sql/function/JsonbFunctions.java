@@ -60,6 +60,7 @@ final class JsonbFunctions {
 
   private static void registerModifications(FunctionRegistry.Builder registry) {
     registry.define("||(jsonb, jsonb) jsonb").as(JsonbFunctions::concatenate);
+    registry.define("jsonb_concat(jsonb, jsonb) jsonb").as(JsonbFunctions::concatenate);
     registry
         .define("-(jsonb, text) jsonb")
         .as((Jsonb json, String key) -> deleteKeys(json, Set.of(key)));

@@ -8,6 +8,7 @@ import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,5 +136,18 @@ public record PolymorphicTypes(
 
   public static boolean isRangeFamily(DataType type) {
     return type.is(Types.ANYRANGE) || type.is(Types.ANYMULTIRANGE);
+  }
+
+  /** Returns a type that {@code declared} accepts, with which to check a definition. */
+  public static DataType instantiateSample(DataType declared) {
+    if (declared.is(Types.ANYARRAY) || declared.is(Types.ANYCOMPATIBLEARRAY)) {
+      return Types.INT4.getArrayType();
+    }
+    if (isRangeFamily(declared)) {
+      return Objects.requireNonNull(
+          Types.findByName(
+              declared.getName().endsWith("multirange") ? "int4multirange" : "int4range"));
+    }
+    return isPolymorphic(declared) ? Types.INT4 : declared;
   }
 }

@@ -88,7 +88,7 @@ final class CreateParser {
       case ROLE -> RoleParser.parseCreateRole(tokens, isUser);
       case DATABASE -> parseDatabase(tokens);
       case FUNCTION, PROCEDURE -> RoutineParser.parseCreate(tokens, kind, orReplace);
-      case AGGREGATE -> throw tokens.createUnsupportedError("CREATE AGGREGATE");
+      case AGGREGATE -> RoutineParser.parseCreateAggregate(tokens, orReplace);
       case COLUMN, CONSTRAINT, ROUTINE -> throw tokens.createSyntaxError();
     };
   }

@@ -38,6 +38,66 @@ final class RoutineParser {
 
   private RoutineParser() {}
 
+  /**
+   * The state type becomes the result type of the statement. BASETYPE is the old parameter list.
+   */
+  static DdlStatement parseCreateAggregate(TokenStream tokens, boolean orReplace) {
+    QualifiedName name = parseName(tokens);
+    List<Parameter> parameters =
+        new ArrayList<>(tokens.peek(2).is("=") ? List.of() : parseParameters(tokens, false));
+    TypeReference stateType = null;
+    List<Option> options = new ArrayList<>();
+    tokens.expect("(");
+    do {
+      Position position = tokens.getPosition();
+      String key = tokens.parseLabel().replaceFirst("1$", "");
+      if (!tokens.accept("=")) {
+        options.add(OptionParser.createOption(key, "true", position));
+      } else if (key.equals("stype")) {
+        stateType = parseType(tokens);
+      } else if (key.equals("basetype")) {
+        if (tokens.peek().text().equalsIgnoreCase("any")) {
+          tokens.next();
+        } else {
+          parameters.add(new Parameter("", null, parseType(tokens), null));
+        }
+      } else {
+        options.add(parseAggregateOption(tokens, key, position));
+      }
+    } while (tokens.accept(","));
+    tokens.expect(")");
+    return new RoutineStatement.Create(
+        ObjectKind.AGGREGATE,
+        name,
+        orReplace,
+        List.copyOf(parameters),
+        stateType,
+        false,
+        new Clauses(List.copyOf(options), List.of()),
+        null);
+  }
+
+  private static Option parseAggregateOption(TokenStream tokens, String key, Position position) {
+    if (key.equals("mstype")) {
+      parseType(tokens);
+      return OptionParser.createOption(key, "", position);
+    }
+    if (tokens.isAt("operator", "(")) {
+      while (!tokens.accept(")")) {
+        tokens.require(!tokens.isAtStatementEnd());
+        tokens.next();
+      }
+      return OptionParser.createOption(key, "", position);
+    }
+    if (tokens.peek(1).isNumber() || tokens.peek().isNumber()) {
+      return OptionParser.createOption(key, tokens.parseSignedNumber(), position);
+    }
+    tokens.require(!tokens.isAtStatementEnd());
+    List<String> names =
+        tokens.peek(1).is(".") ? tokens.parseDottedNames() : List.of(tokens.next().text());
+    return new Option(key, names.getLast(), List.copyOf(names), position);
+  }
+
   static Statement parseCall(TokenStream tokens) {
     tokens.expect("call");
     Expr expression = FunctionParser.parseCall(tokens, parseName(tokens));

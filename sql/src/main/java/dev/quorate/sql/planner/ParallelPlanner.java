@@ -127,6 +127,12 @@ final class ParallelPlanner {
     }
     return switch (node) {
       case LogicalNode.Planned _ -> false;
+      case LogicalNode.Aggregate aggregate
+          when aggregate.calls().stream().anyMatch(call -> call.routine().isUserDefined()) ->
+          false;
+      case LogicalNode.WindowAggregate window
+          when window.calls().stream().anyMatch(call -> call.routine().isUserDefined()) ->
+          false;
       case LogicalNode.ProjectSet set
           when set.calls().stream()
               .anyMatch(call ->

@@ -1,7 +1,5 @@
 package dev.quorate.sql.plpgsql;
 
-import java.util.function.Supplier;
-import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -10,7 +8,9 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.RoutineCall;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.transaction.Transaction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one call of a routine, or of one attempt at a DO block. */
@@ -85,14 +85,20 @@ final class Activation {
     if (control == null) {
       return execute(command, sink);
     }
-    return runCommand(command, sink, () -> control.runStatement(context, statementContext -> command.execute(statementContext, sink)));
+    return runCommand(
+        command,
+        sink,
+        () ->
+            control.runStatement(
+                context, statementContext -> command.execute(statementContext, sink)));
   }
 
   CommandResult execute(Command command, RowSink sink) {
     return runCommand(command, sink, () -> command.execute(context, sink));
   }
 
-  private CommandResult runCommand(Command command, RowSink sink, Supplier<CommandResult> execution) {
+  private CommandResult runCommand(
+      Command command, RowSink sink, Supplier<CommandResult> execution) {
     // The errors of a loop's body are not those of its query.
     boolean isInContext = !sink.runsStatements() && !command.isSimpleExpression();
     runningCommand = isInContext ? command : null;
@@ -188,7 +194,8 @@ final class Activation {
 
   void endTransaction(boolean commits, boolean chains) {
     if (control == null) {
-      throw new SqlException(SqlState.INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
+      throw new SqlException(
+          SqlState.INVALID_TRANSACTION_TERMINATION, "invalid transaction termination");
     }
     control.endTransaction(commits, chains);
   }

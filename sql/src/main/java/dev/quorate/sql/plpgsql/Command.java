@@ -1,8 +1,8 @@
 package dev.quorate.sql.plpgsql;
 
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.NestedStatement;
 
 /**

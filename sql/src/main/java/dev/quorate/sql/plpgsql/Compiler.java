@@ -151,7 +151,8 @@ final class Compiler {
 
   void checkShadowing(String name) {
     if (checksSyntax && namespace.find(List.of(name)) != null) {
-      ExtraCheck.SHADOWED_VARIABLES.reportViolation(context, "variable \"" + name + "\" shadows a previously defined variable");
+      ExtraCheck.SHADOWED_VARIABLES.reportViolation(
+          context, "variable \"" + name + "\" shadows a previously defined variable");
     }
   }
 

@@ -1,20 +1,20 @@
 package dev.quorate.sql.plpgsql;
 
-import dev.quorate.sql.type.ArrayValue;
-import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.effect.Effect;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.executor.ValueBuffer;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.parser.Identifiers;
-import org.jspecify.annotations.Nullable;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.ResultColumn;
-import dev.quorate.sql.ast.SessionStatement;
-import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
-import dev.quorate.sql.executor.ValueBuffer;
 import java.util.Iterator;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a client fetch from a cursor that a routine has opened. Its session declares a cursor of the
@@ -33,12 +33,14 @@ public final class CursorFunctions implements Extension {
         .define(QUERY_FUNCTION + "(text) text")
         .markVolatile()
         .addEffects(Effect.WRITES_ROWS)
-        .asNary((context, arguments) -> buildQuery(ExecutionContext.from(context), (String) arguments[0]));
+        .asNary((context, arguments) ->
+            buildQuery(ExecutionContext.from(context), (String) arguments[0]));
     builder
         .define(ROWS_FUNCTION + "(text) text[]")
         .markVolatile()
         .addEffects(Effect.WRITES_ROWS)
-        .asSetReturning((context, arguments) -> takeRows(ExecutionContext.from(context), (String) arguments[0]));
+        .asSetReturning((context, arguments) ->
+            takeRows(ExecutionContext.from(context), (String) arguments[0]));
   }
 
   private static @Nullable String buildQuery(ExecutionContext context, String name) {
@@ -48,7 +50,10 @@ public final class CursorFunctions implements Extension {
     }
     StringJoiner query =
         new StringJoiner(
-            ", ", "SELECT ", " FROM pg_catalog.%s(%s) AS texts".formatted(ROWS_FUNCTION, Identifiers.quoteLiteral(name)));
+            ", ",
+            "SELECT ",
+            " FROM pg_catalog.%s(%s) AS texts"
+                .formatted(ROWS_FUNCTION, Identifiers.quoteLiteral(name)));
     int number = 0;
     for (ResultColumn column : cursor.getColumns()) {
       DataType type = column.type().getBaseType();
@@ -59,7 +64,8 @@ public final class CursorFunctions implements Extension {
           Types.findByOid(type.getOid()) != null
               ? "pg_catalog." + Identifiers.quote(type.getName())
               : Types.REGTYPE.formatText((long) type.getOid(), context);
-      query.add("texts[%d]::%s AS %s".formatted(++number, typeName, Identifiers.quote(column.name())));
+      query.add(
+          "texts[%d]::%s AS %s".formatted(++number, typeName, Identifiers.quote(column.name())));
     }
     return query.toString();
   }
@@ -74,7 +80,12 @@ public final class CursorFunctions implements Extension {
       Object[] texts = cursor.getRowOrNulls().clone();
       for (int index = 0; index < texts.length; index++) {
         if (texts[index] != null) {
-          texts[index] = cursor.getColumns().get(index).type().formatText(texts[index], context.forStoredExpressions());
+          texts[index] =
+              cursor
+                  .getColumns()
+                  .get(index)
+                  .type()
+                  .formatText(texts[index], context.forStoredExpressions());
         }
       }
       rows.accept(ArrayValue.of(texts));

@@ -1,7 +1,6 @@
 package dev.quorate.sql.plpgsql;
 
 import dev.quorate.sql.binder.PlanSize;
-import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.function.Volatility;
@@ -11,6 +10,7 @@ import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RoutineCall;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,9 @@ public record DoPlan(String source, boolean mayEndTransaction) implements Statem
 
   @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
-    return mayEndTransaction ? TransactionControl.runCode(context, () -> runBlock(context)) : runBlock(context);
+    return mayEndTransaction
+        ? TransactionControl.runCode(context, () -> runBlock(context))
+        : runBlock(context);
   }
 
   private CommandResult runBlock(ExecutionContext context) {

@@ -1,10 +1,10 @@
 package dev.quorate.sql.plpgsql;
 
-import java.util.Arrays;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Notice;
+import java.util.Arrays;
 
 /** The checks that {@code plpgsql.extra_errors} and {@code plpgsql.extra_warnings} can name. */
 enum ExtraCheck {

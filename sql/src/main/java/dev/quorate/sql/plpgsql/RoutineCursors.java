@@ -1,6 +1,5 @@
 package dev.quorate.sql.plpgsql;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The cursors that routines have opened in a session's transaction, by name. */
 final class RoutineCursors implements SessionState.Resource {

@@ -38,10 +38,12 @@ record RowTarget(List<Target> targets) {
   /** Keeps {@code values}. Missing columns are null, and extra ones are dropped. */
   void assignRow(Activation activation, DataType rowType, Object[] values) {
     DataType firstType = targets.getFirst().variable.type();
-    int targetCount = isRowVariable(targets.getFirst()) ? firstType.getFields().size() : targets.size();
+    int targetCount =
+        isRowVariable(targets.getFirst()) ? firstType.getFields().size() : targets.size();
     if (targetCount != values.length && targetCount > 0) {
       ExtraCheck.STRICT_MULTI_ASSIGNMENT.reportViolation(
-          activation.call.context(), "number of source and target fields in assignment does not match");
+          activation.call.context(),
+          "number of source and target fields in assignment does not match");
     }
     if (isRowVariable(targets.getFirst())) {
       targets

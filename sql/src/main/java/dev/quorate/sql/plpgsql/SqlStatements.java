@@ -93,7 +93,9 @@ final class SqlStatements {
     boolean setsFound = sql.findSyntaxTree() instanceof DataStatement;
     boolean isModification = setsFound && !(sql.findSyntaxTree() instanceof Query);
     return Action.of(activation -> {
-      boolean countsRows = into != null && (into.isStrict() || ExtraCheck.TOO_MANY_ROWS.isEnabled(activation.call.context()));
+      boolean countsRows =
+          into != null
+              && (into.isStrict() || ExtraCheck.TOO_MANY_ROWS.isEnabled(activation.call.context()));
       long rowLimit = into == null ? FirstRowSink.NO_LIMIT : countsRows ? 2 : 1;
       FirstRowSink sink = run(activation, sql.bind(activation), rowLimit);
       if (setsFound) {
@@ -101,7 +103,8 @@ final class SqlStatements {
       }
       if (into != null) {
         if (sink.rowCount > 1 && !into.isStrict() && !isModification) {
-          ExtraCheck.TOO_MANY_ROWS.reportViolation(activation.call.context(), "query returned more than one row");
+          ExtraCheck.TOO_MANY_ROWS.reportViolation(
+              activation.call.context(), "query returned more than one row");
         }
         into.assign(activation, sink, isModification);
       } else if (sink.getColumns() != null) {
@@ -139,7 +142,8 @@ final class SqlStatements {
                   "Use EXECUTE ... INTO or EXECUTE CREATE TABLE ... AS instead.");
         }
         lastSink = new FirstRowSink(activation, command, FirstRowSink.NO_LIMIT);
-        activation.rowCount = Math.max(activation.executeAtomically(command, lastSink).rowCount(), lastSink.rowCount);
+        activation.rowCount =
+            Math.max(activation.executeAtomically(command, lastSink).rowCount(), lastSink.rowCount);
       }
       if (into != null) {
         into.assign(activation, lastSink, false);

@@ -3,7 +3,6 @@ package dev.quorate.sql.plpgsql;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.JsonbAssignment;
-import dev.quorate.sql.type.ArraySlices;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
@@ -172,28 +171,23 @@ final class Target {
     }
     ArrayValue array = container instanceof ArrayValue existing ? existing : ArrayValue.EMPTY;
     List<Subscript> subscripts = selector.subscripts();
-    long[] upper = new long[subscripts.size()];
-    Arrays.setAll(
-        upper,
-        index -> evaluateBound(activation, subscripts.get(index).upper(), ArraySlices.OMITTED));
     if (!selector.isSlice()) {
+      long[] indexes = new long[subscripts.size()];
+      Arrays.setAll(indexes, index -> evaluateBound(activation, subscripts.get(index).upper(), 0));
       return array.withElement(
-          upper,
+          indexes,
           replacePart(
-              activation, array.getElement(upper), type.getElementType(), depth + 1, value));
+              activation, array.getElement(indexes), type.getElementType(), depth + 1, value));
     }
-    long[] lower = new long[subscripts.size()];
-    Arrays.setAll(
-        lower,
-        index ->
-            evaluateBound(
-                activation,
-                subscripts.get(index).lower(),
-                subscripts.get(index).isSlice() ? ArraySlices.OMITTED : 1));
-    return replacePart(activation, null, type.getBaseType(), depth + 1, value)
-            instanceof ArrayValue source
-        ? ArraySlices.replaceSlice(array, lower, upper, source)
-        : container;
+    long[] bounds = new long[2 * subscripts.size()];
+    for (int index = 0; index < subscripts.size(); index++) {
+      Subscript subscript = subscripts.get(index);
+      bounds[2 * index] =
+          evaluateBound(activation, subscript.lower(), subscript.isSlice() ? Integer.MIN_VALUE : 1);
+      bounds[2 * index + 1] = evaluateBound(activation, subscript.upper(), Integer.MAX_VALUE);
+    }
+    return array.withSlice(
+        bounds, (ArrayValue) replacePart(activation, null, type.getBaseType(), depth + 1, value));
   }
 
   private static long evaluateBound(

@@ -1,17 +1,17 @@
 package dev.quorate.sql.plpgsql;
 
-import java.util.ArrayDeque;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.Token;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import dev.quorate.sql.parser.Parser;
-import dev.quorate.sql.catalog.RoutineDefinition;
-import dev.quorate.sql.catalog.Schema;
 import java.util.Set;
-import dev.quorate.sql.error.SqlException;
 import java.util.stream.Stream;
-import dev.quorate.sql.parser.Token;
 
 /** COMMIT and ROLLBACK. */
 final class TransactionCommands {
@@ -49,12 +49,20 @@ final class TransactionCommands {
     return false;
   }
 
-  private static Stream<String> streamCalledSources(Token keyword, List<Token> following, Catalog catalog) {
+  private static Stream<String> streamCalledSources(
+      Token keyword, List<Token> following, Catalog catalog) {
     if (keyword.is("do")) {
-      return following.stream().limit(3).filter(token -> token.kind() == Token.Kind.STRING).map(Token::text);
+      return following.stream()
+          .limit(3)
+          .filter(token -> token.kind() == Token.Kind.STRING)
+          .map(Token::text);
     }
     String name =
-        following.stream().limit(5).takeWhile(token -> !token.is("(")).reduce(keyword, (_, last) -> last).text();
+        following.stream()
+            .limit(5)
+            .takeWhile(token -> !token.is("("))
+            .reduce(keyword, (_, last) -> last)
+            .text();
     return catalog.list(Schema.class).stream()
         .flatMap(schema -> catalog.findRoutines(schema.oid(), name).stream())
         .filter(RoutineDefinition::isProcedure)

@@ -1,19 +1,19 @@
 package dev.quorate.sql.routine;
 
-import dev.quorate.sql.expression.Constant;
-import dev.quorate.sql.expression.Scalars;
-import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.TransactionControl;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import java.util.List;
@@ -38,7 +38,10 @@ public final class CallPlan implements StatementPlan {
     mayEndTransaction =
         !procedure.attributes().isSecurityDefiner()
             && procedure.attributes().settings().isEmpty()
-            && context.getEnvironment().routines().resolveLanguage(procedure.body().language())
+            && context
+                .getEnvironment()
+                .routines()
+                .resolveLanguage(procedure.body().language())
                 .mayEndTransaction(procedure.body().source(), context.getCatalog());
     List<DataType.Field> outputs = call.type().getFields();
     columns =
@@ -78,14 +81,19 @@ public final class CallPlan implements StatementPlan {
             statementContext ->
                 Scalars.mapAll(
                     call.getChildren(),
-                    argument -> new Constant(argument.type(), argument.evaluate(new Object[frameSize], statementContext))));
+                    argument ->
+                        new Constant(
+                            argument.type(),
+                            argument.evaluate(new Object[frameSize], statementContext))));
     return call.withChildren(arguments).evaluate(new Object[0], context);
   }
 
   @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
     Object result =
-        mayEndTransaction ? TransactionControl.runCode(context, () -> callProcedure(context)) : callProcedure(context);
+        mayEndTransaction
+            ? TransactionControl.runCode(context, () -> callProcedure(context))
+            : callProcedure(context);
     if (columns != null) {
       if (!(result instanceof RecordValue outputs)) {
         throw new SqlException(SqlState.INTERNAL_ERROR, "procedure returned null record");

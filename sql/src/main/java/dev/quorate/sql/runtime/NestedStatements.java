@@ -21,6 +21,8 @@ public interface NestedStatements {
   /** Returns the catalog that the next statement nested in {@code caller} would use. */
   Catalog readCatalog(ExecutionContext caller);
 
-  /** Runs what precedes the commit of the transaction of {@code context}, such as deferred checks. */
+  /**
+   * Runs what precedes the commit of the transaction of {@code context}, such as deferred checks.
+   */
   void finishTransaction(ExecutionContext context);
 }

@@ -1,27 +1,28 @@
 package dev.quorate.sql.runtime;
 
-import java.util.concurrent.CompletionException;
-import java.util.ArrayList;
 import dev.quorate.sql.catalog.ClusterVersion;
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.sql.type.DateTimes;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.transaction.StatementMemory;
-import java.util.function.Supplier;
-import dev.quorate.transaction.Transaction;
-import dev.quorate.sql.type.Values;
 import dev.quorate.sql.function.VolatileSource;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.StatementMemory;
+import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions of a CALL or DO whose code has COMMIT or ROLLBACK. Each statement of the code is
- * a top-level statement of the current one, so a conflict reruns that statement alone. The session's
- * own transaction writes nothing; it receives the cancels and timeouts. See journal/plpgsql.md.
+ * a top-level statement of the current one, so a conflict reruns that statement alone. The
+ * session's own transaction writes nothing; it receives the cancels and timeouts. See
+ * journal/plpgsql.md.
  */
 public final class TransactionControl {
   private final ExecutionContext outermost;
@@ -52,7 +53,9 @@ public final class TransactionControl {
       return code.get();
     }
     // An older node would tell its client that a failover had aborted all of the statement.
-    context.getCatalog().requireClusterVersion(ClusterVersion.V4, "COMMIT or ROLLBACK in a DO block");
+    context
+        .getCatalog()
+        .requireClusterVersion(ClusterVersion.V4, "COMMIT or ROLLBACK in a DO block");
     context.requireWritable("COMMIT");
     context.forbidReplay();
     context.requireBlocking();
@@ -71,11 +74,16 @@ public final class TransactionControl {
   private Transaction beginTransaction() {
     return outermost
         .getTransaction()
-        .beginInnerTransaction(session.isSerializable() ? Isolation.SERIALIZABLE : Isolation.READ_COMMITTED);
+        .beginInnerTransaction(
+            session.isSerializable() ? Isolation.SERIALIZABLE : Isolation.READ_COMMITTED);
   }
 
-  /** Runs {@code attempt} as a statement of the current transaction, with the role of {@code caller}. */
-  public <T extends @Nullable Object> T runStatement(ExecutionContext caller, Function<ExecutionContext, T> attempt) {
+  /**
+   * Runs {@code attempt} as a statement of the current transaction, with the role of {@code
+   * caller}.
+   */
+  public <T extends @Nullable Object> T runStatement(
+      ExecutionContext caller, Function<ExecutionContext, T> attempt) {
     SessionState.Checkpoint checkpoint = session.createCheckpoint();
     List<Notice> notices = new ArrayList<>();
     try {
@@ -129,11 +137,13 @@ public final class TransactionControl {
     session.setSessionSettings(session.getSessionSettings().dropLocalValues());
     if (!chains) {
       Settings settings = session.getSettings();
-      session.setTransactionModes(settings.getDefaultIsolationName(), settings.isDefaultReadOnly(), false);
+      session.setTransactionModes(
+          settings.getDefaultIsolationName(), settings.isDefaultReadOnly(), false);
     }
     boolean hasIrreversibleEffect = session.hasIrreversibleEffect();
     long statementTimestamp = session.getStatementTimestamp();
-    session.beginTransaction(outermost.getVolatileValue(VolatileSource.CLOCK, DateTimes::readClock));
+    session.beginTransaction(
+        outermost.getVolatileValue(VolatileSource.CLOCK, DateTimes::readClock));
     session.setStatementTimestamp(statementTimestamp);
     if (hasIrreversibleEffect) {
       session.markIrreversibleEffect();

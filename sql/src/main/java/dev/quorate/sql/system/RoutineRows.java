@@ -31,6 +31,22 @@ final class RoutineRows {
             .set("lanpltrusted", name.endsWith("sql")));
   }
 
+  /** Writes the rows of {@code pg_aggregate}, which lists only user-defined aggregates. */
+  static void writeAggregates(Catalog catalog, CatalogRowBuilder rows) {
+    for (RoutineDefinition routine : catalog.list(RoutineDefinition.class)) {
+      RoutineDefinition.Aggregation aggregation = routine.body().aggregation();
+      if (aggregation != null) {
+        rows.addRow()
+            .set("aggfnoid", routine.oid())
+            .set("aggtransfn", aggregation.transitionOid())
+            .set("aggfinalfn", aggregation.finalOid())
+            .set("aggfinalextra", aggregation.passesInputTypes())
+            .set("aggtranstype", aggregation.stateTypeOid())
+            .set("agginitval", aggregation.initialState());
+      }
+    }
+  }
+
   static void writeRoutines(Catalog catalog, CatalogRowBuilder rows) {
     for (RoutineDefinition routine : catalog.list(RoutineDefinition.class)) {
       RoutineDefinition.Attributes attributes = routine.attributes();

@@ -29,6 +29,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_am", (_, rows) -> DatabaseRows.writeAccessMethods(rows)),
           Map.entry("pg_opclass", (_, rows) -> OperatorClasses.writeClasses(rows)),
           Map.entry("pg_collation", (_, rows) -> DatabaseRows.writeCollations(rows)),
+          Map.entry("pg_aggregate", RoutineRows::writeAggregates),
           Map.entry("pg_language", (_, rows) -> RoutineRows.writeLanguages(rows)),
           Map.entry("pg_tablespace", (_, rows) -> DatabaseRows.writeTablespaces(rows)),
           Map.entry("pg_class", RelationRows::writeClasses),

@@ -129,6 +129,17 @@ CREATE TABLE pg_collation (
   collcollate text, collctype text, colliculocale text, collversion text
 ) WITH (oid = 3456);
 
+CREATE TABLE pg_aggregate (
+  aggfnoid regproc NOT NULL, aggkind "char" NOT NULL DEFAULT 'n', aggnumdirectargs int2 NOT NULL,
+  aggtransfn regproc NOT NULL, aggfinalfn regproc NOT NULL, aggcombinefn regproc NOT NULL,
+  aggserialfn regproc NOT NULL, aggdeserialfn regproc NOT NULL, aggmtransfn regproc NOT NULL,
+  aggminvtransfn regproc NOT NULL, aggmfinalfn regproc NOT NULL, aggfinalextra bool NOT NULL,
+  aggmfinalextra bool NOT NULL, aggfinalmodify "char" NOT NULL DEFAULT 'r',
+  aggmfinalmodify "char" NOT NULL DEFAULT 'r', aggsortop oid NOT NULL, aggtranstype oid NOT NULL,
+  aggtransspace int4 NOT NULL, aggmtranstype oid NOT NULL, aggmtransspace int4 NOT NULL,
+  agginitval text, aggminitval text
+) WITH (oid = 2600);
+
 CREATE TABLE pg_language (
   oid oid NOT NULL, lanname name NOT NULL, lanowner oid NOT NULL DEFAULT 10, lanispl bool NOT NULL,
   lanpltrusted bool NOT NULL, lanplcallfoid oid NOT NULL, laninline oid NOT NULL,

@@ -1,14 +1,6 @@
 -- The catalog relations that are always empty. Clients join them, so they have the columns and
 -- OIDs of PostgreSQL 15.
 
-CREATE TABLE pg_aggregate (
-  aggfnoid regproc, aggkind "char", aggnumdirectargs int2, aggtransfn regproc, aggfinalfn regproc,
-  aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, aggmtransfn regproc,
-  aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, aggmfinalextra bool,
-  aggfinalmodify "char", aggmfinalmodify "char", aggsortop oid, aggtranstype oid,
-  aggtransspace int4, aggmtranstype oid, aggmtransspace int4, agginitval text, aggminitval text
-) WITH (oid = 2600);
-
 CREATE TABLE pg_amop (
   oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2,
   amoppurpose "char", amopopr oid, amopmethod oid, amopsortfamily oid

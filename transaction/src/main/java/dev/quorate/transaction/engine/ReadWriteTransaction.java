@@ -82,7 +82,9 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   @Override
   public Transaction beginInnerTransaction(Isolation innerIsolation) {
     ReadWriteTransaction inner =
-        (ReadWriteTransaction) coordinator.begin(coordinator.reserveTransactionIds(1), innerIsolation, locks.getGroup());
+        (ReadWriteTransaction)
+            coordinator.begin(
+                coordinator.reserveTransactionIds(1), innerIsolation, locks.getGroup());
     inner.setParent(this);
     control.setInner(inner.control);
     return inner;

@@ -183,8 +183,10 @@ final class Target {
     for (int index = 0; index < subscripts.size(); index++) {
       Subscript subscript = subscripts.get(index);
       bounds[2 * index] =
-          evaluateBound(activation, subscript.lower(), subscript.isSlice() ? Integer.MIN_VALUE : 1);
-      bounds[2 * index + 1] = evaluateBound(activation, subscript.upper(), Integer.MAX_VALUE);
+          evaluateBound(
+              activation, subscript.lower(), subscript.isSlice() ? ArrayValue.NO_LOWER_BOUND : 1);
+      bounds[2 * index + 1] =
+          evaluateBound(activation, subscript.upper(), ArrayValue.NO_UPPER_BOUND);
     }
     return array.withSlice(
         bounds, (ArrayValue) replacePart(activation, null, type.getBaseType(), depth + 1, value));

@@ -74,7 +74,7 @@ record UserAggregate(
       private @Nullable Object state =
           initialState == null ? null : stateType.parseText(initialState, context);
 
-      /** A strict function takes its first input as the state, if that has no initial value. */
+      // A strict function takes its first input as the state, if that has no initial value.
       private boolean needsFirstInput = initialState == null && transition.getRoutine().isStrict();
 
       @Override

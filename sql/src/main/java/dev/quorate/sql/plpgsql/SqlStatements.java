@@ -80,7 +80,7 @@ final class SqlStatements {
         }
         into = Into.parse(compiler);
         intoStart = token.start();
-        intoEnd = scanner.getConsumedEnd();
+        intoEnd = scanner.isAt(";") ? scanner.getConsumedEnd() : scanner.peek().start();
       }
     }
     StringBuilder text = new StringBuilder(scanner.getSourceFrom(start));

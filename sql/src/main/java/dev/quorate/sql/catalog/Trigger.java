@@ -41,6 +41,12 @@ public record Trigger(
       int routineOid,
       List<String> arguments) {}
 
+  /** The only built-in trigger function. */
+  public static final String SUPPRESS_REDUNDANT_UPDATES = "suppress_redundant_updates_trigger";
+
+  /** Its OID in PostgreSQL, which no user-defined routine can have. */
+  public static final int SUPPRESS_REDUNDANT_UPDATES_OID = 1291;
+
   public boolean isDeferrable() {
     return action.constraintTiming() != null
         && action.constraintTiming() != Constraint.Timing.NOT_DEFERRABLE;

@@ -145,6 +145,7 @@ final class DdlContext {
    * schema lock, a table lock would make the statement stale after any unrelated schema change.
    */
   void lockTable(int oid, TableLockMode mode) {
+    statementContext.getSession().getActiveStatements().markAltered(oid);
     if (!isTemporaryOnly) {
       transaction.lockTable(oid, mode);
     }

@@ -33,6 +33,10 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     implements StatementPlan {
   @Override
   public CommandResult execute(ExecutionContext execution, ResultSink sink) {
+    return execution.getSession().getActiveStatements().runSchemaChange(getCommand(), () -> lockAndChangeSchema(execution));
+  }
+
+  private CommandResult lockAndChangeSchema(ExecutionContext execution) {
     String command = getCommand();
     execution.requireWritable(command);
     // Schema changes compile expressions and rebuild the catalog, which is too slow for an event
@@ -141,7 +145,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
     RowTypeChanges.checkUsers(context);
-    TriggerDdl.reconcileTables(context);
+    requireUnusedTables(context, execution);
+ TriggerDdl.reconcileTables(context);
     DefinitionCheck.checkChanges(context);
     StandardBodies.checkChanges(context);
     TemporaryDependencies.checkRenames(context);
@@ -155,6 +160,21 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       context.editor.checkGrowth();
     }
     return result;
+  }
+
+  /** Throws 55006 if the statement has changed a table of a statement that it is nested in. */
+  private static void requireUnusedTables(DdlContext context, ExecutionContext execution) {
+    Catalog original = context.editor.getOriginal();
+    for (int oid : context.editor.getEditedOids()) {
+      Table old = original.find(Table.class, oid);
+      Table table = context.getCatalog().find(Table.class, oid);
+      if (old != null
+          && original.listAncestry(old).stream().anyMatch(used -> execution.getSession().getActiveStatements().usesTable(used.oid()))
+          && !(table != null && table.withAcl(old.acl()).equals(old))) {
+        throw new SqlException(
+            SqlState.OBJECT_IN_USE, "cannot change \"" + old.name() + "\" because it is being used by active queries in this session");
+      }
+    }
   }
 
   /** A full catalog must not keep anyone from freeing storage or withdrawing access. */

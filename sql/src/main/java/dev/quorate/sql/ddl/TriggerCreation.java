@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.RoutineStatement;
@@ -70,7 +71,7 @@ final class TriggerCreation {
                 ? null
                 : Constraint.Timing.valueOf(statement.deferral().name()),
             referenced == null ? 0 : referenced.oid(),
-            resolveFunction().oid(),
+            resolveFunctionOid(),
             statement.arguments());
     Trigger old = context.getCatalog().findTrigger(relation.oid(), statement.name());
     if (old != null) {
@@ -185,17 +186,25 @@ final class TriggerCreation {
     }
   }
 
-  private RoutineDefinition resolveFunction() {
+  private int resolveFunctionOid() {
+    RoutineStatement.Signature signature = new RoutineStatement.Signature(statement.function(), List.of());
+    List<Signature> builtIns = RoutineLookup.findBuiltIns(context.createExecutionContext(), signature);
+    if (!builtIns.isEmpty()) {
+      requireTriggerResult(builtIns.getFirst().resultType().getOid());
+      return Trigger.SUPPRESS_REDUNDANT_UPDATES_OID;
+    }
     RoutineDefinition routine =
         RoutineLookup.resolve(
             context.createExecutionContext(),
             DdlStatement.ObjectKind.FUNCTION,
-            new RoutineStatement.Signature(statement.function(), List.of()));
+            signature);
     RoutineInvoker.requireExecute(routine, context.getCatalog(), context.getCurrentRole());
-    requireValid(
-        routine.resultTypeOid() == Types.TRIGGER.getOid(),
-        "function " + statement.function() + " must return type trigger");
-    return routine;
+    requireTriggerResult(routine.resultTypeOid());
+    return routine.oid();
+  }
+
+  private void requireTriggerResult(int typeOid) {
+    requireValid(typeOid == Types.TRIGGER.getOid(), "function " + statement.function() + " must return type trigger");
   }
 
   private List<Integer> resolveUpdateColumns() {
@@ -232,6 +241,9 @@ final class TriggerCreation {
   /** {@code column} is null for the whole row. */
   private void checkReference(String row, @Nullable String column) {
     boolean isOld = row.equals("old");
+    if (!isOld && statement.timing() == Timing.BEFORE && column != null && relation.findColumn(column) < 0) {
+      throw SqlException.unsupported("a system column of NEW in the WHEN condition of a BEFORE trigger");
+    }
     requireValid(
         statement.isForEachRow(),
         "statement trigger's WHEN condition cannot reference column values");

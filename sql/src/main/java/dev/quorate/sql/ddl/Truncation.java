@@ -98,22 +98,12 @@ final class Truncation {
         });
   }
 
-  /** The editor would overwrite a schema change that a trigger made. */
-  private static void fireTriggers(
-      DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
-    if (triggers.isEmpty()) {
-      return;
-    }
-    context.editor.publish();
-    firing.run();
-    ExecutionContext execution = context.createExecutionContext();
-    if (!execution
-        .getEnvironment()
-        .statements()
-        .readCatalog(execution)
-        .getPermanent()
-        .equals(context.getCatalog().getPermanent())) {
-      throw SqlException.unsupported("a schema change or TRUNCATE in a TRUNCATE trigger");
+  /** The triggers see the changes so far, and may write to the tables. */
+  private static void fireTriggers(DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
+    if (!triggers.isEmpty()) {
+      context.editor.publish();
+      context.createExecutionContext().getSession().getActiveStatements().clearAltered();
+      firing.run();
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
@@ -104,6 +108,9 @@ final class CompiledTrigger {
       Object @Nullable [] newRow,
       Map<String, List<Object[]>> transitionTables) {
     Trigger.Action action = trigger.action();
+    if (action.routineOid() == Trigger.SUPPRESS_REDUNDANT_UPDATES_OID) {
+      return suppressRedundantUpdate(oldRow, newRow);
+    }
     RecordValue result =
         invoker.callForTrigger(
             context,
@@ -148,6 +155,14 @@ final class CompiledTrigger {
       }
     }
     return row == null ? oldRow : row;
+  }
+
+  private Object @Nullable [] suppressRedundantUpdate(Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+    if (oldRow == null || newRow == null || trigger.action().timing() != Timing.BEFORE) {
+      throw new SqlException(
+          SqlState.TRIGGER_PROTOCOL_VIOLATED, Trigger.SUPPRESS_REDUNDANT_UPDATES + ": must be called before update, for each row");
+    }
+    return new TableLayout((Table) relation).getRowCodec().hasIdenticalColumns(oldRow, newRow, livePositions) ? null : newRow;
   }
 
   private @Nullable RecordValue toRecord(Object @Nullable [] row) {

@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.runtime.ActiveStatements;
+import java.util.Set;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
@@ -58,7 +60,13 @@ final class ForeignKeyEnforcer {
       implements ForeignKeyEvent {
     @Override
     public void run(ExecutionContext context, ChildFinders finders) {
-      context.runAsTrigger(() -> enforcer.applyActions(context, finders, this));
+      ActiveStatements active = context.getSession().getActiveStatements();
+      active.enter(Set.of(enforcer.mapping.child.oid()));
+      try {
+        context.runAsTrigger(() -> enforcer.applyActions(context, finders, this));
+      } finally {
+        active.leave();
+      }
     }
   }
 

@@ -58,7 +58,7 @@ final class PartitionedInserter extends RowInserter {
       return false;
     }
     System.arraycopy(leaf.getColumns().toParentRow(leafRow), 0, row, 0, row.length);
-    if (!router.lockLeaf(context, row).equals(leaf)) {
+    if (!belongsTo(context, router, leaf, row)) {
       throw Objects.requireNonNull(inserter.triggers).hasCopiedBeforeTrigger()
           ? SqlException.unsupported(
               "moving a row to another partition during a BEFORE FOR EACH ROW trigger")
@@ -69,6 +69,18 @@ final class PartitionedInserter extends RowInserter {
                   + "\" violates partition constraint");
     }
     return true;
+  }
+
+  private static boolean belongsTo(ExecutionContext context, PartitionRouter router, PartitionTree leaf, Object[] row) {
+    try {
+      return router.lockLeaf(context, row).equals(leaf);
+    } catch (SqlException e) {
+      if (e.getState() != SqlState.CHECK_VIOLATION) {
+        throw e;
+      }
+      // No partition accepts the row.
+      return false;
+    }
   }
 
   @Override

@@ -39,7 +39,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   /** Null if the table has none for this kind of write. */
   final @Nullable RowTriggers triggers;
 
-  private final int columnCount;
+  private final Table table;
+ private final int columnCount;
   private final RowKeys keys;
   final int[] changedPositions;
   private final long changedMask;
@@ -50,6 +51,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       BitSet changedColumns,
       @Nullable RowTriggers triggers) {
     this.triggers = triggers;
+ table = expressions.getTable();
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
     this.footprint = footprint;
@@ -207,7 +209,10 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    */
   final @Nullable StoredRow writeRow(
       ExecutionContext context, @Nullable StoredRow before, Object @Nullable [] newRow) {
-    if (triggers != null && before != null) {
+    if (context.isNested()) {
+ context.getSession().getActiveStatements().requireUnaltered(table);
+ }
+ if (triggers != null && before != null) {
       // A trigger sees the whole row.
       context.getTransaction().dependOnPendingChanges(before.key(), ColumnMasks.ALL, null);
     }

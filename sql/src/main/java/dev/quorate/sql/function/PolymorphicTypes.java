@@ -35,7 +35,7 @@ public record PolymorphicTypes(
       boolean needsArray = parameter.is(Types.ANYARRAY) || parameter.is(Types.ANYCOMPATIBLEARRAY);
       if (needsArray
           ? !argument.isArray()
-          : parameter.is(Types.ANYNONARRAY) && argument.isArray()) {
+          : (parameter.is(Types.ANYNONARRAY) || parameter.is(Types.ANYCOMPATIBLENONARRAY)) && argument.isArray()) {
         return null;
       }
       boolean needsRange = isRangeFamily(parameter);
@@ -53,7 +53,7 @@ public record PolymorphicTypes(
       }
       DataType bound =
           needsArray ? argument.getElementType() : needsRange ? argument.getSubtype() : argument;
-      if (parameter.is(Types.ANYCOMPATIBLE) || parameter.is(Types.ANYCOMPATIBLEARRAY)) {
+      if (isCompatibleFamily(parameter)) {
         compatibleTypes.add(bound);
       } else if (needsArray || needsRange || isElementFamily(parameter)) {
         if (!elementType.is(Types.UNKNOWN) && !elementType.is(bound)) {
@@ -87,7 +87,7 @@ public record PolymorphicTypes(
 
   /** Returns {@code declared} with every polymorphic type replaced. */
   public DataType resolveResult(DataType declared) {
-    if (declared.is(Types.ANYCOMPATIBLE)) {
+    if (declared.is(Types.ANYCOMPATIBLE) || declared.is(Types.ANYCOMPATIBLENONARRAY)) {
       return compatibleType;
     }
     if (declared.is(Types.ANYCOMPATIBLEARRAY)) {
@@ -127,7 +127,7 @@ public record PolymorphicTypes(
   }
 
   public static boolean isCompatibleFamily(DataType type) {
-    return type.is(Types.ANYCOMPATIBLE) || type.is(Types.ANYCOMPATIBLEARRAY);
+    return type.is(Types.ANYCOMPATIBLE) || type.is(Types.ANYCOMPATIBLENONARRAY) || type.is(Types.ANYCOMPATIBLEARRAY);
   }
 
   private static boolean isElementFamily(DataType type) {

@@ -34,6 +34,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private final int processId;
 
   private final VolatileValues volatileValues = new VolatileValues();
+ private final ActiveStatements activeStatements = new ActiveStatements();
 
   /** The event loop may search it while a worker runs a statement. */
   private final List<Resource> resources = new CopyOnWriteArrayList<>();
@@ -105,7 +106,11 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     sequenceValues = newValues;
   }
 
-  public VolatileValues getVolatileValues() {
+  public ActiveStatements getActiveStatements() {
+ return activeStatements;
+ }
+
+ public VolatileValues getVolatileValues() {
     return volatileValues;
   }
 

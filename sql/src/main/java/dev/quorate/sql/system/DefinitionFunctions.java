@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Constraint;
@@ -110,6 +111,10 @@ final class DefinitionFunctions {
   }
 
   private static @Nullable String printConstraint(Call call) {
+    Trigger trigger = call.findObject(Trigger.class);
+    if (trigger != null) {
+      return "TRIGGER" + (trigger.isDeferrable() ? " DEFERRABLE" : "") + (trigger.isInitiallyDeferred() ? " INITIALLY DEFERRED" : "");
+    }
     TableAndConstraint found =
         CONSTRAINTS_BY_OID
             .get(call.getCatalog(), DefinitionFunctions::indexConstraints)

@@ -1,5 +1,9 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.function.FunctionOids;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.binder.NameTranslator;
@@ -19,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Triggers as rows of {@code pg_trigger}, and their definitions. */
 final class TriggerRows {
-  private static final int ROW_BIT = 1;
+  private static final String SUPPRESS_DECLARATION = Trigger.SUPPRESS_REDUNDANT_UPDATES + "() trigger";
+ private static final int ROW_BIT = 1;
   private static final int BEFORE_BIT = 2;
   private static final int INSTEAD_BIT = 64;
   private static final Map<Event, Integer> EVENT_BITS =
@@ -36,6 +41,11 @@ final class TriggerRows {
               ? null
               : printDefinition(call.context(), trigger, call.getBoolean(1));
         });
+    functions.define(
+        SUPPRESS_DECLARATION,
+        _ -> {
+          throw new SqlException(SqlState.TRIGGER_PROTOCOL_VIOLATED, Trigger.SUPPRESS_REDUNDANT_UPDATES + ": must be called as trigger");
+        });
     functions
         .getBuilder()
         .define("pg_trigger_depth() int4")
@@ -51,7 +61,7 @@ final class TriggerRows {
           .set("tgrelid", trigger.relationOid())
           .set("tgparentid", trigger.parentOid())
           .set("tgname", trigger.name())
-          .set("tgfoid", action.routineOid())
+          .set("tgfoid", action.routineOid() == Trigger.SUPPRESS_REDUNDANT_UPDATES_OID ? FunctionOids.getOid(Signature.parse(SUPPRESS_DECLARATION)) : action.routineOid())
           .set("tgtype", computeType(action))
           .setCode("tgenabled", trigger.enablement().name().charAt(0))
           .set("tgisinternal", false)
@@ -72,6 +82,25 @@ final class TriggerRows {
           .set("tgqual", findCondition(catalog, trigger))
           .set("tgoldtable", action.transitionNames().oldName())
           .set("tgnewtable", action.transitionNames().newName());
+    }
+  }
+
+  /** Adds the constraint triggers to {@code pg_constraint}, each under the OID of its trigger. */
+  static void writeConstraints(Catalog catalog, CatalogRowBuilder rows) {
+    for (Trigger trigger : catalog.list(Trigger.class)) {
+      if (trigger.action().constraintTiming() != null) {
+        rows.addRow()
+            .set("oid", trigger.oid())
+            .set("conname", trigger.name())
+            .set("connamespace", catalog.get(Relation.class, trigger.relationOid()).schemaOid())
+            .set("conrelid", trigger.relationOid())
+            .set("contype", "t")
+            .set("conislocal", true)
+            .set("connoinherit", true)
+            .set("convalidated", true)
+            .set("condeferrable", trigger.isDeferrable())
+            .set("condeferred", trigger.isInitiallyDeferred());
+      }
     }
   }
 
@@ -135,10 +164,8 @@ final class TriggerRows {
     if (condition != null) {
       text.add("WHEN (" + new DefinitionPrinter(context, pretty).printExpression(condition) + ")");
     }
-    String function =
-        Identifiers.quote(
-            NameTranslator.getVisibleName(
-                catalog.get(RoutineDefinition.class, action.routineOid()), context));
+    RoutineDefinition routine = catalog.find(RoutineDefinition.class, action.routineOid());
+    String function = routine == null ? Trigger.SUPPRESS_REDUNDANT_UPDATES : Identifiers.quote(NameTranslator.getVisibleName(routine, context));
     return text.add("EXECUTE FUNCTION")
         .add(
             action.arguments().stream()

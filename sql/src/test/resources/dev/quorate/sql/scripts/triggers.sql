@@ -444,3 +444,39 @@ CREATE TRIGGER mine AFTER INSERT ON person EXECUTE FUNCTION write_person()
 CREATE TRIGGER mine AFTER INSERT ON person EXECUTE FUNCTION report()
 RESET ROLE
 DROP VIEW shouted
+-- A nested statement cannot change the definition of a table that is in use.
+CREATE TABLE busy (id int PRIMARY KEY, n int)
+CREATE TABLE busy_child (id int REFERENCES busy ON DELETE CASCADE)
+CREATE FUNCTION run_argument() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE TG_ARGV[0]; RETURN coalesce(NEW, OLD); END'
+CREATE FUNCTION run_command(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN 1; END'
+INSERT INTO busy VALUES (1, run_command('CREATE INDEX ON busy (n)'))
+  ERROR 55006
+INSERT INTO busy VALUES (1, run_command('GRANT SELECT ON busy TO clerk'))
+  INSERT 0 1
+INSERT INTO busy_child VALUES (run_command('CREATE TABLE idle ()'))
+  INSERT 0 1
+SELECT run_command('TRUNCATE busy_child') FROM busy_child
+  ERROR 55006
+DO 'DECLARE r record; BEGIN FOR r IN SELECT * FROM busy LOOP ALTER TABLE busy ADD m int; END LOOP; END'
+  ERROR 55006
+DO 'BEGIN PERFORM * FROM busy; ALTER TABLE busy ADD m int; END'
+CREATE TRIGGER ddl BEFORE DELETE ON busy_child FOR EACH ROW EXECUTE FUNCTION run_argument('CREATE INDEX ON busy_child (id)')
+DELETE FROM busy
+  ERROR 55006
+CREATE TRIGGER refill AFTER TRUNCATE ON busy_child EXECUTE FUNCTION run_argument('INSERT INTO busy_child VALUES (NULL)')
+TRUNCATE busy_child
+SELECT * FROM busy_child
+  NULL
+CREATE TRIGGER bad BEFORE INSERT ON busy FOR EACH ROW WHEN (NEW.tableoid <> 0) EXECUTE FUNCTION report()
+  ERROR 0A000
+CREATE TRIGGER bad BEFORE INSERT ON busy FOR EACH ROW EXECUTE FUNCTION now()
+  ERROR 42P17
+CREATE TRIGGER minimal BEFORE UPDATE ON busy FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()
+UPDATE busy SET n = 2
+  UPDATE 1
+UPDATE busy SET n = 2
+  UPDATE 0
+SELECT pg_get_triggerdef(oid), tgfoid::regproc FROM pg_trigger WHERE tgname = 'minimal'
+  CREATE TRIGGER minimal BEFORE UPDATE ON public.busy FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()|suppress_redundant_updates_trigger
+SELECT contype, pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'balanced'
+  t|TRIGGER DEFERRABLE INITIALLY DEFERRED

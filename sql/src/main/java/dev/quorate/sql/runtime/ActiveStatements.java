@@ -1,0 +1,72 @@
+package dev.quorate.sql.runtime;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.util.function.Supplier;
+import dev.quorate.sql.catalog.Table;
+
+/**
+ * The statements that are running in one session, each nested in the one before. A plan keeps the
+ * definitions of its tables, and a schema change its copy of the catalog, so a nested statement must
+ * not change either.
+ */
+public final class ActiveStatements {
+  /** The tables of each statement. */
+  private final List<Set<Integer>> tableOidSets = new ArrayList<>();
+
+  /** The tables that a running schema change has locked, or null if there is none. */
+  private @Nullable Set<Integer> alteredOids;
+
+  public void enter(Set<Integer> tableOids) {
+    tableOidSets.add(tableOids);
+  }
+
+  public void leave() {
+    tableOidSets.removeLast();
+  }
+
+  /** Returns whether a running statement uses the table {@code oid}. */
+  public boolean usesTable(int oid) {
+    return tableOidSets.stream().anyMatch(oids -> oids.contains(oid));
+  }
+
+  /** Runs {@code change}, unless a function or a trigger of another schema change has started it. */
+  public <T> T runSchemaChange(String command, Supplier<T> change) {
+    if (alteredOids != null) {
+      throw SqlException.unsupported(command + " in a function or a trigger that a schema change calls");
+    }
+    alteredOids = new HashSet<>();
+    try {
+      return change.get();
+    } finally {
+      alteredOids = null;
+    }
+  }
+
+  /** Records that the running schema change may scan or rewrite the table {@code oid}. */
+  public void markAltered(int oid) {
+    if (alteredOids != null) {
+      alteredOids.add(oid);
+    }
+  }
+
+  /** Follows the publication of the running schema change's work so far. */
+  public void clearAltered() {
+    if (alteredOids != null) {
+      alteredOids.clear();
+    }
+  }
+
+  /** Throws 55006 if a running schema change would miss a write to {@code table}. */
+  public void requireUnaltered(Table table) {
+    if (alteredOids != null && alteredOids.contains(table.oid())) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE, "cannot write to \"" + table.name() + "\" because an enclosing statement is altering it");
+    }
+  }
+}

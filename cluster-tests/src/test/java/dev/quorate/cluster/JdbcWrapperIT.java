@@ -1,5 +1,6 @@
 package dev.quorate.cluster;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -87,6 +88,25 @@ class JdbcWrapperIT {
       insert(connection, autoCommit);
 
       assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Cut.class, names = {"REQUEST", "REPLY"})
+  void queryThatCallsAWritingFunctionGetsItsTrueOutcome(Cut cut) throws Exception {
+    executeDirectly("CREATE OR REPLACE FUNCTION add_item() RETURNS void LANGUAGE sql AS '" + INSERT + "'");
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy);
+        Statement statement = connection.createStatement()) {
+      proxy.cutNextCommit(cut);
+      if (cut == Cut.REQUEST) {
+        assertSqlState("40001", () -> statement.execute("SELECT add_item()"));
+      } else {
+        statement.execute("SELECT add_item()");
+      }
+
+      assertThat(proxy.hasCut()).isTrue();
+      assertThat(countItems(connection)).isEqualTo(cut == Cut.REQUEST ? 0 : 1);
     }
   }
 

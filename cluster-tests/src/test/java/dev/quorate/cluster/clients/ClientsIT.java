@@ -71,6 +71,11 @@ class ClientsIT {
   }
 
   @Test
+  void pgjdbcCallsRoutines() throws Exception {
+    assertSameOutput(JdbcRoutineCalls::callRoutines);
+  }
+
+  @Test
   void pgjdbcAccessesData() throws Exception {
     assertSameOutput(JdbcApplications::accessData);
   }
@@ -236,18 +241,19 @@ class ClientsIT {
     }
   }
 
-  @Test
-  void dumpOfUserTypesRestoresInBothDirections(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"user_types", "routines"})
+  void dumpRestoresInBothDirectionsWithItsBehavior(String script, @TempDir Path directory) throws Exception {
     String dump = directory.resolve("dump.sql").toString();
     for (Endpoint source : List.of(postgres, quorate)) {
       source.dropAllObjects();
-      source.runPsql("-f", "user_types.sql");
+      source.runPsql("-f", script + ".sql");
       source.runProgram(PostgresServer.findProgram("pg_dump"), "-f", dump);
       for (Endpoint endpoint : List.of(postgres, quorate)) {
         endpoint.dropAllObjects();
         endpoint.runPsql("-f", dump);
       }
-      assertSameOutput(endpoint -> endpoint.runPsql("-f", "user_types_report.sql"));
+      assertSameOutput(endpoint -> endpoint.runPsql("-f", script + "_report.sql"));
     }
   }
 

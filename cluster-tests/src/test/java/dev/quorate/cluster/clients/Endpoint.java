@@ -26,7 +26,7 @@ record Endpoint(int port) {
   void dropAllObjects() throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
-      statement.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+      statement.execute("DROP SCHEMA IF EXISTS public, ledger CASCADE; CREATE SCHEMA public");
     }
   }
 

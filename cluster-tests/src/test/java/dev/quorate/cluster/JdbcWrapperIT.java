@@ -1,6 +1,5 @@
 package dev.quorate.cluster;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
@@ -92,9 +92,12 @@ class JdbcWrapperIT {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Cut.class, names = {"REQUEST", "REPLY"})
+  @EnumSource(
+      value = Cut.class,
+      names = {"REQUEST", "REPLY"})
   void queryThatCallsAWritingFunctionGetsItsTrueOutcome(Cut cut) throws Exception {
-    executeDirectly("CREATE OR REPLACE FUNCTION add_item() RETURNS void LANGUAGE sql AS '" + INSERT + "'");
+    executeDirectly(
+        "CREATE OR REPLACE FUNCTION add_item() RETURNS void LANGUAGE sql AS '" + INSERT + "'");
     try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
         Connection connection = connect(proxy);
         Statement statement = connection.createStatement()) {

@@ -405,9 +405,10 @@ public final class SqlEngine {
     CompiledStatement compiled = prepareExecution(statement, context);
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;
- session.getActiveStatements().enter(compiled.tableOids());
- try {
- CommandResult result = context.isNested() && compiled.hasScans()
+    session.getActiveStatements().enter(compiled.tableOids());
+    try {
+      CommandResult result =
+          context.isNested() && compiled.hasScans()
               ? executeNestedScan(statement, compiled, context, sink)
               : choosePlan(statement, compiled, context, transaction.isBlocking())
                   .execute(context, sink);
@@ -429,9 +430,9 @@ public final class SqlEngine {
     } catch (SqlException error) {
       throw rerunForNewLabel(error, context);
     } finally {
- session.getActiveStatements().leave();
- if (!hasSucceeded) {
- session.setSessionSettings(settingsBefore);
+      session.getActiveStatements().leave();
+      if (!hasSucceeded) {
+        session.setSessionSettings(settingsBefore);
       }
       context.close();
     }

@@ -243,7 +243,8 @@ class ClientsIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"user_types", "routines"})
-  void dumpRestoresInBothDirectionsWithItsBehavior(String script, @TempDir Path directory) throws Exception {
+  void dumpRestoresInBothDirectionsWithItsBehavior(String script, @TempDir Path directory)
+      throws Exception {
     String dump = directory.resolve("dump.sql").toString();
     for (Endpoint source : List.of(postgres, quorate)) {
       source.dropAllObjects();

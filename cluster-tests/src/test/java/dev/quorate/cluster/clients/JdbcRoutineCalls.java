@@ -1,14 +1,14 @@
 package dev.quorate.cluster.clients;
 
 import java.math.BigDecimal;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.StringJoiner;
-import java.sql.CallableStatement;
 import java.sql.Types;
+import java.util.StringJoiner;
 
 /** Calls functions and procedures through {@link CallableStatement}, and reads their metadata. */
 final class JdbcRoutineCalls {
@@ -19,7 +19,8 @@ final class JdbcRoutineCalls {
     StringJoiner output = new StringJoiner("\n");
     try (Connection connection =
         DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:%d/quorate?user=quorate&escapeSyntaxCallMode=callIfNoReturn".formatted(endpoint.port()))) {
+            "jdbc:postgresql://127.0.0.1:%d/quorate?user=quorate&escapeSyntaxCallMode=callIfNoReturn"
+                .formatted(endpoint.port()))) {
       try (CallableStatement call = connection.prepareCall("{? = call normalize_name(?)}")) {
         call.registerOutParameter(1, Types.VARCHAR);
         call.setString(2, "MiXed");
@@ -38,15 +39,32 @@ final class JdbcRoutineCalls {
         }
       }
       DatabaseMetaData metadata = connection.getMetaData();
-      addRows(metadata.getFunctions(null, "ledger", "%"), output, "FUNCTION_NAME", "REMARKS", "FUNCTION_TYPE");
-      addRows(metadata.getProcedures(null, "public", "%"), output, "PROCEDURE_NAME", "PROCEDURE_TYPE");
-      addRows(metadata.getProcedureColumns(null, "public", "transfer", "%"), output, "COLUMN_NAME", "COLUMN_TYPE", "TYPE_NAME");
-      addRows(metadata.getFunctionColumns(null, "public", "list_accounts", "%"), output, "COLUMN_NAME", "COLUMN_TYPE", "TYPE_NAME");
+      addRows(
+          metadata.getFunctions(null, "ledger", "%"),
+          output,
+          "FUNCTION_NAME",
+          "REMARKS",
+          "FUNCTION_TYPE");
+      addRows(
+          metadata.getProcedures(null, "public", "%"), output, "PROCEDURE_NAME", "PROCEDURE_TYPE");
+      addRows(
+          metadata.getProcedureColumns(null, "public", "transfer", "%"),
+          output,
+          "COLUMN_NAME",
+          "COLUMN_TYPE",
+          "TYPE_NAME");
+      addRows(
+          metadata.getFunctionColumns(null, "public", "list_accounts", "%"),
+          output,
+          "COLUMN_NAME",
+          "COLUMN_TYPE",
+          "TYPE_NAME");
     }
     return output.toString();
   }
 
-  private static void addRows(ResultSet rows, StringJoiner output, String... columns) throws SQLException {
+  private static void addRows(ResultSet rows, StringJoiner output, String... columns)
+      throws SQLException {
     try (rows) {
       while (rows.next()) {
         for (String column : columns) {

@@ -33,7 +33,10 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     implements StatementPlan {
   @Override
   public CommandResult execute(ExecutionContext execution, ResultSink sink) {
-    return execution.getSession().getActiveStatements().runSchemaChange(getCommand(), () -> lockAndChangeSchema(execution));
+    return execution
+        .getSession()
+        .getActiveStatements()
+        .runSchemaChange(getCommand(), () -> lockAndChangeSchema(execution));
   }
 
   private CommandResult lockAndChangeSchema(ExecutionContext execution) {
@@ -146,7 +149,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     }
     RowTypeChanges.checkUsers(context);
     requireUnusedTables(context, execution);
- TriggerDdl.reconcileTables(context);
+    TriggerDdl.reconcileTables(context);
     DefinitionCheck.checkChanges(context);
     StandardBodies.checkChanges(context);
     TemporaryDependencies.checkRenames(context);
@@ -169,10 +172,14 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       Table old = original.find(Table.class, oid);
       Table table = context.getCatalog().find(Table.class, oid);
       if (old != null
-          && original.listAncestry(old).stream().anyMatch(used -> execution.getSession().getActiveStatements().usesTable(used.oid()))
+          && original.listAncestry(old).stream()
+              .anyMatch(used -> execution.getSession().getActiveStatements().usesTable(used.oid()))
           && !(table != null && table.withAcl(old.acl()).equals(old))) {
         throw new SqlException(
-            SqlState.OBJECT_IN_USE, "cannot change \"" + old.name() + "\" because it is being used by active queries in this session");
+            SqlState.OBJECT_IN_USE,
+            "cannot change \""
+                + old.name()
+                + "\" because it is being used by active queries in this session");
       }
     }
   }

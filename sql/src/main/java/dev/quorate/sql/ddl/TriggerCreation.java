@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.RoutineStatement;
@@ -25,6 +24,7 @@ import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.RoutineInvoker;
 import dev.quorate.sql.type.Types;
@@ -187,24 +187,26 @@ final class TriggerCreation {
   }
 
   private int resolveFunctionOid() {
-    RoutineStatement.Signature signature = new RoutineStatement.Signature(statement.function(), List.of());
-    List<Signature> builtIns = RoutineLookup.findBuiltIns(context.createExecutionContext(), signature);
+    RoutineStatement.Signature signature =
+        new RoutineStatement.Signature(statement.function(), List.of());
+    List<Signature> builtIns =
+        RoutineLookup.findBuiltIns(context.createExecutionContext(), signature);
     if (!builtIns.isEmpty()) {
       requireTriggerResult(builtIns.getFirst().resultType().getOid());
       return Trigger.SUPPRESS_REDUNDANT_UPDATES_OID;
     }
     RoutineDefinition routine =
         RoutineLookup.resolve(
-            context.createExecutionContext(),
-            DdlStatement.ObjectKind.FUNCTION,
-            signature);
+            context.createExecutionContext(), DdlStatement.ObjectKind.FUNCTION, signature);
     RoutineInvoker.requireExecute(routine, context.getCatalog(), context.getCurrentRole());
     requireTriggerResult(routine.resultTypeOid());
     return routine.oid();
   }
 
   private void requireTriggerResult(int typeOid) {
-    requireValid(typeOid == Types.TRIGGER.getOid(), "function " + statement.function() + " must return type trigger");
+    requireValid(
+        typeOid == Types.TRIGGER.getOid(),
+        "function " + statement.function() + " must return type trigger");
   }
 
   private List<Integer> resolveUpdateColumns() {
@@ -241,8 +243,12 @@ final class TriggerCreation {
   /** {@code column} is null for the whole row. */
   private void checkReference(String row, @Nullable String column) {
     boolean isOld = row.equals("old");
-    if (!isOld && statement.timing() == Timing.BEFORE && column != null && relation.findColumn(column) < 0) {
-      throw SqlException.unsupported("a system column of NEW in the WHEN condition of a BEFORE trigger");
+    if (!isOld
+        && statement.timing() == Timing.BEFORE
+        && column != null
+        && relation.findColumn(column) < 0) {
+      throw SqlException.unsupported(
+          "a system column of NEW in the WHEN condition of a BEFORE trigger");
     }
     requireValid(
         statement.isForEachRow(),

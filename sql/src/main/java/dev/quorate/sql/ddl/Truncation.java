@@ -99,7 +99,8 @@ final class Truncation {
   }
 
   /** The triggers see the changes so far, and may write to the tables. */
-  private static void fireTriggers(DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
+  private static void fireTriggers(
+      DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
     if (!triggers.isEmpty()) {
       context.editor.publish();
       context.createExecutionContext().getSession().getActiveStatements().clearAltered();

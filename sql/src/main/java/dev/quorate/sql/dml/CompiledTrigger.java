@@ -1,19 +1,19 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.Trigger;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.RoutineInvoker;
 import dev.quorate.sql.runtime.TriggerData;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import java.util.Arrays;
@@ -157,12 +157,18 @@ final class CompiledTrigger {
     return row == null ? oldRow : row;
   }
 
-  private Object @Nullable [] suppressRedundantUpdate(Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+  private Object @Nullable [] suppressRedundantUpdate(
+      Object @Nullable [] oldRow, Object @Nullable [] newRow) {
     if (oldRow == null || newRow == null || trigger.action().timing() != Timing.BEFORE) {
       throw new SqlException(
-          SqlState.TRIGGER_PROTOCOL_VIOLATED, Trigger.SUPPRESS_REDUNDANT_UPDATES + ": must be called before update, for each row");
+          SqlState.TRIGGER_PROTOCOL_VIOLATED,
+          Trigger.SUPPRESS_REDUNDANT_UPDATES + ": must be called before update, for each row");
     }
-    return new TableLayout((Table) relation).getRowCodec().hasIdenticalColumns(oldRow, newRow, livePositions) ? null : newRow;
+    return new TableLayout((Table) relation)
+            .getRowCodec()
+            .hasIdenticalColumns(oldRow, newRow, livePositions)
+        ? null
+        : newRow;
   }
 
   private @Nullable RecordValue toRecord(Object @Nullable [] row) {

@@ -1,7 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.runtime.ActiveStatements;
-import java.util.Set;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
@@ -22,6 +20,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.runtime.ActiveStatements;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
@@ -38,6 +37,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;

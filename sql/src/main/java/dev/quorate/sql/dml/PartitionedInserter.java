@@ -71,7 +71,8 @@ final class PartitionedInserter extends RowInserter {
     return true;
   }
 
-  private static boolean belongsTo(ExecutionContext context, PartitionRouter router, PartitionTree leaf, Object[] row) {
+  private static boolean belongsTo(
+      ExecutionContext context, PartitionRouter router, PartitionTree leaf, Object[] row) {
     try {
       return router.lockLeaf(context, row).equals(leaf);
     } catch (SqlException e) {

@@ -40,7 +40,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   final @Nullable RowTriggers triggers;
 
   private final Table table;
- private final int columnCount;
+  private final int columnCount;
   private final RowKeys keys;
   final int[] changedPositions;
   private final long changedMask;
@@ -51,7 +51,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       BitSet changedColumns,
       @Nullable RowTriggers triggers) {
     this.triggers = triggers;
- table = expressions.getTable();
+    table = expressions.getTable();
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
     this.footprint = footprint;
@@ -210,9 +210,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   final @Nullable StoredRow writeRow(
       ExecutionContext context, @Nullable StoredRow before, Object @Nullable [] newRow) {
     if (context.isNested()) {
- context.getSession().getActiveStatements().requireUnaltered(table);
- }
- if (triggers != null && before != null) {
+      context.getSession().getActiveStatements().requireUnaltered(table);
+    }
+    if (triggers != null && before != null) {
       // A trigger sees the whole row.
       context.getTransaction().dependOnPendingChanges(before.key(), ColumnMasks.ALL, null);
     }

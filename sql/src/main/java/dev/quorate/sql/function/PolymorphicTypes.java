@@ -35,7 +35,8 @@ public record PolymorphicTypes(
       boolean needsArray = parameter.is(Types.ANYARRAY) || parameter.is(Types.ANYCOMPATIBLEARRAY);
       if (needsArray
           ? !argument.isArray()
-          : (parameter.is(Types.ANYNONARRAY) || parameter.is(Types.ANYCOMPATIBLENONARRAY)) && argument.isArray()) {
+          : (parameter.is(Types.ANYNONARRAY) || parameter.is(Types.ANYCOMPATIBLENONARRAY))
+              && argument.isArray()) {
         return null;
       }
       boolean needsRange = isRangeFamily(parameter);
@@ -127,7 +128,9 @@ public record PolymorphicTypes(
   }
 
   public static boolean isCompatibleFamily(DataType type) {
-    return type.is(Types.ANYCOMPATIBLE) || type.is(Types.ANYCOMPATIBLENONARRAY) || type.is(Types.ANYCOMPATIBLEARRAY);
+    return type.is(Types.ANYCOMPATIBLE)
+        || type.is(Types.ANYCOMPATIBLENONARRAY)
+        || type.is(Types.ANYCOMPATIBLEARRAY);
   }
 
   private static boolean isElementFamily(DataType type) {

@@ -89,11 +89,13 @@ final class FromParser {
       return parseGroupAlias(tokens, parseGroup(tokens), lateral);
     }
     if (tokens.accept("rows", "from")) {
-      return parseFunctions(tokens, tokens.parseParenthesizedList(() -> {
-        Expr call = parseCall(tokens);
-        tokens.refuse("as", "a column definition list inside ROWS FROM");
-        return call;
-      }));
+      return parseFunctions(
+          tokens,
+          tokens.parseParenthesizedList(() -> {
+            Expr call = parseCall(tokens);
+            tokens.refuse("as", "a column definition list inside ROWS FROM");
+            return call;
+          }));
     }
     if (!tokens.isAt("only") && (lateral || isAtCall(tokens))) {
       return parseFunctions(tokens, List.of(parseCall(tokens)));

@@ -1,19 +1,19 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
 import java.util.function.Supplier;
-import dev.quorate.sql.catalog.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements that are running in one session, each nested in the one before. A plan keeps the
- * definitions of its tables, and a schema change its copy of the catalog, so a nested statement must
- * not change either.
+ * definitions of its tables, and a schema change its copy of the catalog, so a nested statement
+ * must not change either.
  */
 public final class ActiveStatements {
   /** The tables of each statement. */
@@ -35,10 +35,13 @@ public final class ActiveStatements {
     return tableOidSets.stream().anyMatch(oids -> oids.contains(oid));
   }
 
-  /** Runs {@code change}, unless a function or a trigger of another schema change has started it. */
+  /**
+   * Runs {@code change}, unless a function or a trigger of another schema change has started it.
+   */
   public <T> T runSchemaChange(String command, Supplier<T> change) {
     if (alteredOids != null) {
-      throw SqlException.unsupported(command + " in a function or a trigger that a schema change calls");
+      throw SqlException.unsupported(
+          command + " in a function or a trigger that a schema change calls");
     }
     alteredOids = new HashSet<>();
     try {
@@ -66,7 +69,8 @@ public final class ActiveStatements {
   public void requireUnaltered(Table table) {
     if (alteredOids != null && alteredOids.contains(table.oid())) {
       throw new SqlException(
-          SqlState.OBJECT_IN_USE, "cannot write to \"" + table.name() + "\" because an enclosing statement is altering it");
+          SqlState.OBJECT_IN_USE,
+          "cannot write to \"" + table.name() + "\" because an enclosing statement is altering it");
     }
   }
 }

@@ -34,7 +34,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private final int processId;
 
   private final VolatileValues volatileValues = new VolatileValues();
- private final ActiveStatements activeStatements = new ActiveStatements();
+  private final ActiveStatements activeStatements = new ActiveStatements();
 
   /** The event loop may search it while a worker runs a statement. */
   private final List<Resource> resources = new CopyOnWriteArrayList<>();
@@ -107,10 +107,10 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   }
 
   public ActiveStatements getActiveStatements() {
- return activeStatements;
- }
+    return activeStatements;
+  }
 
- public VolatileValues getVolatileValues() {
+  public VolatileValues getVolatileValues() {
     return volatileValues;
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Constraint;
@@ -9,6 +8,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.system.CatalogFunctions.Call;
@@ -113,7 +113,9 @@ final class DefinitionFunctions {
   private static @Nullable String printConstraint(Call call) {
     Trigger trigger = call.findObject(Trigger.class);
     if (trigger != null) {
-      return "TRIGGER" + (trigger.isDeferrable() ? " DEFERRABLE" : "") + (trigger.isInitiallyDeferred() ? " INITIALLY DEFERRED" : "");
+      return "TRIGGER"
+          + (trigger.isDeferrable() ? " DEFERRABLE" : "")
+          + (trigger.isInitiallyDeferred() ? " INITIALLY DEFERRED" : "");
     }
     TableAndConstraint found =
         CONSTRAINTS_BY_OID

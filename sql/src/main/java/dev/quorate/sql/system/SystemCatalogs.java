@@ -40,10 +40,12 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_index", ConstraintRows::writeIndexes),
           Map.entry("pg_inherits", PartitionRows::writeInheritance),
           Map.entry("pg_partitioned_table", PartitionRows::writePartitionedTables),
-          Map.entry("pg_constraint", (catalog, rows) -> {
- ConstraintRows.writeConstraints(catalog, rows);
- TriggerRows.writeConstraints(catalog, rows);
- }),
+          Map.entry(
+              "pg_constraint",
+              (catalog, rows) -> {
+                ConstraintRows.writeConstraints(catalog, rows);
+                TriggerRows.writeConstraints(catalog, rows);
+              }),
           Map.entry("pg_description", Descriptions::writeDescriptions),
           Map.entry("pg_shdescription", Descriptions::writeSharedDescriptions),
           Map.entry("pg_shdepend", DependencyRows::writeRoleDependencies),

@@ -1,9 +1,5 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.function.FunctionOids;
-import dev.quorate.sql.function.Signature;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.binder.NameTranslator;
@@ -12,6 +8,10 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.dml.TriggerConditions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionOids;
+import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Triggers as rows of {@code pg_trigger}, and their definitions. */
 final class TriggerRows {
-  private static final String SUPPRESS_DECLARATION = Trigger.SUPPRESS_REDUNDANT_UPDATES + "() trigger";
- private static final int ROW_BIT = 1;
+  private static final String SUPPRESS_DECLARATION =
+      Trigger.SUPPRESS_REDUNDANT_UPDATES + "() trigger";
+  private static final int ROW_BIT = 1;
   private static final int BEFORE_BIT = 2;
   private static final int INSTEAD_BIT = 64;
   private static final Map<Event, Integer> EVENT_BITS =
@@ -44,7 +45,9 @@ final class TriggerRows {
     functions.define(
         SUPPRESS_DECLARATION,
         _ -> {
-          throw new SqlException(SqlState.TRIGGER_PROTOCOL_VIOLATED, Trigger.SUPPRESS_REDUNDANT_UPDATES + ": must be called as trigger");
+          throw new SqlException(
+              SqlState.TRIGGER_PROTOCOL_VIOLATED,
+              Trigger.SUPPRESS_REDUNDANT_UPDATES + ": must be called as trigger");
         });
     functions
         .getBuilder()
@@ -61,7 +64,11 @@ final class TriggerRows {
           .set("tgrelid", trigger.relationOid())
           .set("tgparentid", trigger.parentOid())
           .set("tgname", trigger.name())
-          .set("tgfoid", action.routineOid() == Trigger.SUPPRESS_REDUNDANT_UPDATES_OID ? FunctionOids.getOid(Signature.parse(SUPPRESS_DECLARATION)) : action.routineOid())
+          .set(
+              "tgfoid",
+              action.routineOid() == Trigger.SUPPRESS_REDUNDANT_UPDATES_OID
+                  ? FunctionOids.getOid(Signature.parse(SUPPRESS_DECLARATION))
+                  : action.routineOid())
           .set("tgtype", computeType(action))
           .setCode("tgenabled", trigger.enablement().name().charAt(0))
           .set("tgisinternal", false)
@@ -165,7 +172,10 @@ final class TriggerRows {
       text.add("WHEN (" + new DefinitionPrinter(context, pretty).printExpression(condition) + ")");
     }
     RoutineDefinition routine = catalog.find(RoutineDefinition.class, action.routineOid());
-    String function = routine == null ? Trigger.SUPPRESS_REDUNDANT_UPDATES : Identifiers.quote(NameTranslator.getVisibleName(routine, context));
+    String function =
+        routine == null
+            ? Trigger.SUPPRESS_REDUNDANT_UPDATES
+            : Identifiers.quote(NameTranslator.getVisibleName(routine, context));
     return text.add("EXECUTE FUNCTION")
         .add(
             action.arguments().stream()

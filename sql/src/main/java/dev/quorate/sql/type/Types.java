@@ -324,7 +324,7 @@ public final class Types {
   public static final DataType ANYRANGE = definePseudo(3831, "anyrange");
   public static final DataType ANYMULTIRANGE = definePseudo(4537, "anymultirange");
   public static final DataType ANYCOMPATIBLENONARRAY = definePseudo(5079, "anycompatiblenonarray");
- public static final DataType ANYCOMPATIBLE = definePseudo(5077, "anycompatible");
+  public static final DataType ANYCOMPATIBLE = definePseudo(5077, "anycompatible");
   public static final DataType ANYCOMPATIBLEARRAY = definePseudo(5078, "anycompatiblearray");
 
   /** PostgreSQL's built-in types that have no implementation here. */

@@ -95,7 +95,7 @@ Six files cost a scan 6 to 18% more, so a store that fits its block cache when i
 
 `FileResidency` asks `mincore` about every table file, in 2% of a core. An attempt may then make 12 reads of files before it moves to a worker.
 The first version required every page, and stayed off on three of five nodes: the kernel evicted a megabyte now and then with 98 GiB free.
-A check now reloads up to 1% of the files. A page that is evicted after a check makes its loop wait for the disk, so a disk that hangs can stall loops until the result expires.
+A check now reloads up to 1% of the files. A page that is evicted after a check makes its loop wait for the disk, so a disk that hangs can stall loops. `HungReadIT` shows that the coordinator is then still replaced, and that a follower loses its locks.
 It gains nothing for files beyond memory, and stays off after a reboot or an ingestion until the files have been read.
 
 ## Two faults at terabytes

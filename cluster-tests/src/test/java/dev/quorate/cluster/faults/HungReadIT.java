@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.faults.FaultShim.DiskState;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -12,13 +15,21 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.AfterAll;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A disk hangs while nothing commits, so only the read of an uncached row meets it. */
+/**
+ * A disk hangs while nothing commits, so only the read of an uncached row meets it. With files
+ * beyond the block cache, an event loop makes that read, as after an eviction from the page cache.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class HungReadIT {
   /** The disk hangs for longer. BlockedSessionsTest has the exact bounds, in simulated time. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -26,8 +37,11 @@ class HungReadIT {
   private static FaultShim shim;
   private static LocalCluster cluster;
 
-  @BeforeAll
-  static void startClusterWithEmptyCaches(@TempDir Path directory) throws Exception {
+  HungReadIT(@SuppressWarnings("unused") boolean exceedsBlockCache) {}
+
+  @BeforeParameterizedClassInvocation
+  static void startClusterWithEmptyCaches(boolean exceedsBlockCache, @TempDir Path directory)
+      throws Exception {
     shim = new FaultShim(directory, 3);
     cluster =
         LocalCluster.builder(directory)
@@ -40,15 +54,31 @@ class HungReadIT {
           connection,
           "CREATE TABLE item (id int PRIMARY KEY, version int, note text);"
               + " INSERT INTO item SELECT n, 0, md5(n::text) FROM generate_series(1, 30000) n");
+      execute(connection, "CREATE TABLE padding (payload text)");
+      for (int count = 0; exceedsBlockCache && count < 12; count++) {
+        execute(
+            connection,
+            "INSERT INTO padding SELECT string_agg(gen_random_uuid()::text, '')"
+                + " FROM generate_series(1, 250000) n GROUP BY n / 100");
+      }
     }
     cluster.waitUntilCaughtUp();
     for (int nodeId : cluster.getNodeIds()) {
       cluster.stop(nodeId);
     }
+    loadPageCache(directory);
     for (int nodeId : cluster.getNodeIds()) {
       cluster.start(nodeId);
     }
     cluster.waitUntilCaughtUp();
+  }
+
+  private static void loadPageCache(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
+        Files.copy(file, OutputStream.nullOutputStream());
+      }
+    }
   }
 
   @AfterEach
@@ -59,7 +89,7 @@ class HungReadIT {
     cluster.waitUntilCaughtUp();
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() throws Exception {
     cluster.close();
   }

@@ -476,11 +476,14 @@ public final class LocalBackend implements Backend {
     if (!engine.hasDeferredWork(session)) {
       return endTransaction(open, Transaction::commit);
     }
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
     running =
         createStatement(
             open,
             true,
             _ -> {
+              // A discarded attempt has consumed the events of deferred triggers.
+              session.restore(checkpoint);
               engine.finishTransaction(session, open);
               return Reply.COMPLETE;
             });

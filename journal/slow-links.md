@@ -67,6 +67,7 @@ hear shifts their waits by exactly one step. With three healthy nodes every spli
 - A coordinator that had resigned with the best log was the only node that could win, since two voters were unproven. The others refused it for 550 ms, and it then deferred to them for 675 ms. Unproven voters no longer count as a rival's possible supporters.
 - Of 20,000 fresh seeds, two failed. In one, each voter refused two failed coordinators, because the other one could have won; only a node that has not failed now counts. The other is open: a voter that lacked 110 events
   gained about ten in each round trip, probably because each reordered message of 200 bytes rewinds its stream, and an unproven voter further ahead hid that progress from the watchdog.
+- After that change, one of 20,000 fresh seeds failed: two faulty nodes stood in turn three times, each with the best log.
 - The rule that a split makes no candidate a suspect compared with the term after the split, so it failed whenever a vote request ended the wait.
 
 ## Packet loss

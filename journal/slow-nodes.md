@@ -46,6 +46,8 @@ One run each, with five nodes and the clients on four cores.
 
 On four cores, a load of 500,000 shipments and then 1,000 unthrottled clients, on all nodes, on the coordinator alone and on one follower alone, marked no node as slow.
 
+In the fault suite at `--cores 4`, the longest waits were 2.2 s for a slow coordinator and 1.1 s for a slow follower. At `--cores 8` the host carried half of the offered load, and they were 4.0 s and 3.6 s, both for schema changes. No healthy node was marked slow in the logs of that run.
+
 ## Not covered
 
 A node that is uniformly slow without gaps, as at a low clock rate, looks busy. A link that the node's own clients fill with results looks slow, if its queue exceeds 100 ms.

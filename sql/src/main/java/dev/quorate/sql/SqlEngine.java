@@ -405,7 +405,9 @@ public final class SqlEngine {
     CompiledStatement compiled = prepareExecution(statement, context);
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;
-    session.getActiveStatements().enter(compiled.tableOids());
+    session
+        .getActiveStatements()
+        .enter(compiled.tableOids(), statement.getSyntacticEffects().contains(Effect.WRITES_ROWS));
     try {
       CommandResult result =
           context.isNested() && compiled.hasScans()

@@ -9,6 +9,8 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 /** An effect that a statement's text does not show occurs exactly once, or the statement fails. */
 class EffectRoutingTest extends ScriptedClusterTest {
   private static final String DRAW = "SELECT nextval('counter')";
+  private static final String FUNCTION =
+      "CREATE FUNCTION evaluate() RETURNS text RETURN %s::text; ";
   private static final String TRY_LOCK = "SELECT pg_try_advisory_xact_lock(1)";
 
   /** An expression with an effect, and a query whose reply shows that the effect has occurred. */
@@ -76,11 +78,28 @@ class EffectRoutingTest extends ScriptedClusterTest {
     }
   }
 
+  /** A view named hidden, which evaluates an expression. */
+  enum Wrapper {
+    VIEW("CREATE VIEW hidden AS SELECT %s::text AS value"),
+    VOLATILE_FUNCTION(FUNCTION + "CREATE VIEW hidden AS SELECT evaluate()"),
+    /** The declaration is wrong, so only the nested statement shows the effect. */
+    STABLE_FUNCTION(
+        FUNCTION
+            + "CREATE FUNCTION delegate() RETURNS text STABLE RETURN evaluate(); CREATE VIEW hidden AS SELECT delegate()");
+
+    final String format;
+
+    Wrapper(String format) {
+      this.format = format;
+    }
+  }
+
   @CartesianTest
-  void effectOfAView(@CartesianTest.Enum HiddenEffect effect, @CartesianTest.Enum Start start) {
-    ClientConnection session =
-        startTransaction(
-            start, "CREATE VIEW hidden AS SELECT " + effect.expression + "::text AS value");
+  void effectOfAView(
+      @CartesianTest.Enum Wrapper wrapper,
+      @CartesianTest.Enum HiddenEffect effect,
+      @CartesianTest.Enum Start start) {
+    ClientConnection session = startTransaction(start, wrapper.format.formatted(effect.expression));
     String reply = session.query("TABLE hidden");
 
     if (start.isReadOnly() && (effect.changesRows() || effect.probeSql.equals(DRAW))) {
@@ -106,6 +125,27 @@ class EffectRoutingTest extends ScriptedClusterTest {
             "CREATE TABLE hidden (id int PRIMARY KEY, value text DEFAULT "
                 + effect.expression
                 + "::text)");
+    assertInsertHasEffect(session, effect, start);
+  }
+
+  @CartesianTest
+  void effectOfATrigger(
+      @CartesianTest.Enum HiddenEffect effect,
+      @CartesianTest.Enum(mode = CartesianTest.Enum.Mode.MATCH_ALL, names = "(?!READ_ONLY_).*")
+          Start start) {
+    ClientConnection session =
+        startTransaction(
+            start,
+            """
+            CREATE TABLE hidden (id int PRIMARY KEY, value text);
+            CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.value := %s::text; RETURN NEW; END $$;
+            CREATE TRIGGER fill BEFORE INSERT ON hidden FOR EACH ROW EXECUTE FUNCTION fill()
+            """
+                .formatted(effect.expression));
+    assertInsertHasEffect(session, effect, start);
+  }
+
+  private void assertInsertHasEffect(ClientConnection session, HiddenEffect effect, Start start) {
     String reply = session.query("INSERT INTO hidden VALUES (1)");
 
     if (start.isReadOnly() || start == Start.STALE) {

@@ -27,6 +27,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Executes a schema change. Its names are resolved when it runs, under the schema lock. */
 public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType> parameterTypes)
@@ -168,12 +169,12 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
   /** Throws 55006 if the statement has changed a table of a statement that it is nested in. */
   private static void requireUnusedTables(DdlContext context, ExecutionContext execution) {
     Catalog original = context.editor.getOriginal();
+    Set<Integer> usedOids = execution.getSession().getActiveStatements().findUsedTables(original);
     for (int oid : context.editor.getEditedOids()) {
       Table old = original.find(Table.class, oid);
       Table table = context.getCatalog().find(Table.class, oid);
       if (old != null
-          && original.listAncestry(old).stream()
-              .anyMatch(used -> execution.getSession().getActiveStatements().usesTable(used.oid()))
+          && usedOids.contains(oid)
           && !(table != null && table.withAcl(old.acl()).equals(old))) {
         throw new SqlException(
             SqlState.OBJECT_IN_USE,

@@ -20,7 +20,6 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
-import dev.quorate.sql.runtime.ActiveStatements;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
@@ -37,7 +36,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,13 +58,7 @@ final class ForeignKeyEnforcer {
       implements ForeignKeyEvent {
     @Override
     public void run(ExecutionContext context, ChildFinders finders) {
-      ActiveStatements active = context.getSession().getActiveStatements();
-      active.enter(Set.of(enforcer.mapping.child.oid()));
-      try {
-        context.runAsTrigger(() -> enforcer.applyActions(context, finders, this));
-      } finally {
-        active.leave();
-      }
+      context.runAsTrigger(() -> enforcer.applyActions(context, finders, this));
     }
   }
 

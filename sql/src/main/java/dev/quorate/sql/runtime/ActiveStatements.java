@@ -1,11 +1,16 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +24,14 @@ public final class ActiveStatements {
   /** The tables of each statement. */
   private final List<Set<Integer>> tableOidSets = new ArrayList<>();
 
+  /** The indexes in {@link #tableOidSets} of the statements that write. */
+  private final BitSet writers = new BitSet();
+
   /** The tables that a running schema change has locked, or null if there is none. */
   private @Nullable Set<Integer> alteredOids;
 
-  public void enter(Set<Integer> tableOids) {
+  public void enter(Set<Integer> tableOids, boolean writesRows) {
+    writers.set(tableOidSets.size(), writesRows);
     tableOidSets.add(tableOids);
   }
 
@@ -30,9 +39,36 @@ public final class ActiveStatements {
     tableOidSets.removeLast();
   }
 
-  /** Returns whether a running statement uses the table {@code oid}. */
-  public boolean usesTable(int oid) {
-    return tableOidSets.stream().anyMatch(oids -> oids.contains(oid));
+  /**
+   * Returns the tables whose definitions the running statements have, with their partitions. A
+   * writer also has the tables that its foreign keys check or change.
+   */
+  public Set<Integer> findUsedTables(Catalog catalog) {
+    Set<Integer> usedOids = new HashSet<>();
+    Set<Integer> writtenOids = new HashSet<>();
+    Queue<Table> written = new ArrayDeque<>();
+    for (int index = 0; index < tableOidSets.size(); index++) {
+      for (int oid : tableOidSets.get(index)) {
+        List<Table> subtree = listSubtree(catalog, oid);
+        subtree.forEach(table -> usedOids.add(table.oid()));
+        written.addAll(writers.get(index) ? subtree : List.of());
+      }
+    }
+    for (Table table = written.poll(); table != null; table = written.poll()) {
+      if (writtenOids.add(table.oid())) {
+        catalog.getReferrersOfRows(table).forEach(referrer -> written.add(referrer.table()));
+        table.getConstraints(Constraint.ForeignKey.class).stream()
+            .flatMap(key -> listSubtree(catalog, key.referencedTableOid()).stream())
+            .forEach(parent -> usedOids.add(parent.oid()));
+      }
+    }
+    usedOids.addAll(writtenOids);
+    return usedOids;
+  }
+
+  private static List<Table> listSubtree(Catalog catalog, int oid) {
+    Table table = catalog.find(Table.class, oid);
+    return table == null ? List.of() : catalog.listSubtree(table);
   }
 
   /**

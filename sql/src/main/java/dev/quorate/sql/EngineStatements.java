@@ -161,6 +161,9 @@ final class EngineStatements implements NestedStatements {
         requireReadOnly();
       }
       SessionState session = caller.getSession();
+      if (!statement.isDataStatement() && !(getSyntaxTree() instanceof UtilityStatement.Call)) {
+        caller.forbidReplay();
+      }
       boolean wasInTransactionBlock = session.isInTransactionBlock();
       // Other statements share the transaction, so checks are deferred and SET LOCAL applies.
       session.setInTransactionBlock(true);

@@ -500,6 +500,14 @@ public final class SqlEngine {
     if (effects.contains(Effect.PREVENTS_REPLAY)) {
       context.forbidReplay();
     }
+    if (context.isNested() && effects.needsCoordinator()) {
+      // As with a view, the text of the client's statement does not show the locks.
+      session.getVolatileValues().recordViewLock();
+      if (effects.contains(Effect.LOCKS_READ_ROWS)) {
+        // An access log does not tell a locking clause from the lock of a write.
+        context.getTransaction().invalidateAccessLog();
+      }
+    }
     if (effects.needsCoordinator()
         && context.getTransaction().isReadOnly()
         && !session.isReadOnly()

@@ -82,6 +82,43 @@ class ProceduralCodeTest extends ScriptedClusterTest {
     assertThat(session.query(COUNT_ROWS)).startsWith("D(1)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"off", "always"})
+  void transactionWithAFunctionAndATriggerIsReplayedOnce(String localExecution) {
+    session.query(
+        """
+        CREATE TABLE audit (id serial PRIMARY KEY, number int);
+        CREATE FUNCTION audit_step() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO audit (number) VALUES (NEW.number); RETURN NULL; END $$;
+        CREATE TRIGGER audit AFTER INSERT ON step FOR EACH ROW EXECUTE FUNCTION audit_step();
+        CREATE FUNCTION add_step(number int) RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO step VALUES (number); RETURN number; END $$
+        """);
+    session.query("SET quorate.local_execution = " + localExecution);
+    session.query("BEGIN");
+    assertThat(session.query("SELECT add_step(7)")).startsWith("D(7)");
+    failOver(false);
+
+    assertThat(session.query("INSERT INTO step VALUES (8)")).isEqualTo("C(INSERT 0 1)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    assertThat(queryInOtherSession("SELECT number FROM audit ORDER BY id"))
+        .isEqualTo("D(7) D(8) C(SELECT 2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CREATE TABLE made ()", "SET application_name = x", "PERFORM FROM pg_class"})
+  void functionThatAReplayWouldNotRepeatFailsItsTransaction(String statement) {
+    session.query(
+        "CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "
+            + statement
+            + "; END $$");
+    session.query("BEGIN; INSERT INTO step VALUES (1); SELECT run()");
+    failOver(false);
+
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
   /** The server acts on each of these codes when the error is its own. */
   @ParameterizedTest
   @ValueSource(strings = {"40001", "08007", "57P01", "57014", "25006", "LG001"})

@@ -58,6 +58,28 @@ public final class ModelState {
       INSERT INTO account VALUES (1, 3), (2, 3), (3, 3)\
       """;
 
+  /** A trigger that changes no reply, unless a write has missed it or has fired it twice. */
+  static final String TRIGGER_SCHEMA =
+      """
+      CREATE TABLE shadow (id int PRIMARY KEY, balance int);
+      CREATE FUNCTION update_shadow() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        IF TG_OP = 'INSERT' THEN
+          INSERT INTO shadow VALUES (NEW.id, NEW.balance);
+        ELSIF TG_OP = 'DELETE' THEN
+          DELETE FROM shadow WHERE id = OLD.id AND balance = OLD.balance;
+        ELSE
+          UPDATE shadow SET balance = balance + NEW.balance - OLD.balance
+          WHERE id = OLD.id AND balance = OLD.balance;
+        END IF;
+        ASSERT FOUND;
+        RETURN NULL;
+      END $$;
+      CREATE TRIGGER shadow AFTER INSERT OR UPDATE OR DELETE ON account
+      FOR EACH ROW EXECUTE FUNCTION update_shadow();
+      INSERT INTO shadow SELECT id, balance FROM account
+      """;
+
   final Map<Integer, Account> accounts = new TreeMap<>();
   final Map<Integer, Entry> entriesByTag = new TreeMap<>();
   final Map<Integer, Slot> slots = new TreeMap<>();

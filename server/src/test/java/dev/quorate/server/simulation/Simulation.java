@@ -42,6 +42,9 @@ public final class Simulation {
       SimulatedEventLoop loop = cluster.loop;
       ClientConnection setup = new ClientConnection(cluster, cluster.getNode(1));
       assertThat(setup.query(ModelState.SCHEMA)).isEqualTo("C(INSERT 0 3)");
+      if (seed % 3 == 1) {
+        assertThat(setup.query(ModelState.TRIGGER_SCHEMA)).isEqualTo("C(INSERT 0 3)");
+      }
       setup.close();
       if (loop.drawBoolean(0.05)) {
         cluster.version = ClusterVersion.V3;

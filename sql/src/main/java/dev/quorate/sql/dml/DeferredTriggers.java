@@ -36,6 +36,7 @@ public final class DeferredTriggers implements SessionState.Resource {
       return false;
     }
     List<RowTriggers.RowEvent> pending = getInstance(session).events;
+    context.getTransaction().invalidateAccessLog();
     pending.add(event);
     session.addUndoAction(pending::removeLast);
     return true;

@@ -35,13 +35,17 @@ public final class RoutineInvoker {
   /** The limit on nested calls of routines, triggers included. */
   public static final int MAX_DEPTH = 1000;
 
-  /** The effects of a VOLATILE routine. A call that must not be retried announces itself. */
+  /**
+   * The effects of a VOLATILE routine. A statement that must not be retried or replayed says so
+   * when it runs.
+   */
   public static final PlanEffects VOLATILE_EFFECTS =
-      PlanEffects.UNANALYZED.subtract(PlanEffects.of(Effect.PREVENTS_RETRY));
+      PlanEffects.UNANALYZED.subtract(
+          PlanEffects.of(Effect.PREVENTS_RETRY, Effect.PREVENTS_REPLAY));
 
   /** The effects of any other. A nested statement with more is rerouted when it starts. */
   private static final PlanEffects READING_EFFECTS =
-      PlanEffects.of(Effect.READS_RELATIONS, Effect.PREVENTS_REPLAY, Effect.RUNS_UNANALYZED_CODE);
+      PlanEffects.of(Effect.READS_RELATIONS, Effect.RUNS_UNANALYZED_CODE);
 
   /** What the last call found. It holds while the catalog and the caller's roles do. */
   private record Prepared(
@@ -110,7 +114,6 @@ public final class RoutineInvoker {
       Consumer<@Nullable Object> rows,
       @Nullable TriggerData trigger) {
     caller.chargeWork(1);
-    caller.forbidReplay();
     CatalogReads.record(caller.getTransaction(), oid);
     Catalog catalog = caller.getCatalog();
     Settings.Environment environment = caller.getPlanEnvironment();

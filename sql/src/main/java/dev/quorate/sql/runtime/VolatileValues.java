@@ -101,7 +101,10 @@ public final class VolatileValues {
     return false;
   }
 
-  /** Notes that the attempt locks rows through a view, so that its later values follow a lock. */
+  /**
+   * Notes that the attempt locks rows through a view or a routine, so that its later values follow
+   * a lock.
+   */
   public void recordViewLock() {
     hasViewLock = true;
   }

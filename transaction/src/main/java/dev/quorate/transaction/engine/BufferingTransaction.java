@@ -47,6 +47,9 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   /** Snapshot reads see the writes before this index. */
   private int exposedCount;
 
+  /** The index of the first write of the innermost nested statement, or {@link #statementStart}. */
+  private int frameStart;
+
   // The effects of the running or last attempt.
   private boolean isRecording;
   private boolean mayBeLong;
@@ -71,6 +74,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   <T extends @Nullable Object> T runAttempts(Supplier<T> attempt) {
     statementStart = writes.size();
     exposedCount = statementStart;
+    frameStart = statementStart;
     readsRows = false;
     locksKeys = false;
     locksStoredRow = false;
@@ -254,7 +258,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   @Override
   public boolean isWrittenByStatement(byte[] key) {
-    return writes.size() > statementStart && findWrite(key, writes.size()) >= statementStart;
+    return writes.size() > frameStart && findWrite(key, writes.size()) >= frameStart;
   }
 
   @Override
@@ -295,8 +299,30 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   @Override
   public <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
-    refuseIfRecording();
-    return super.runNestedStatement(statement);
+    if (statementMode != null) {
+      // At READ COMMITTED, it needs a new snapshot.
+      refuseIfRecording();
+    }
+    int outerExposedCount = exposedCount;
+    int outerFrameStart = frameStart;
+    exposedCount = writes.size();
+    frameStart = exposedCount;
+    try {
+      return statement.get();
+    } finally {
+      exposedCount = outerExposedCount;
+      frameStart = outerFrameStart;
+    }
+  }
+
+  @Override
+  public int getWritePosition() {
+    return writes.size();
+  }
+
+  @Override
+  public void undoWritesSince(int position) {
+    writes.subList(position, writes.size()).clear();
   }
 
   /** The frame would end with this transaction, when the coordinator takes over. */

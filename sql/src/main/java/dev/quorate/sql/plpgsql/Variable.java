@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ record Variable(
     boolean isConstant,
     boolean isNotNull,
     @Nullable BoundCursor cursor) {
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
+
   record BoundCursor(List<Variable> parameters, SqlFragment query, boolean isScrollable) {}
 
   /** Returns the type of {@code value}, which for a {@code record} variable has the fields. */
@@ -33,6 +37,9 @@ record Variable(
     int index = rowType.findField(fieldName);
     if (index >= 0) {
       return index;
+    }
+    if (rowType.isComposite() && SYSTEM_COLUMNS.contains(fieldName)) {
+      throw SqlException.unsupported("system column \"" + fieldName + "\" of a record");
     }
     throw new SqlException(
         SqlState.UNDEFINED_COLUMN, "record \"%s\" has no field \"%s\"".formatted(name, fieldName));

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.transaction.LockMode;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
@@ -212,6 +213,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     if (context.isNested()) {
       context.getSession().getActiveStatements().requireUnaltered(table);
     }
+    if (before != null) {
+      requireCurrent(context.getTransaction(), before);
+    }
     if (triggers != null && before != null) {
       // A trigger sees the whole row.
       context.getTransaction().dependOnPendingChanges(before.key(), ColumnMasks.ALL, null);
@@ -249,6 +253,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       Object[] targetRow,
       Object[] newRow,
       List<Table> targetAncestry) {
+    requireCurrent(context.getTransaction(), before);
     context.getTransaction().deleteForMove(before.key());
     StoredRow after = target.storeNewRow(context, targetRow);
     writeIndexEntries(context, before, null);
@@ -262,6 +267,14 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     target.queueEvents(context, null, after, false);
     target.queueAfterTriggers(context, null, after);
     return after;
+  }
+
+  /** Throws 27000 if a routine, such as a default or a check, has replaced {@code row} since it was read. */
+  private static void requireCurrent(Transaction transaction, StoredRow row) {
+    if (transaction.isWrittenByNestedStatement(row.key(), 0)
+        && !Arrays.equals(row.value(), transaction.getForUpdate(row.key(), LockMode.UPDATE, ColumnMasks.NONE))) {
+      throw LockRows.createTriggeredChangeError();
+    }
   }
 
   private void queueAfterTriggers(

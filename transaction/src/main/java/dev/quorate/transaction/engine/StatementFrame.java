@@ -49,6 +49,10 @@ final class StatementFrame {
     }
   }
 
+  boolean hasNestedWrites() {
+    return nestedWrites != null;
+  }
+
   boolean isNestedWrite(int index) {
     return nestedWrites != null && index >= baseIndex && nestedWrites.get(index - baseIndex);
   }

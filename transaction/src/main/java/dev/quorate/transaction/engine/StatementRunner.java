@@ -408,6 +408,9 @@ final class StatementRunner {
 
   /** Returns whether the innermost statement, or one within it, has written {@code key}. */
   boolean hasNestedWrite(byte[] key, int firstIndex) {
+    if (!getFrame().hasNestedWrites()) {
+      return false;
+    }
     RowEntry entry = writes.size() == firstIndex ? null : coordinator.rows.find(new Key(key));
     Version newest = entry == null ? null : entry.newest;
     return newest != null

@@ -175,6 +175,7 @@ final class EngineStatements implements NestedStatements {
             if (engine.findTransactionModes(statement, session) != null) {
               throw SqlException.unsupported("a transaction mode in a routine or a DO block");
             }
+            SettingCommands.checkNestedReset(statement.getSyntaxTree(), caller);
             caller.chargeWork(1);
             yield engine.executeSetting(statement, session, sink);
           }

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
@@ -37,6 +38,19 @@ final class SettingCommands {
           name;
       default -> null;
     };
+  }
+
+  /** Throws 42501 if {@code statement} resets a role where {@code context} may not set one. */
+  static void checkNestedReset(Statement statement, ExecutionContext context) {
+    String name =
+        switch (statement) {
+          case SessionStatement.SetVariable set -> set.name();
+          case SessionStatement.Reset reset -> reset.name();
+          default -> null;
+        };
+    if (name != null) {
+      context.getSecurity().requireSettable(name);
+    }
   }
 
   private static boolean isRoleSetting(String name) {

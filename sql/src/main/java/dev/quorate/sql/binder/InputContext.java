@@ -70,6 +70,10 @@ final class InputContext implements FunctionContext {
 
   @Override
   public void checkDomain(int domainOid, @Nullable Object value) {
-    session.checkDomain(domainOid, value);
+    // A stored literal passed the check when it was defined. Any role can bind it, as a dump does,
+    // and must not run the routines of the check.
+    if (!session.isForStoredExpressions()) {
+      session.checkDomain(domainOid, value);
+    }
   }
 }

@@ -56,7 +56,7 @@ public record TypedLiteral(Expr.Literal literal, List<DataType> types) {
 
   /** Returns text that has, in a stored expression, the value that it has in {@code context}. */
   public String resolveText(ExecutionContext context) {
-    List<Constant> values = parseAll(literal.text(), context);
+    List<Constant> values = parseAll(literal.text(), new InputContext(context));
     ExecutionContext stored = context.forStoredExpressions();
     if (values.size() == 1) {
       return format(values.getFirst(), stored);

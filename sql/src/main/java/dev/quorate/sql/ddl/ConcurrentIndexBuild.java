@@ -209,7 +209,10 @@ final class ConcurrentIndexBuild {
       List<IndexWriter.Entry> entries = List.of();
       if (value != null) {
         layout.getRowCodec().decodeColumns(value, positions, row, 0);
-        entries = writer.computeEntries(execution, row, locator);
+        entries =
+            execution
+                .getSecurity()
+                .runRestricted(table, () -> writer.computeEntries(execution, row, locator));
       }
       byte[] entryKey = task.entryKey();
       if (entryKey == null) {
@@ -226,7 +229,9 @@ final class ConcurrentIndexBuild {
         }
         byte[] existing = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
         if (existing != null && !Arrays.equals(existing, locator)) {
-          throw writer.createBuildError(execution, row);
+          throw execution
+              .getSecurity()
+              .runRestricted(table, () -> writer.createBuildError(execution, row));
         }
       }
       transaction.put(entry.key(), locator, ColumnMasks.ALL);

@@ -92,9 +92,12 @@ final class DdlContext {
    * Runs {@code task}, which evaluates expressions of {@code table}, as the owner of that table.
    */
   <T extends @Nullable Object> T runAsOwner(Table table, Supplier<T> task) {
-    return statementContext
-        .getSecurity()
-        .runAsRole(getCatalog().get(Role.class, table.acl().ownerOid()), task);
+    return statementContext.getSecurity().runRestricted(table, task);
+  }
+
+  /** Is {@link #runAsOwner} without a result. */
+  void runActionAsOwner(Table table, Runnable task) {
+    statementContext.getSecurity().runRestrictedAction(table, task);
   }
 
   Acl createAcl(Schema schema, DefaultPrivileges.Target target) {

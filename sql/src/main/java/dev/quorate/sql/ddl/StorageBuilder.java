@@ -22,7 +22,7 @@ final class StorageBuilder {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
     // The owner's index expressions must not run with the privileges of whoever rebuilds the index.
-    context.runAsOwner(
+    context.runActionAsOwner(
         table,
         () -> {
           TableSweep.visitRows(
@@ -31,9 +31,8 @@ final class StorageBuilder {
               columns,
               EncodedPart.KEY,
               (key, row) -> output.addIndexEntries(key, row, 0));
-          return null;
+          output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
         });
-    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
   }
 
   /** Stores the secondary {@code index} with new storage, fills that, and frees the old. */
@@ -66,14 +65,9 @@ final class StorageBuilder {
           for (int position = 0; position < row.length; position++) {
             checkNotNull(execution, newTable, position, row);
           }
-          context.runAsOwner(
-              newTable,
-              () -> {
-                output.addRow(row, 0);
-                return null;
-              });
+          context.runActionAsOwner(newTable, () -> output.addRow(row, 0));
         });
-    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+    context.runActionAsOwner(newTable, () -> output.finish(BulkWriter.DuplicateReporter.OF_BUILD));
     context.discardStorage(oldTable);
   }
 
@@ -99,9 +93,9 @@ final class StorageBuilder {
           for (int position : positions) {
             checkNotNull(execution, newTable, position, row);
           }
-          output.addEncodedRow(row, value, 0);
+          context.runActionAsOwner(newTable, () -> output.addEncodedRow(row, value, 0));
         });
-    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+    context.runActionAsOwner(newTable, () -> output.finish(BulkWriter.DuplicateReporter.OF_BUILD));
     context.discardStorage(oldTable);
   }
 

@@ -145,10 +145,12 @@ public final class DeferredChecks implements SessionState.Resource {
 
   /** Keeps {@code checks} for later if {@code constraint} is deferred; returns whether it is. */
   static boolean tryDefer(
-      SessionState session, Table table, Constraint constraint, List<PendingCheck> checks) {
+      ExecutionContext context, Table table, Constraint constraint, List<PendingCheck> checks) {
+    SessionState session = context.getSession();
     if (!session.isInTransactionBlock() || !isDeferred(session, table, constraint)) {
       return false;
     }
+    context.getSecurity().requireUnrestricted("defer a constraint check");
     getInstance(session)
         .addChecks(session, new ConstraintId(table.oid(), constraint.oid()), checks);
     return true;

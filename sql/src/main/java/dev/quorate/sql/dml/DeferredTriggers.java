@@ -35,6 +35,7 @@ public final class DeferredTriggers implements SessionState.Resource {
     if (!isDeferred(session, event)) {
       return false;
     }
+    context.getSecurity().requireUnrestricted("fire deferred trigger");
     List<RowTriggers.RowEvent> pending = getInstance(session).events;
     context.getTransaction().invalidateAccessLog();
     pending.add(event);

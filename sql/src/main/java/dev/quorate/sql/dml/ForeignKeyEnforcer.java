@@ -241,7 +241,7 @@ final class ForeignKeyEnforcer {
   }
 
   private void runOrDeferChecks(ExecutionContext context, List<PendingCheck> checks) {
-    if (DeferredChecks.tryDefer(context.getSession(), mapping.child, mapping.constraint, checks)) {
+    if (DeferredChecks.tryDefer(context, mapping.child, mapping.constraint, checks)) {
       context.getTransaction().invalidateAccessLog();
       context
           .getTransaction()

@@ -240,7 +240,7 @@ public final class IndexWriter {
   private void checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
     Constraint constraint = Objects.requireNonNull(table.findConstraintOf(index));
     List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
-    if (!DeferredChecks.tryDefer(context.getSession(), table, constraint, checks)) {
+    if (!DeferredChecks.tryDefer(context, table, constraint, checks)) {
       checkDuplicates(context, rows);
     }
   }

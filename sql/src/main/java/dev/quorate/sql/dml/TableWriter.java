@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.transaction.LockMode;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
@@ -10,6 +9,7 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -269,10 +269,14 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     return after;
   }
 
-  /** Throws 27000 if a routine, such as a default or a check, has replaced {@code row} since it was read. */
+  /**
+   * Throws 27000 if a routine, such as a default or a check, has replaced {@code row} since it was
+   * read.
+   */
   private static void requireCurrent(Transaction transaction, StoredRow row) {
     if (transaction.isWrittenByNestedStatement(row.key(), 0)
-        && !Arrays.equals(row.value(), transaction.getForUpdate(row.key(), LockMode.UPDATE, ColumnMasks.NONE))) {
+        && !Arrays.equals(
+            row.value(), transaction.getForUpdate(row.key(), LockMode.UPDATE, ColumnMasks.NONE))) {
       throw LockRows.createTriggeredChangeError();
     }
   }

@@ -454,6 +454,16 @@ public final class ExecutionContext implements QueryContext {
     return role != null || caller == null || isRoutine ? role : caller.findAssumedRole();
   }
 
+  /** Returns whether this context or a caller is in {@link SecurityContext#runRestricted}. */
+  boolean isInRestrictedOperation() {
+    for (ExecutionContext context = this; context != null; context = context.caller) {
+      if (context.security != null && context.security.isRestricted) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns {@code current_user}. */
   public Role getCurrentRole() {
     return getSecurity().getCurrentRole();

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.settings.RoleReference;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.settings.Settings;
 import java.util.function.Supplier;
@@ -23,6 +24,9 @@ public final class SecurityContext {
 
   /** The current role during {@link #runAsRole}. */
   @Nullable Role assumedRole;
+
+  /** Whether {@link #runRestricted} is running. */
+  boolean isRestricted;
 
   SecurityContext(ExecutionContext context) {
     this.context = context;
@@ -69,6 +73,42 @@ public final class SecurityContext {
           task.run();
           return null;
         });
+  }
+
+  /**
+   * Runs {@code task}, which evaluates expressions of {@code table} for maintenance, as the owner
+   * of that table. The owner's routines must leave nothing that later runs with the caller's
+   * privileges, so their settings are discarded, and {@link #requireUnrestricted} fails.
+   */
+  public <T extends @Nullable Object> T runRestricted(Table table, Supplier<T> task) {
+    SessionSettings settings = session.getSessionSettings();
+    boolean wasRestricted = isRestricted;
+    isRestricted = true;
+    try {
+      return runAsRole(context.getCatalog().get(Role.class, table.acl().ownerOid()), task);
+    } finally {
+      isRestricted = wasRestricted;
+      session.setSessionSettings(settings);
+    }
+  }
+
+  /** Is {@link #runRestricted(Table, Supplier)} without a result. */
+  public void runRestrictedAction(Table table, Runnable task) {
+    runRestricted(
+        table,
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  /** Throws 42501 during {@link #runRestricted}, whose end {@code action} would outlast. */
+  public void requireUnrestricted(String action) {
+    if (context.isInRestrictedOperation()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "cannot " + action + " within security-restricted operation");
+    }
   }
 
   /** Runs {@code task}, and the statements nested in it, with {@code role} as the current role. */

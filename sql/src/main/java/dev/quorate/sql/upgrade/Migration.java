@@ -150,8 +150,10 @@ public final class Migration {
             index,
             (snapshot, current) -> {
               Table table = snapshot.getCatalog().get(Table.class, index.tableOid());
-              new IndexWriter(new TableExpressions(snapshot, table), current)
-                  .findUnindexedRows(snapshot);
+              IndexWriter writer = new IndexWriter(new TableExpressions(snapshot, table), current);
+              snapshot
+                  .getSecurity()
+                  .runRestrictedAction(table, () -> writer.findUnindexedRows(snapshot));
               return null;
             });
   }

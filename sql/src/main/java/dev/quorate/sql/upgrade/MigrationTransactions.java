@@ -3,6 +3,7 @@ package dev.quorate.sql.upgrade;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -69,13 +70,19 @@ public final class MigrationTransactions {
     }
   }
 
-  /** Changes rows or entries of a table. It may return before the change is durable. */
+  /**
+   * Changes rows or entries of a table, as its owner. It may return before the change is durable.
+   */
   <T extends @Nullable Object> T writeTable(int tableOid, Function<ExecutionContext, T> change) {
     return write(
         ++commitCount % COMMITS_PER_WAIT == 0,
         transaction -> {
           transaction.lockTable(tableOid, TableLockMode.WRITE);
-          return change.apply(createContext(transaction));
+          ExecutionContext context = createContext(transaction);
+          Table table = context.getCatalog().find(Table.class, tableOid);
+          return table == null
+              ? change.apply(context)
+              : context.getSecurity().<T>runRestricted(table, () -> change.apply(context));
         });
   }
 

@@ -235,7 +235,9 @@ public final class TableVerifier {
                 KeySpace.DATA.getPrefix(storageId + 1),
                 false)) {
       while (cursor.next()) {
-        visitor.accept(cursor.getKey(), cursor.getValue());
+        context
+            .getSecurity()
+            .runRestrictedAction(table, () -> visitor.accept(cursor.getKey(), cursor.getValue()));
       }
     }
   }

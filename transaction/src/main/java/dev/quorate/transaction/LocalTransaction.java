@@ -56,6 +56,11 @@ public interface LocalTransaction extends Transaction {
   /** Returns the effects of the last statement, whether it succeeded or not. */
   StatementEffects getStatementEffects();
 
+  /**
+   * Returns the key whose absence from the caches failed a {@link LocalStatementMode#CACHED} read.
+   */
+  byte @Nullable [] findUncachedKey();
+
   /** Discards the writes of the last statement. */
   void undoStatement();
 

@@ -23,11 +23,9 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.locks.LockGroup;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalBackend implements Backend {
   private static final CompletableFuture<Reply> COMPLETED = completedFuture(Reply.COMPLETE);
 
-  /** An unused ID must not outlast the retention of its outcome. */
-  private static final long MAX_RESERVATION_NANOS = TimeUnit.MINUTES.toNanos(1);
-
   private final ExecutionServices services;
   private final SqlEngine engine;
   private final ScheduledExecutorService eventLoop;
@@ -48,9 +43,8 @@ public final class LocalBackend implements Backend {
   private final LockGroup lockGroup;
   private final Admission admission;
   private final OpenPortals portals;
-
-  /** The savepoints that answered steps have created, which the session knows by their order. */
-  private final List<Integer> replayedSavepoints = new ArrayList<>(0);
+  final Savepoints savepoints;
+  private final TransactionIdReservation nextId = new TransactionIdReservation();
 
   private boolean isBeginPending;
   private long waitedNanos;
@@ -66,8 +60,6 @@ public final class LocalBackend implements Backend {
 
   private @Nullable Transaction transaction;
   private long transactionId;
-  private long reservedId;
-  private long reservationNanos;
   private @Nullable RunningStatement running;
 
   /** The session's sequence values before the running statement. They are durably reserved. */
@@ -92,6 +84,7 @@ public final class LocalBackend implements Backend {
       SessionState session,
       @Nullable Coordinator coordinator) {
     admission = new Admission(pacer, services.admissionGate(), eventLoop);
+    savepoints = new Savepoints(session);
     portals = new OpenPortals(eventLoop, () -> running == null && lastReply.isDone());
     this.services = services;
     this.engine = services.engine();
@@ -184,6 +177,11 @@ public final class LocalBackend implements Backend {
     return local;
   }
 
+  /** Starts to load the row of {@code key} into this node's caches. */
+  public void cacheRow(byte[] key) {
+    services.workers().runOptionalTask(() -> services.database().cacheRow(key));
+  }
+
   /** Runs a statement of {@code local}, which this backend began, and records its accesses. */
   public CompletableFuture<Reply> executeLocally(
       LocalTransaction local, Request.Execute request, long[] suppliedValues, boolean mayBeLong) {
@@ -226,24 +224,12 @@ public final class LocalBackend implements Backend {
 
   /** Returns the ID that the next transaction will have if it begins soon. */
   public long reserveNextTransactionId() {
-    if (reservedId == 0) {
-      reservedId = requireNonNull(coordinator, "coordinator").reserveTransactionIds(1);
-      reservationNanos = System.nanoTime();
-    }
-    return reservedId;
+    return nextId.reserveId(requireNonNull(coordinator, "coordinator"));
   }
 
   /** Returns the ID of the last transaction, and that reserved for the next. Either may be 0. */
   public List<Long> listTransactionIds() {
-    return List.of(transactionId, reservedId);
-  }
-
-  private long takeTransactionId(Coordinator source) {
-    long id = reservedId;
-    reservedId = 0;
-    return id != 0 && System.nanoTime() - reservationNanos < MAX_RESERVATION_NANOS
-        ? id
-        : source.reserveTransactionIds(1);
+    return List.of(transactionId, nextId.getId());
   }
 
   private CompletableFuture<Reply> admitAndDispatch(Request request) {
@@ -253,7 +239,7 @@ public final class LocalBackend implements Backend {
       return completedFuture(Reply.createDesynchronized("the previous transaction is still open"));
     }
     shedReply = null;
-    replayedSavepoints.clear();
+    savepoints.clear();
     Isolation isolation =
         session.isSerializable() ? Isolation.SERIALIZABLE : Isolation.READ_COMMITTED;
     if (coordinator == null) {
@@ -277,7 +263,7 @@ public final class LocalBackend implements Backend {
           transactionId =
               request instanceof Request.Replay replay
                   ? replay.transactionId()
-                  : takeTransactionId(coordinator);
+                  : nextId.takeId(coordinator);
           transaction = coordinator.begin(transactionId, isolation, lockGroup);
           transactionStartNanos = requestStartNanos;
           services.overloadDetector().recordStart();
@@ -313,9 +299,10 @@ public final class LocalBackend implements Backend {
         case Request.Replay replay ->
             new Replayer(this, engine, session, (CoordinatedTransaction) open, replay).run();
         case Step.REVEAL_ID -> revealId(open);
-        case Step.CREATE_SAVEPOINT -> completedFuture(Reply.createComplete(createSavepoint(open)));
+        case Step.CREATE_SAVEPOINT ->
+            completedFuture(Reply.createComplete(savepoints.create(open)));
         case Request.RollbackToSavepoint(int handle) -> {
-          int savepoint = resolveSavepoint(handle);
+          int savepoint = savepoints.resolve(handle);
           yield handleOnEventLoop(
               open.startRollbackToSavepoint(savepoint),
               (_, failure) -> {
@@ -331,21 +318,6 @@ public final class LocalBackend implements Backend {
     } catch (RuntimeException failure) {
       return completedFuture(Errors.toReply(failure));
     }
-  }
-
-  /** Returns the transaction's savepoint for a handle of {@link Request.RollbackToSavepoint}. */
-  int resolveSavepoint(int handle) {
-    return handle < 0 ? replayedSavepoints.get(-handle - 1) : handle;
-  }
-
-  void createReplayedSavepoint(Transaction open) {
-    replayedSavepoints.add(createSavepoint(open));
-  }
-
-  private int createSavepoint(Transaction open) {
-    int savepoint = open.createSavepoint();
-    session.recordSavepoint(savepoint);
-    return savepoint;
   }
 
   /** It is a statement, so that a switchover waits for the transaction. */

@@ -137,7 +137,7 @@ final class Replayer {
 
   private CompletableFuture<Reply> runAnsweredStep(ReplayStep step) {
     if (!(step.request() instanceof Request.Execute execute)) {
-      backend.createReplayedSavepoint(transaction);
+      backend.savepoints.createReplayed(transaction);
       return COMPLETED;
     }
     if (hasRewindBetweenDraws(step)
@@ -259,7 +259,7 @@ final class Replayer {
               Integer savepoint =
                   step.portalSnapshot() == null ? null : step.portalSnapshot().savepoint();
               if (savepoint != null) {
-                transaction.hideWritesSince(backend.resolveSavepoint(savepoint));
+                transaction.hideWritesSince(backend.savepoints.resolve(savepoint));
               }
               Reply reply =
                   new ExecuteAttempt(

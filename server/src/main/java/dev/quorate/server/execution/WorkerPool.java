@@ -23,6 +23,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
   /** Portals that wait for idle clients must leave workers for other sessions. */
   public static final int MAX_PAUSED_COUNT = MAX_THREAD_COUNT / 2;
 
+  private static final int MAX_OPTIONAL_TASK_COUNT = 8;
   private static final long IDLE_SECONDS = 30;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
@@ -30,6 +31,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
       new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   final Semaphore pausePermits = new Semaphore(MAX_PAUSED_COUNT);
   final BooleanSupplier isStallImminent;
+  private final Semaphore optionalTaskPermits = new Semaphore(MAX_OPTIONAL_TASK_COUNT);
   private final StartQueue startQueue;
   private final ExecutorService threads;
 
@@ -85,6 +87,16 @@ public final class WorkerPool implements Executor, AutoCloseable {
   /** Runs {@code task} on a worker; the result completes on {@code eventLoop}. */
   public <T> CompletableFuture<T> supply(Supplier<T> task, Executor eventLoop) {
     return CompletableFuture.supplyAsync(task, this).whenCompleteAsync((_, _) -> {}, eventLoop);
+  }
+
+  /** Starts {@code task} unless several such are running, and ignores its failure. */
+  void runOptionalTask(Runnable task) {
+    if (optionalTaskPermits.tryAcquire()) {
+      var _ =
+          CompletableFuture.completedFuture(null)
+              .thenRunAsync(task, this)
+              .whenComplete((_, _) -> optionalTaskPermits.release());
+    }
   }
 
   /** Waits for the running statements. Interrupting them could close files that others share. */

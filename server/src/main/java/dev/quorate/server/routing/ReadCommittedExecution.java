@@ -116,8 +116,13 @@ final class ReadCommittedExecution {
         .executeLocally(local, request, VolatileValues.NONE, isCurrent)
         .thenCompose(reply -> {
           StatementEffects effects = local.getStatementEffects();
+          byte[] uncachedKey = local.findUncachedKey();
           endLocalStatement();
           session.restore(checkpoint);
+          if (uncachedKey != null) {
+            // Otherwise only the coordinator would ever read this block.
+            backend.cacheRow(uncachedKey);
+          }
           if (!(reply.detail() instanceof Reply.Recording(long[] values, LockSummary locks))) {
             // An error may come from the snapshot's age, or from what this node cannot do.
             return forward(step);

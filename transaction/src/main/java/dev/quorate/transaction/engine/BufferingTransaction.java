@@ -40,6 +40,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   private final @Nullable LocalStatementMode statementMode;
   private long id;
   private boolean isReadOnly;
+  private byte @Nullable [] uncachedKey;
 
   /** The index of the first write of the running or last statement. */
   private int statementStart;
@@ -399,9 +400,23 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
 
   /** Returns the value of the write at {@code index}, or for -1 that of the snapshot. */
   private byte @Nullable [] read(byte[] key, int index) {
-    byte[] value = index < 0 ? super.get(key, ColumnMasks.ALL) : writes.get(index).value();
+    byte[] value = index < 0 ? readStored(key) : writes.get(index).value();
     checkLogSize(value == null ? 0 : value.length);
     return value;
+  }
+
+  private byte @Nullable [] readStored(byte[] key) {
+    try {
+      return super.get(key, ColumnMasks.ALL);
+    } catch (WouldBlockException wait) {
+      uncachedKey = wait.isDiskRead() ? key : null;
+      throw wait;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] findUncachedKey() {
+    return statementMode == LocalStatementMode.CACHED ? uncachedKey : null;
   }
 
   private byte @Nullable [] recordLock(

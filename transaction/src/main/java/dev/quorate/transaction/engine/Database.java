@@ -3,6 +3,7 @@ package dev.quorate.transaction.engine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.ReadMonitor;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
@@ -17,6 +18,7 @@ import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
+import dev.quorate.transaction.WouldBlockException;
 import dev.quorate.transaction.apply.AppliedSnapshot;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.apply.Applier;
@@ -69,6 +71,25 @@ public final class Database implements AutoCloseable {
    * it holds hot rows across round trips, so a brief lag is better waited out.
    */
   private static final Duration MAX_LOCAL_LAG = Duration.ofMillis(750);
+
+  /** For a read that has no memory reservation. */
+  private static final DiskPolicy NARROW_ROWS =
+      new DiskPolicy() {
+        @Override
+        public boolean mayReadDisk() {
+          return true;
+        }
+
+        @Override
+        public void requireDiskAccess() {
+          // Always satisfied.
+        }
+
+        @Override
+        public void reserveRow(int sizeBytes) {
+          throw WouldBlockException.forSharedWork();
+        }
+      };
 
   private final RowStoreDirectory directory;
   private final ReadIndex readIndex;
@@ -221,6 +242,13 @@ public final class Database implements AutoCloseable {
   public byte @Nullable [] readReservedKey(byte[] key) {
     try (RowSnapshot rows = acquireSnapshot().rows()) {
       return rows.get(key);
+    }
+  }
+
+  /** Reads the disk, so that later reads of {@code key} need not. It throws for a wide row. */
+  public void cacheRow(byte[] key) {
+    try (RowSnapshot rows = acquireSnapshot().rows()) {
+      rows.get(key, NARROW_ROWS);
     }
   }
 

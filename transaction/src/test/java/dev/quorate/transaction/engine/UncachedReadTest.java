@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LocalStatementMode;
+import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
@@ -45,6 +48,18 @@ class UncachedReadTest extends TransactionFixture {
   void movesPointReadToWorker(boolean readOnly) {
     Transaction transaction = readOnly ? database.beginReadOnly(Isolation.SERIALIZABLE) : begin();
     assertBlocksOnce(transaction, () -> get(transaction, ID), (long) ID);
+  }
+
+  @Test
+  void statementThatMayNotWaitFailsUntilItsRowIsCached() {
+    LocalTransaction local = database.getDatabase().beginLocalStatement(LocalStatementMode.CACHED);
+    local.setBlocking(false);
+    assertThatThrownBy(() -> get(local, ID)).isInstanceOf(NeedsCoordinatorException.class);
+    assertThat(local.findUncachedKey()).isEqualTo(encodeKey(ID));
+
+    database.getDatabase().cacheRow(encodeKey(ID));
+    assertThat(get(local, ID)).isEqualTo(ID);
+    local.rollback().join();
   }
 
   @ParameterizedTest

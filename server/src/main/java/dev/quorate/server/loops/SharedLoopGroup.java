@@ -66,15 +66,12 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   /** Starts a group that adjusts its number of threads by {@link ThreadCountPolicy}. */
   public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
     SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
-    // A sample reads files of /proc and of the control group, for about 1% of a core.
-    if (loopCount >= ThreadCountPolicy.MIN_LOOPS_TO_SHARE) {
-      var _ =
-          group
-              .loops
-              .getFirst()
-              .scheduleWithFixedDelay(
-                  group::adjustThreadCount, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
-    }
+    var _ =
+        group
+            .loops
+            .getFirst()
+            .scheduleWithFixedDelay(
+                group::adjustThreadCount, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
     return group;
   }
 
@@ -118,12 +115,17 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   }
 
   private void adjustThreadCount() {
-    long nowNanos = System.nanoTime();
-    List<SchedulerStatistics> statistics =
-        loops.stream().map(SharedLoop::readHomeThreadStatistics).toList();
     hasManyConnections =
         loops.stream().mapToInt(SharedLoop::getChannelCount).sum()
             >= ThreadCountPolicy.MANY_CONNECTIONS;
+    // A sample reads files of /proc and of the control group, for about 1% of a core.
+    if (!isSharing() && !policy.mayShare(hasManyConnections)) {
+      lastStatistics = List.of();
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    List<SchedulerStatistics> statistics =
+        loops.stream().map(SharedLoop::readHomeThreadStatistics).toList();
     if (!lastStatistics.isEmpty()) {
       setThreadCount(
           ThreadCountPolicy.isHostDedicated(SYSTEM.getProcessCpuLoad(), SYSTEM.getCpuLoad())

@@ -20,7 +20,7 @@ final class ThreadCountPolicy {
   private static final double MIN_DEDICATED_SHARE = 1.0 / 3;
 
   /** With the 8 loops of an 8-core host, sharing measured slower than a thread for each loop. */
-  static final int MIN_LOOPS_TO_SHARE = 9;
+  private static final int MIN_LOOPS_TO_SHARE = 9;
 
   /** The rest of a thread's time goes to waits for a core and to bursts, or latency multiplies. */
   private static final double TARGET_UTILIZATION = 0.55;
@@ -81,14 +81,19 @@ final class ThreadCountPolicy {
     demand = isSharing ? Math.max(neededCount, DEMAND_DECAY * demand) : neededCount;
     double contentionToShare =
         hasManyConnections ? MANY_CONNECTIONS_CONTENTION_TO_SHARE : CONTENTION_TO_SHARE;
-    boolean mayShare = hasManyConnections || loopCount >= MIN_LOOPS_TO_SHARE;
     boolean shouldShare =
         isSharing
             ? load.running() >= MIN_CORES_WHILE_SHARING
                 && load.queued() >= MIN_CONTENTION_WHILE_SHARING * load.running()
             : load.running() >= MIN_CORES_TO_SHARE
                 && load.queued() >= contentionToShare * load.running();
-    return mayShare && shouldShare ? Math.clamp(Math.round(demand), 1, loopCount) : loopCount;
+    return mayShare(hasManyConnections) && shouldShare
+        ? Math.clamp(Math.round(demand), 1, loopCount)
+        : loopCount;
+  }
+
+  boolean mayShare(boolean hasManyConnections) {
+    return hasManyConnections || loopCount >= MIN_LOOPS_TO_SHARE;
   }
 
   /**

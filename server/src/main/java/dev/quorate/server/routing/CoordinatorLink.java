@@ -76,7 +76,7 @@ final class CoordinatorLink {
   }
 
   /** A deposed coordinator answers at once, until this node learns of the change. */
-  private static final long RETRY_DELAY_MILLIS = 5;
+  static final long RETRY_DELAY_MILLIS = 5;
 
   /** As long as the coordinator keeps the locks of a silent node. */
   private static final long STALL_CHECK_MILLIS = 700;
@@ -84,7 +84,7 @@ final class CoordinatorLink {
   /** How much of a request's time in its socket counts as waiting. A pause must refuse nothing. */
   private static final long MAX_UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
-  private static final int MAX_RETRY_COUNT = 2_000;
+  static final int MAX_RETRY_COUNT = 2_000;
   private static final int MAX_CONFLICT_RETRY_COUNT = 3;
 
   private final SessionState session;
@@ -196,7 +196,7 @@ final class CoordinatorLink {
   void prefetch(Supplier<Pipeline> lookahead) {
     if (state == State.OPEN) {
       long pipelineId = transactionId;
-      getBackend().prefetch(lookahead, pipelineId, () -> resolveOutcome(pipelineId, 0));
+      getBackend().prefetch(lookahead, pipelineId, () -> resolveOutcome(pipelineId));
     }
   }
 
@@ -408,7 +408,7 @@ final class CoordinatorLink {
       return recover(call, Reply.createLost());
     }
     state = State.SETTLING;
-    return resolveOutcome(transactionId, 0)
+    return resolveOutcome(transactionId)
         .thenCompose(outcome -> {
           if (outcome.status() == Status.LOST) {
             return recover(call, outcome);
@@ -497,31 +497,8 @@ final class CoordinatorLink {
     return isOpen ? getBackend().submit(Step.ROLLBACK) : completedFuture(null);
   }
 
-  /** Returns the reply that the commit of {@code inDoubtId} would have had. */
-  private CompletableFuture<Reply> resolveOutcome(long inDoubtId, int retryCount) {
-    if (isClosed || retryCount == MAX_RETRY_COUNT) {
-      return completedFuture(createUnknownOutcome(inDoubtId));
-    }
-    return routes
-        .awaitRoute()
-        .thenCompose(current -> {
-          Backend settler =
-              current.openBackend(
-                  new SessionState(
-                      session.getDatabaseName(),
-                      session.getProcessId(),
-                      session.getSessionSettings()));
-          return settler
-              .submit(new Request.Settle(inDoubtId))
-              .whenComplete((_, _) -> settler.close());
-        })
-        .thenCompose(reply ->
-            reply.status() == Status.IN_DOUBT
-                ? routes
-                    .awaitDelay(RETRY_DELAY_MILLIS)
-                    .thenCompose(_ -> resolveOutcome(inDoubtId, retryCount + 1))
-                : completedFuture(reply))
-        .exceptionally(_ -> createUnknownOutcome(inDoubtId));
+  private CompletableFuture<Reply> resolveOutcome(long inDoubtId) {
+    return new OutcomeQuery(session, routes, this::isClosed, inDoubtId).resolveOutcome(0);
   }
 
   private Backend getBackend() {
@@ -548,19 +525,5 @@ final class CoordinatorLink {
             .with(
                 SqlException.Field.HINT,
                 "The index may exist and be invalid. Drop it before retrying."));
-  }
-
-  private static Reply createUnknownOutcome(long inDoubtId) {
-    return Reply.createFailure(
-        Status.FAILED,
-        new SqlException(
-                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                "the outcome of transaction "
-                    + inDoubtId
-                    + " is unknown, because this node cannot reach a coordinator")
-            .with(SqlException.Field.DETAIL, "Transaction ID: " + inDoubtId)
-            .with(
-                SqlException.Field.HINT,
-                "Run SELECT pg_xact_status('" + inDoubtId + "') on any node before retrying."));
   }
 }

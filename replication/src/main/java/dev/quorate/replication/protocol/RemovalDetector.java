@@ -1,12 +1,13 @@
 package dev.quorate.replication.protocol;
 
+import dev.quorate.replication.Configuration;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.MessageBody.RecoveryReply;
 import dev.quorate.replication.MessageBody.RecoveryRequest;
 
 /**
- * Finds out whether a proven node hears no coordinator because it has been removed, from the
- * configuration in the replies to a {@link RecoveryRequest}. The protocol does not read this.
+ * Finds out whether a node hears no coordinator because it has been removed, from the configuration
+ * in the replies to a {@link RecoveryRequest}. The protocol does not read this.
  */
 final class RemovalDetector {
   private final ReplicaContext node;
@@ -38,6 +39,14 @@ final class RemovalDetector {
   }
 
   boolean isRemoved() {
-    return removed;
+    if (node.recovery == null) {
+      return removed;
+    }
+    // The recovery has the replies. A node whose log does not list it may be about to be added.
+    Configuration logged = node.log.getIndex().findConfiguration(Long.MAX_VALUE);
+    return !node.getRole().isEngaged()
+        && logged != null
+        && logged.findMember(node.nodeId) != null
+        && node.recovery.getConfiguration().findMember(node.nodeId) == null;
   }
 }

@@ -68,11 +68,11 @@ final class StatusReporter {
     if (node.applyFeed.isInstalling()) {
       return "installing a snapshot";
     }
-    if (node.recovery != null) {
-      return node.recovery.describeWait() + describeMissingWitnesses(node.getRole(), node.recovery);
-    }
     if (node.removal.isRemoved()) {
       return "this node has been removed from the cluster";
+    }
+    if (node.recovery != null) {
+      return node.recovery.describeWait() + describeMissingWitnesses(node.getRole(), node.recovery);
     }
     if (node.getRole() instanceof Candidate candidate) {
       return candidate.describeWait();

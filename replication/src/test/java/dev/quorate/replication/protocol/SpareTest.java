@@ -33,6 +33,25 @@ class SpareTest {
   }
 
   @Test
+  void replacedVoterReportsItsRemovalAfterARebootButNotWithAnEmptyDisk() throws Exception {
+    start("aabbc", "c");
+    SimulatedNode voter = scenario.getNode(5);
+    voter.cutPower();
+    scenario.runFor(TIMEOUT_MILLIS);
+    waitForMembers("[1, 2, 3, 4, 6]");
+
+    voter.start();
+    scenario.runFor(1_000);
+    assertThat(voter.getStatus().waitReason()).contains("has been removed");
+
+    voter.cutPower();
+    voter.wipeDisk();
+    voter.start();
+    scenario.runFor(1_000);
+    assertThat(voter.getStatus().waitReason()).doesNotContain("has been removed");
+  }
+
+  @Test
   void zoneOfADeadVoterOutlastsARestartOfAllOthers() throws Exception {
     start("aabbc", "ca");
     scenario.getNode(1).cutPower();

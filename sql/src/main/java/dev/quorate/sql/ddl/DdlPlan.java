@@ -34,6 +34,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     implements StatementPlan {
   @Override
   public CommandResult execute(ExecutionContext execution, ResultSink sink) {
+    execution.getSecurity().requireUnrestricted("execute " + getCommand());
     return execution
         .getSession()
         .getActiveStatements()

@@ -121,7 +121,6 @@ public final class TemporaryDdl {
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot create temporary relation in non-temporary schema");
     }
-    context.createExecutionContext().getSecurity().requireUnrestricted("create temporary table");
     return context.editor.openTemporarySchema();
   }
 

@@ -25,7 +25,7 @@ passes several event loops, each of which can take a second for an iteration whe
 
 **Fix.** In part: [one deadline for the queues](ke6-queue-timeouts-add-up.md), [also on a starved loop](kc5-failover-in-overload.md), and
 [for row locks](failover-backlog-holds-row-waiters.md). The deadline now includes up to 1.5 s in the socket, and [an overload bounds the waits for rows](../overload.md), where the 34 s were spent. The benchmark now reports the nodes' part as `longest_node_wait_ms`.
-[Earlier attempts](../reconnect-storm.md) were a warm-up, pacing, faster accepts and collector options.
+Clients can [keep off the coordinator](../many-connections.md), which leaves the failure of a follower. [Earlier attempts](../reconnect-storm.md) were a warm-up, pacing, faster accepts and collector options.
 
 **Cost.** None.
 

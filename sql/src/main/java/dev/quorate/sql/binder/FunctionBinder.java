@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import java.util.function.Function;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SortKey;
@@ -143,7 +144,7 @@ final class FunctionBinder {
       }
     }
     Scalar value = coercions.resolveUnknown(expressions.bind(expr));
-    checkColumnDefinitions(value.type(), definedColumns);
+    checkColumnDefinitions(value.type(), definedColumns, !(expr instanceof Expr.FunctionCall));
     return new FromCall(new SetCall(null, List.of(value)), "");
   }
 
@@ -171,8 +172,17 @@ final class FunctionBinder {
         bound.resultName());
   }
 
-  private static void checkColumnDefinitions(DataType resultType, List<DataType.Field> columns) {
-    if (!columns.isEmpty() && !resultType.equals(Types.RECORD)) {
+  /** If {@code passesRecords}, the fields of a record are those of an argument, and not outputs. */
+  private static void checkColumnDefinitions(DataType resultType, List<DataType.Field> columns, boolean passesRecords) {
+    if (columns.isEmpty() || resultType.equals(Types.RECORD)) {
+      return;
+    }
+    if (passesRecords && resultType.is(Types.RECORD)) {
+      Function<List<DataType.Field>, List<Integer>> listOids = fields -> fields.stream().map(field -> field.type().getOid()).toList();
+      if (!listOids.apply(columns).equals(listOids.apply(resultType.getFields()))) {
+        throw new SqlException(SqlState.DATATYPE_MISMATCH, "function return row and query-specified return row do not match");
+      }
+    } else {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           resultType.getFields().isEmpty()
@@ -249,12 +259,12 @@ final class FunctionBinder {
         routines.isEmpty() ? null : selectRoutine(call, routines, arguments, false);
     if (chosen != null) {
       checkColumnDefinitions(
-          RoutineTypes.getResultType(scope.resolver.getCatalog(), chosen.routine()),
-          definedColumns);
+          RoutineTypes.getResultType(scope.resolver.getCatalog(), chosen.routine()), definedColumns, false);
       return new RoutineBinder(scope, chosen).bindCall(arguments, definedColumns);
     }
     ResolvedFunction function = resolveFunction(call, arguments);
-    checkColumnDefinitions(function.resultType(), definedColumns);
+    checkColumnDefinitions(function.resultType(), definedColumns,
+        arguments.stream().anyMatch(argument -> argument.type().stripArray().is(Types.RECORD)));
     return new BoundCall(
         Collations.createRoutine(function, arguments),
         coercions.coerceArguments(arguments, function),

@@ -1,5 +1,7 @@
 package dev.quorate.sql.copy;
 
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.CatalogStore;
@@ -43,6 +45,12 @@ public final class CopyFromPlan implements StatementPlan {
   private final CopyOptions options;
   private final RowInserter inserter;
   private final StatementTriggers triggers;
+
+  /** Whether a function can read or write the table, and so must not miss rows of a bulk load. */
+  private final boolean callsVolatileRoutine;
+
+  /** As in PostgreSQL, a row of a view counts whatever its INSTEAD OF trigger returns. */
+  private final boolean countsSkippedRows;
   private final @Nullable Scalar condition;
 
   /** By position; null for the columns that the input supplies. */
@@ -84,6 +92,9 @@ public final class CopyFromPlan implements StatementPlan {
     table.getLivePositions().stream()
         .filter(position -> !copied.contains(position))
         .forEach(position -> defaults[position] = expressions.compileDefault(position));
+    callsVolatileRoutine =
+        expressions.getEffects().contains(Effect.WRITES_ROWS) || (condition != null && Scalars.callsUserRoutine(condition));
+    countsSkippedRows = context.getCatalog().find(ViewDefinition.class, table.oid()) != null;
   }
 
   /** Returns the positions of {@code names}, or of all columns that are not generated. */
@@ -153,12 +164,16 @@ public final class CopyFromPlan implements StatementPlan {
       context.chargeWork(1);
       try {
         Object[] row = completeRow(context, values);
-        if ((condition == null || condition.test(row, context))
-            && inserter.fireBeforeTriggers(context, row)) {
+        if (condition != null && !condition.test(row, context)) {
+          continue;
+        }
+        if (inserter.fireBeforeTriggers(context, row)) {
           inserter.prepare(context, row);
           destination.addRow(row, reader.getLineNumber());
           rowCount++;
-        }
+        } else if (countsSkippedRows) {
+ rowCount++;
+ }
       } catch (SqlException e) {
         throw addLocation(e, reader.getLineNumber(), "");
       }
@@ -215,7 +230,7 @@ public final class CopyFromPlan implements StatementPlan {
       mayBulkLoad =
           inserter.allowsBulkLoad()
               && triggers.isEmpty()
-              && BulkLoad.isTableEmpty(context.getTransaction(), table);
+              && !callsVolatileRoutine && BulkLoad.isTableEmpty(context.getTransaction(), table);
       if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
         bulkLoad = new BulkLoad(context, store, table);
       }

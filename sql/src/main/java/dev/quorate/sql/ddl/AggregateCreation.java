@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.RoutineStatement;
@@ -84,7 +85,7 @@ final class AggregateCreation {
             types.add(RoutineTypes.getType(context.getCatalog(), parameter.typeOid())));
 
     Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
-    SupportFunction transition = binder.resolveSupportFunction(toName(transitionName), types);
+    SupportFunction transition = resolveSupportFunction(binder, execution, transitionName, types);
     if (!transition.resultType().is(PolymorphicTypes.instantiateSample(stateType))) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
@@ -106,8 +107,7 @@ final class AggregateCreation {
     SupportFunction last =
         finalName == null
             ? null
-            : binder.resolveSupportFunction(
-                toName(finalName), passesInputTypes ? types : List.of(stateType));
+            : resolveSupportFunction(binder, execution, finalName, passesInputTypes ? types : List.of(stateType));
     DataType resultType =
         last == null
             ? stateType
@@ -154,6 +154,21 @@ final class AggregateCreation {
                 0,
                 Map.of())),
         statement.orReplace());
+  }
+
+  /** The function must accept every type that a polymorphic one of {@code types} stands for. */
+  private static SupportFunction resolveSupportFunction(Binder binder, ExecutionContext context, Option name, List<DataType> types) {
+    SupportFunction function = binder.resolveSupportFunction(toName(name), types);
+    RoutineDefinition routine = context.getCatalog().find(RoutineDefinition.class, function.oid());
+    List<Integer> declaredOids = routine == null ? List.of() : routine.listInputTypeOids();
+    for (int index = 0; index < Math.min(types.size(), declaredOids.size()); index++) {
+      if (PolymorphicTypes.isPolymorphic(types.get(index))
+          && !PolymorphicTypes.isPolymorphic(RoutineTypes.getType(context.getCatalog(), declaredOids.get(index)))) {
+        throw new SqlException(
+            SqlState.UNDEFINED_FUNCTION, "function " + toName(name) + "(" + Scalars.join(types, ", ") + ") does not exist");
+      }
+    }
+    return function;
   }
 
   private static QualifiedName toName(Option option) {

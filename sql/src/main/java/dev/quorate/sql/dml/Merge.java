@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -102,7 +103,7 @@ record Merge(
       }
       case ModifyRow modify -> {
         if (!modify.modification().tryApply(context, key, Objects.requireNonNull(value), frame)) {
-          if (LockRows.isAlreadyModified(context.getTransaction(), key)) {
+          if (!mayBeDeletedByMove(context) && LockRows.isAlreadyModified(context.getTransaction(), key)) {
             throw createSecondWriteError();
           }
           // A trigger has skipped the row.
@@ -111,6 +112,11 @@ record Merge(
       }
     }
     return true;
+  }
+
+  /** A row that leaves its partition stays deleted if a trigger skips its insertion. */
+  private boolean mayBeDeletedByMove(ExecutionContext context) {
+    return table.isPartitioned() && StatementTriggers.mayFire(context.getCatalog(), table, TriggerStatement.Event.INSERT);
   }
 
   private Action chooseAction(boolean isMatched, Object[] frame, ExecutionContext context) {

@@ -20,11 +20,7 @@ final class PartitionedInserter extends RowInserter {
     super(expressions, new RowRules(expressions));
     router = new PartitionRouter(expressions);
     hasTriggers =
-        !StatementTriggers.findEffects(
-                expressions.getCatalog(),
-                expressions.getTable(),
-                List.of(TriggerStatement.Event.INSERT))
-            .equals(PlanEffects.NONE);
+        StatementTriggers.mayFire(expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.INSERT);
   }
 
   @Override

@@ -41,11 +41,7 @@ final class PartitionedUpdater extends RowUpdater {
       int firstSlot) {
     super(expressions, rules, assignments, firstSlot, null);
     hasTriggers =
-        !StatementTriggers.findEffects(
-                expressions.getCatalog(),
-                expressions.getTable(),
-                List.of(TriggerStatement.Event.UPDATE))
-            .equals(PlanEffects.NONE);
+        StatementTriggers.mayFire(expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.UPDATE);
     this.assignments = assignments;
     router = new PartitionRouter(expressions);
     changesKey = router.getKeyColumns().intersects(rules.getChangedColumns());

@@ -94,6 +94,10 @@ public final class StatementTriggers {
         : PlanEffects.NONE;
   }
 
+  static boolean mayFire(Catalog catalog, Table table, Event kind) {
+    return !findEffects(catalog, table, List.of(kind)).equals(PlanEffects.NONE);
+  }
+
   /** Returns {@code plan} with the statement triggers, and declares the effects of all triggers. */
   static QueryPlan addToPlan(
       ExecutionContext context,

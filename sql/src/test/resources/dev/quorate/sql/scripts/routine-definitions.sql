@@ -210,3 +210,12 @@ DROP OWNED BY keeper
 DROP ROLE keeper
 SELECT as_caller()
   7
+-- A printed call has the casts that select its overload, so that a dump restores it.
+CREATE FUNCTION pick(n bigint, t text DEFAULT '') RETURNS int IMMUTABLE RETURN 1
+CREATE TABLE picked (id int, d int DEFAULT pick(t => 'x', n => '1'))
+CREATE INDEX picked_pick ON picked (pick(id))
+CREATE FUNCTION pick(n int) RETURNS int IMMUTABLE RETURN 2
+SELECT pg_get_indexdef('picked_pick'::regclass, 1, true)
+  pick(id::bigint)
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'picked'::regclass
+  pick(t => 'x'::text, n => '1'::bigint)

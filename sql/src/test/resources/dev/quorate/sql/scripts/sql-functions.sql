@@ -305,3 +305,33 @@ DROP FUNCTION add
   ERROR 2BP01
 DROP DOMAIN positive
   ERROR 2BP01
+-- Large sets of records, and routines in index builds and partition keys.
+CREATE FUNCTION many_records(n int) RETURNS SETOF record LANGUAGE sql AS 'SELECT i, repeat(''x'', 100), ROW(i, NULL::int) FROM generate_series(1, n) i'
+CREATE FUNCTION many_accounts(n int) RETURNS SETOF account LANGUAGE sql AS 'SELECT a FROM account a, generate_series(1, n)'
+SET work_mem = '64kB'
+SELECT count(*), max(r::text) FROM (SELECT many_records(5000) AS r) s
+  5000|(999,xxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxx,"(999,)")
+SELECT count(*), sum(id) FROM many_accounts(3000)
+  18000|63000
+RESET work_mem
+CREATE FUNCTION bucket(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT n % max(g) FROM generate_series(1, 3) g'
+CREATE TABLE hashed (n int) PARTITION BY LIST (bucket(n))
+CREATE TABLE hashed_0 PARTITION OF hashed FOR VALUES IN (0)
+CREATE TABLE hashed_rest PARTITION OF hashed DEFAULT
+INSERT INTO hashed SELECT generate_series(1, 3000)
+  INSERT 0 3000
+CREATE INDEX ON hashed_0 (bucket(n + 1)) WHERE bucket(n) = 0
+CREATE INDEX CONCURRENTLY ON hashed_rest (bucket(n))
+SELECT count(*) FROM hashed WHERE bucket(n) = bucket(4)
+  1000
+SELECT count(*) FROM hashed WHERE bucket(n) = 0 AND bucket(n + 1) = 1
+  1000
+DROP FUNCTION bucket
+  ERROR 2BP01
+SELECT * FROM unnest(ARRAY[ROW(1, 'a'::text)]) AS t(a int, b text)
+  1|a
+SELECT * FROM unnest(ARRAY[ROW(1, 'a'::text)]) AS t(a int, b int)
+  ERROR 42804
+CREATE FUNCTION append_int(int[], int) RETURNS int[] LANGUAGE sql AS 'SELECT $1 || $2'
+CREATE AGGREGATE collect(anyelement) (sfunc = append_int, stype = int[])
+  ERROR 42883

@@ -480,3 +480,15 @@ SELECT pg_get_triggerdef(oid), tgfoid::regproc FROM pg_trigger WHERE tgname = 'm
   CREATE TRIGGER minimal BEFORE UPDATE ON public.busy FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()|suppress_redundant_updates_trigger
 SELECT contype, pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'balanced'
   t|TRIGGER DEFERRABLE INITIALLY DEFERRED
+-- A row that leaves its partition stays deleted if a trigger skips its insertion.
+CREATE TABLE moved (id int) PARTITION BY LIST (id)
+CREATE TABLE moved_1 PARTITION OF moved FOR VALUES IN (1)
+CREATE TABLE moved_2 PARTITION OF moved FOR VALUES IN (2)
+INSERT INTO moved VALUES (1)
+  INSERT 0 1
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE TRIGGER skip BEFORE INSERT ON moved FOR EACH ROW EXECUTE FUNCTION skip_row()
+MERGE INTO moved USING (VALUES (1)) v(k) ON id = k WHEN MATCHED THEN UPDATE SET id = 2
+  MERGE 0
+SELECT count(*) FROM moved
+  0

@@ -55,6 +55,26 @@ class TriggerRoutingTest extends ScriptedClusterTest {
     assertThat(creator.awaitLastReply(creation)).isEqualTo("C(CREATE TRIGGER)");
   }
 
+  @CartesianTest
+  void rowThatATriggerHasChangedIsNotOverwritten(
+      @CartesianTest.Values(strings = {"WHERE id = 2", "WHERE id IN (1, 2)", ""}) String condition,
+      @CartesianTest.Values(strings = {"always", "off"}) String localExecution) {
+    ClientConnection session = connect(FOLLOWER);
+    session.query(
+        """
+        CREATE TABLE pair (id int PRIMARY KEY, n int);
+        INSERT INTO pair VALUES (1, 0), (2, 0);
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE pair SET n = 10 WHERE id = 2; RETURN NEW; END';
+        CREATE TRIGGER touch BEFORE UPDATE ON pair FOR EACH ROW WHEN (NEW.n = 1) EXECUTE FUNCTION touch()
+        """);
+    session.query("SET quorate.local_execution = " + localExecution);
+    // A write can defer its lock only once its plan has run.
+    session.query("UPDATE pair SET n = 0 " + condition);
+    session.query("BEGIN; TABLE pair");
+
+    assertThat(session.query("UPDATE pair SET n = 1 " + condition)).isEqualTo("E(27000)");
+  }
+
   private ClientConnection beginTransaction(String localExecution, String isolation) {
     ClientConnection session = connect(FOLLOWER);
     session.query(SCHEMA);

@@ -189,9 +189,13 @@ public sealed interface Expr {
       Position position)
       implements Expr {
     public FunctionCall withName(QualifiedName newName) {
+      return withTarget(newName, arguments);
+    }
+
+    public FunctionCall withTarget(QualifiedName newName, List<Expr> newArguments) {
       return new FunctionCall(
           newName,
-          arguments,
+          newArguments,
           star,
           distinct,
           variadic,

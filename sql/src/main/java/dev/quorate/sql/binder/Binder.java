@@ -362,7 +362,7 @@ public final class Binder {
 
   /** Returns {@code tree} with the stored names of the routines that it calls; bind it first. */
   public <T> T qualifyRoutineCalls(T tree) {
-    return statement.calls.qualifyCalls(tree);
+    return statement.calls.qualifyCalls(tree, type -> ImplicitCasts.toTypeName(type, statement));
   }
 
   /** Returns the user-defined routine that {@code call} was bound to, if any. */

@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import java.util.function.Function;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SortKey;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds calls of scalar, aggregate, window and set-returning functions. */
@@ -173,14 +173,18 @@ final class FunctionBinder {
   }
 
   /** If {@code passesRecords}, the fields of a record are those of an argument, and not outputs. */
-  private static void checkColumnDefinitions(DataType resultType, List<DataType.Field> columns, boolean passesRecords) {
+  private static void checkColumnDefinitions(
+      DataType resultType, List<DataType.Field> columns, boolean passesRecords) {
     if (columns.isEmpty() || resultType.equals(Types.RECORD)) {
       return;
     }
     if (passesRecords && resultType.is(Types.RECORD)) {
-      Function<List<DataType.Field>, List<Integer>> listOids = fields -> fields.stream().map(field -> field.type().getOid()).toList();
+      Function<List<DataType.Field>, List<Integer>> listOids =
+          fields -> fields.stream().map(field -> field.type().getOid()).toList();
       if (!listOids.apply(columns).equals(listOids.apply(resultType.getFields()))) {
-        throw new SqlException(SqlState.DATATYPE_MISMATCH, "function return row and query-specified return row do not match");
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "function return row and query-specified return row do not match");
       }
     } else {
       throw new SqlException(
@@ -259,11 +263,15 @@ final class FunctionBinder {
         routines.isEmpty() ? null : selectRoutine(call, routines, arguments, false);
     if (chosen != null) {
       checkColumnDefinitions(
-          RoutineTypes.getResultType(scope.resolver.getCatalog(), chosen.routine()), definedColumns, false);
+          RoutineTypes.getResultType(scope.resolver.getCatalog(), chosen.routine()),
+          definedColumns,
+          false);
       return new RoutineBinder(scope, chosen).bindCall(arguments, definedColumns);
     }
     ResolvedFunction function = resolveFunction(call, arguments);
-    checkColumnDefinitions(function.resultType(), definedColumns,
+    checkColumnDefinitions(
+        function.resultType(),
+        definedColumns,
         arguments.stream().anyMatch(argument -> argument.type().stripArray().is(Types.RECORD)));
     return new BoundCall(
         Collations.createRoutine(function, arguments),
@@ -307,7 +315,7 @@ final class FunctionBinder {
     }
     scope.resolver.recordRoutineLookup(call.name(), chosen == null ? null : chosen.routine());
     if (!scope.resolver.isForStoredText()) {
-      statement.calls.recordCall(call, chosen);
+      statement.calls.recordCall(call, chosen, Scalars.getTypes(arguments));
     }
     return chosen;
   }

@@ -142,7 +142,7 @@ final class ImplicitCasts {
     return list.negated() ? new Expr.And(tests, Position.NONE) : new Expr.Or(tests, Position.NONE);
   }
 
-  private static TypeName toTypeName(DataType type, StatementState statement) {
+  static TypeName toTypeName(DataType type, StatementState statement) {
     if ((type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)
         || type.stripArray().is(Types.BIT)) {
       // The names "character" and "bit" have the length 1.

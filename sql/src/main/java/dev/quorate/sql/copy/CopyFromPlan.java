@@ -1,7 +1,5 @@
 package dev.quorate.sql.copy;
 
-import dev.quorate.sql.effect.Effect;
-import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.CatalogStore;
@@ -9,12 +7,14 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.BulkLoad;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.dml.StatementTriggers;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.dml.TableWriter;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
@@ -51,6 +51,7 @@ public final class CopyFromPlan implements StatementPlan {
 
   /** As in PostgreSQL, a row of a view counts whatever its INSTEAD OF trigger returns. */
   private final boolean countsSkippedRows;
+
   private final @Nullable Scalar condition;
 
   /** By position; null for the columns that the input supplies. */
@@ -93,7 +94,8 @@ public final class CopyFromPlan implements StatementPlan {
         .filter(position -> !copied.contains(position))
         .forEach(position -> defaults[position] = expressions.compileDefault(position));
     callsVolatileRoutine =
-        expressions.getEffects().contains(Effect.WRITES_ROWS) || (condition != null && Scalars.callsUserRoutine(condition));
+        expressions.getEffects().contains(Effect.WRITES_ROWS)
+            || (condition != null && Scalars.callsUserRoutine(condition));
     countsSkippedRows = context.getCatalog().find(ViewDefinition.class, table.oid()) != null;
   }
 
@@ -172,8 +174,8 @@ public final class CopyFromPlan implements StatementPlan {
           destination.addRow(row, reader.getLineNumber());
           rowCount++;
         } else if (countsSkippedRows) {
- rowCount++;
- }
+          rowCount++;
+        }
       } catch (SqlException e) {
         throw addLocation(e, reader.getLineNumber(), "");
       }
@@ -230,7 +232,8 @@ public final class CopyFromPlan implements StatementPlan {
       mayBulkLoad =
           inserter.allowsBulkLoad()
               && triggers.isEmpty()
-              && !callsVolatileRoutine && BulkLoad.isTableEmpty(context.getTransaction(), table);
+              && !callsVolatileRoutine
+              && BulkLoad.isTableEmpty(context.getTransaction(), table);
       if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
         bulkLoad = new BulkLoad(context, store, table);
       }

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.RoutineStatement;
@@ -16,6 +15,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.PolymorphicTypes;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.parser.Identifiers;
@@ -107,7 +107,8 @@ final class AggregateCreation {
     SupportFunction last =
         finalName == null
             ? null
-            : resolveSupportFunction(binder, execution, finalName, passesInputTypes ? types : List.of(stateType));
+            : resolveSupportFunction(
+                binder, execution, finalName, passesInputTypes ? types : List.of(stateType));
     DataType resultType =
         last == null
             ? stateType
@@ -157,15 +158,18 @@ final class AggregateCreation {
   }
 
   /** The function must accept every type that a polymorphic one of {@code types} stands for. */
-  private static SupportFunction resolveSupportFunction(Binder binder, ExecutionContext context, Option name, List<DataType> types) {
+  private static SupportFunction resolveSupportFunction(
+      Binder binder, ExecutionContext context, Option name, List<DataType> types) {
     SupportFunction function = binder.resolveSupportFunction(toName(name), types);
     RoutineDefinition routine = context.getCatalog().find(RoutineDefinition.class, function.oid());
     List<Integer> declaredOids = routine == null ? List.of() : routine.listInputTypeOids();
     for (int index = 0; index < Math.min(types.size(), declaredOids.size()); index++) {
       if (PolymorphicTypes.isPolymorphic(types.get(index))
-          && !PolymorphicTypes.isPolymorphic(RoutineTypes.getType(context.getCatalog(), declaredOids.get(index)))) {
+          && !PolymorphicTypes.isPolymorphic(
+              RoutineTypes.getType(context.getCatalog(), declaredOids.get(index)))) {
         throw new SqlException(
-            SqlState.UNDEFINED_FUNCTION, "function " + toName(name) + "(" + Scalars.join(types, ", ") + ") does not exist");
+            SqlState.UNDEFINED_FUNCTION,
+            "function " + toName(name) + "(" + Scalars.join(types, ", ") + ") does not exist");
       }
     }
     return function;

@@ -103,7 +103,8 @@ record Merge(
       }
       case ModifyRow modify -> {
         if (!modify.modification().tryApply(context, key, Objects.requireNonNull(value), frame)) {
-          if (!mayBeDeletedByMove(context) && LockRows.isAlreadyModified(context.getTransaction(), key)) {
+          if (!mayBeDeletedByMove(context)
+              && LockRows.isAlreadyModified(context.getTransaction(), key)) {
             throw createSecondWriteError();
           }
           // A trigger has skipped the row.
@@ -116,7 +117,8 @@ record Merge(
 
   /** A row that leaves its partition stays deleted if a trigger skips its insertion. */
   private boolean mayBeDeletedByMove(ExecutionContext context) {
-    return table.isPartitioned() && StatementTriggers.mayFire(context.getCatalog(), table, TriggerStatement.Event.INSERT);
+    return table.isPartitioned()
+        && StatementTriggers.mayFire(context.getCatalog(), table, TriggerStatement.Event.INSERT);
   }
 
   private Action chooseAction(boolean isMatched, Object[] frame, ExecutionContext context) {

@@ -1,12 +1,10 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.TriggerStatement;
-import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
-import java.util.List;
 import java.util.Objects;
 
 /** Inserts each row with the inserter of its leaf. */
@@ -20,7 +18,8 @@ final class PartitionedInserter extends RowInserter {
     super(expressions, new RowRules(expressions));
     router = new PartitionRouter(expressions);
     hasTriggers =
-        StatementTriggers.mayFire(expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.INSERT);
+        StatementTriggers.mayFire(
+            expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.INSERT);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.TriggerStatement;
-import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
@@ -10,7 +9,6 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +39,8 @@ final class PartitionedUpdater extends RowUpdater {
       int firstSlot) {
     super(expressions, rules, assignments, firstSlot, null);
     hasTriggers =
-        StatementTriggers.mayFire(expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.UPDATE);
+        StatementTriggers.mayFire(
+            expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.UPDATE);
     this.assignments = assignments;
     router = new PartitionRouter(expressions);
     changesKey = router.getKeyColumns().intersects(rules.getChangedColumns());

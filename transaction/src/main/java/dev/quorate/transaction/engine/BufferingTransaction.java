@@ -51,6 +51,9 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   /** The index of the first write of the innermost nested statement, or {@link #statementStart}. */
   private int frameStart;
 
+  /** Whether a statement nested in the running outermost one has written. */
+  private boolean hasNestedWrites;
+
   // The effects of the running or last attempt.
   private boolean isRecording;
   private boolean mayBeLong;
@@ -76,6 +79,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     statementStart = writes.size();
     exposedCount = statementStart;
     frameStart = statementStart;
+    hasNestedWrites = false;
     readsRows = false;
     locksKeys = false;
     locksStoredRow = false;
@@ -262,6 +266,17 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     return writes.size() > frameStart && findWrite(key, writes.size()) >= frameStart;
   }
 
+  /**
+   * It is rare that a statement meets such a key, so only the coordinator tracks whose write it is.
+   */
+  @Override
+  public boolean isWrittenByNestedStatement(byte[] key, int firstPosition) {
+    if (hasNestedWrites && findWrite(key, writes.size()) >= Math.max(firstPosition, frameStart)) {
+      refuseIfRecording();
+    }
+    return false;
+  }
+
   @Override
   public void exposeWrites() {
     exposedCount = writes.size();
@@ -311,6 +326,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     try {
       return statement.get();
     } finally {
+      hasNestedWrites |= writes.size() > frameStart;
       exposedCount = outerExposedCount;
       frameStart = outerFrameStart;
     }

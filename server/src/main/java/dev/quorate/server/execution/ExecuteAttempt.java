@@ -95,10 +95,10 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   /** Runs the statement, which takes {@code suppliedValues} before it generates volatile ones. */
   Reply run(SqlEngine engine, SessionState session, long[] suppliedValues) {
-    // A transaction that only reads must not fail, and 40001 must not follow a committed step.
-    if (statement.getKind() == StatementKind.READ
-        ? !transaction.hasEffects()
-        : StatementSource.commitsInSteps(statement)) {
+    if (statement.getKind() == StatementKind.READ) {
+      running.setMayOnlyRead(!transaction.hasEffects());
+    } else if (StatementSource.commitsInSteps(statement)) {
+      // 40001 must not follow a committed step.
       running.forbidRefusal();
     }
     VolatileValues volatileValues = session.getVolatileValues();

@@ -90,8 +90,10 @@ final class LockWaitDeadline {
     if (!statement.isRefusable()) {
       return;
     }
+    // A transaction that only reads must not fail. It can wait in a queue, but never for a row.
+    boolean isQueuedWriter = key == null && statement.isQueued() && !statement.mayOnlyRead();
     // A statement that computes goes on, and so does one that waits for DDL or an advisory lock.
-    if (followsFailover && isOverdueInFailover(awaitsRow, key == null && statement.isQueued())) {
+    if (followsFailover && isOverdueInFailover(awaitsRow, isQueuedWriter)) {
       statement.interrupt(FailoverBacklog.createRefusal(nowNanos - requestStartNanos));
     } else if (awaitsRow
         && !hasLockTimeout

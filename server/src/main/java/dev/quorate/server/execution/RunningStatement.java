@@ -85,6 +85,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private OutputState outputState = OutputState.STREAMING;
 
   private volatile boolean isRefusable = true;
+  private volatile boolean mayOnlyRead;
 
   /** What the worker waits on until the session's next request, and since when. */
   private record ClientWait(CompletableFuture<?> wakeUp, long startNanos) {}
@@ -141,6 +142,15 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Returns whether a {@link LockWaitDeadline} applies. */
   boolean isRefusable() {
     return isRefusable;
+  }
+
+  /** Returns whether it is a query in a transaction without effects. A routine can still write. */
+  boolean mayOnlyRead() {
+    return mayOnlyRead;
+  }
+
+  void setMayOnlyRead(boolean mayOnlyRead) {
+    this.mayOnlyRead = mayOnlyRead;
   }
 
   void forbidRefusal() {

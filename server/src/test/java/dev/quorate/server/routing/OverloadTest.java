@@ -60,6 +60,19 @@ class OverloadTest {
         "SET quorate.local_execution = off; BEGIN ISOLATION LEVEL %s; %s; SELECT pg_sleep(0.2); COMMIT"
             .formatted(isolation, UPDATE));
 
+    assertMostAreRefused();
+  }
+
+  @Test
+  void queryThatWritesThroughAFunctionIsRefusedToo() throws Exception {
+    execute(other, "CREATE FUNCTION increment() RETURNS void LANGUAGE sql AS '" + UPDATE + "'");
+    sendToAll(
+        "SET quorate.local_execution = off; BEGIN; SELECT increment(); SELECT pg_sleep(0.2); COMMIT");
+
+    assertMostAreRefused();
+  }
+
+  private void assertMostAreRefused() throws Exception {
     List<String> replies = readReplies();
     long commitCount = replies.stream().filter(reply -> reply.contains("C(COMMIT)")).count();
     assertThat(commitCount).isBetween(1L, CLIENT_COUNT / 4L);

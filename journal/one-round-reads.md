@@ -35,7 +35,7 @@ of 2 ms on a clock of whole milliseconds. The limit of two rounds in flight made
 
 ## The fourth round trip
 
-A ledger write on a follower now takes four internal round trips: this one, its first lock or sequence value, and two for the commit. Neither way to three has been built.
+A ledger write on a follower now takes four internal round trips: this one, its first lock or sequence value, and two for the commit. Neither way to three [has been built](statement-path.md#not-built).
 
 | Design | Expected cost |
 |---|---|

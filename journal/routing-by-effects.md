@@ -2,7 +2,7 @@
 
 - Area: Transactions
 - Decision: Functions declare effects, one function routes by them, and a replica refuses what it cannot do
-- Measured: 137 combinations of effect and route pass through a view or a default. No timing was taken
+- Measured: Every combination of effect and route passes through a view or a default. No timing was taken
 
 ## Problem
 

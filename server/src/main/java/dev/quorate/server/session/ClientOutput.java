@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ClientOutput implements RowDestination {
   private static final int INITIAL_BUFFER_BYTES = 512;
+  private static final int MAX_BATCHED_BYTES = 4 << 10;
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 
   /** Buffers are at least half full, so this holds the 4 MiB that Linux buffers for PostgreSQL. */
@@ -28,6 +29,7 @@ final class ClientOutput implements RowDestination {
   private final SessionTimer timer;
   private final ConnectionMemory memory;
   private final AcknowledgmentMonitor acknowledgments;
+  private final Runnable requestedFlush = this::flushIfRequested;
   private @Nullable ByteBuf buffer;
 
   // The range of the last BindComplete in the buffer. The end is -1 after a flush.
@@ -122,8 +124,22 @@ final class ClientOutput implements RowDestination {
     }
   }
 
-  boolean hasBufferedMessages() {
-    return buffer != null && buffer.isReadable();
+  /** Is {@link #flushIfRequested}, but leaves to {@code batch} what cannot stall the channel. */
+  void flushIfRequested(FlushBatch batch) {
+    if (isFlushRequested
+        && buffer != null
+        && buffer.readableBytes() <= MAX_BATCHED_BYTES
+        && backlog == null
+        && channel.bytesBeforeUnwritable() > 2 * MAX_BATCHED_BYTES) {
+      batch.addFlush(requestedFlush);
+    } else {
+      flushIfRequested();
+    }
+  }
+
+  /** Returns whether there are messages that no flush has been requested for. */
+  boolean hasWithheldMessages() {
+    return !isFlushRequested && buffer != null && buffer.isReadable();
   }
 
   void flushIfFull() {

@@ -57,6 +57,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private final Router router;
   private final Channel channel;
+  private final FlushBatch flushBatch;
   private final SessionTimer timer;
   private final ClientTimeoutPolicy clientTimeouts;
   private final ConnectionMemory memory =
@@ -106,6 +107,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     this.secretKey = secretKey;
 
     eventLoop = channel.eventLoop();
+    flushBatch = services.flushBatchesByLoop().computeIfAbsent(eventLoop, FlushBatch::new);
     statements = new PreparedStatements(services.memory());
     timer = new SessionTimer(eventLoop, services.keepAlives(), services.deferredLocks(), this);
     clientTimeouts =
@@ -373,9 +375,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         recordRequestWait();
         clearCancel();
         reserveSettings();
-        output.flushIfRequested();
+        output.flushIfRequested(flushBatch);
         sendNotificationsIfIdle();
-        timer.startIdle(output.hasBufferedMessages());
+        timer.startIdle(output.hasWithheldMessages());
         if (terminationReason != null) {
           terminate(terminationReason);
         }

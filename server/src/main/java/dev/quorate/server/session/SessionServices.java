@@ -3,7 +3,9 @@ package dev.quorate.server.session;
 import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.ExecutionServices;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import java.nio.file.Path;
+import java.util.concurrent.ConcurrentMap;
 
 /**
  * What the sessions of one node share.
@@ -16,6 +18,7 @@ record SessionServices(
     Path temporaryDirectory,
     SessionMemory memory,
     KeepAlivePacer keepAlives,
+    ConcurrentMap<EventLoop, FlushBatch> flushBatchesByLoop,
     DeferredLockPacer deferredLocks,
     NotificationDispatcher notifications,
     Diagnostics diagnostics,

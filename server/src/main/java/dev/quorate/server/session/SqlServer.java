@@ -42,6 +42,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
 public final class SqlServer implements AutoCloseable {
@@ -201,6 +202,7 @@ public final class SqlServer implements AutoCloseable {
         temporaryDirectory,
         new SessionMemory(MemoryBudget.PROCESS),
         new KeepAlivePacer(),
+        new ConcurrentHashMap<>(),
         new DeferredLockPacer(),
         notifications,
         diagnostics,

@@ -1,5 +1,9 @@
 package dev.quorate.sql.runtime;
 
+import java.util.function.UnaryOperator;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -129,6 +133,7 @@ public final class TransactionControl {
           "cannot " + (commits ? "commit" : "roll back") + " while a subtransaction is active");
     }
     if (commits) {
+      checkTemporaryTables();
       commit();
     } else {
       rollBack();
@@ -150,6 +155,34 @@ public final class TransactionControl {
     }
     start = session.createCheckpoint();
     transaction = beginTransaction();
+  }
+
+  /**
+   * If the statement fails, its session returns to the earlier definitions of its temporary tables,
+   * so a commit must not store their rows under other ones.
+   */
+  private void checkTemporaryTables() {
+    if (session.getTemporaryObjects().equals(start.settings().temporaryObjects())) {
+      return;
+    }
+    Catalog catalog = runStatement(outermost, context -> context.getEnvironment().statements().readCatalog(context));
+    for (Table old : outermost.getCatalog().list(Table.class)) {
+      Table table = catalog.find(Table.class, old.oid());
+      if (old.isTemporary()
+          && table != null
+          && !isSameOrTruncated(old, table)) {
+        throw SqlException.unsupported(
+            "COMMIT in a procedure or a DO block that has altered the existing temporary table \"" + old.name() + "\"");
+      }
+    }
+  }
+
+  private static boolean isSameOrTruncated(Table old, Table table) {
+    UnaryOperator<Index> normalizer =
+        index -> table.storageId() == old.storageId() ? index : index.withStorageId(0);
+    return table.columns().equals(old.columns())
+        && table.constraints().equals(old.constraints())
+        && table.indexes().stream().map(normalizer).toList().equals(old.indexes().stream().map(normalizer).toList());
   }
 
   private void commit() {

@@ -105,8 +105,8 @@ public final class IndexWriter {
   }
 
   public boolean isImmutable() {
-    return parts.stream().allMatch(Scalars::isImmutable)
-        && (predicate == null || Scalars.isImmutable(predicate));
+    return parts.stream().allMatch(Scalars::isDeclaredImmutable)
+        && (predicate == null || Scalars.isDeclaredImmutable(predicate));
   }
 
   public Index getIndex() {

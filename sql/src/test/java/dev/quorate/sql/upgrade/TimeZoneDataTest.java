@@ -84,6 +84,20 @@ class TimeZoneDataTest {
   }
 
   @Test
+  void repairedIndexThatCallsAFunctionIsTrusted() {
+    session.execute(
+        """
+        CREATE FUNCTION get_day(timestamp) RETURNS date IMMUTABLE RETURN $1::date;
+        CREATE INDEX local_day ON event (get_day(happened AT TIME ZONE 'Asia/Tehran'))
+        """);
+    storeOtherRulesForTehran();
+
+    database.migrate();
+
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
+  }
+
+  @Test
   void temporaryIndexOnANamedZoneOnlyEnforcesUniqueness() {
     session.execute(
         """

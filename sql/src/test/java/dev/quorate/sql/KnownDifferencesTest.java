@@ -20,7 +20,10 @@ class KnownDifferencesTest extends DatabaseTest {
   @Test
   @ExpectedToFail("A failed statement returns its session to the state before it")
   void committedSettingOutlastsALaterErrorOfTheProcedure() {
-    assertThat(session.getSqlState("DO $$BEGIN SET application_name = 'batch'; COMMIT; PERFORM 1 / 0; END$$")).isEqualTo("22012");
+    assertThat(
+            session.getSqlState(
+                "DO $$BEGIN SET application_name = 'batch'; COMMIT; PERFORM 1 / 0; END$$"))
+        .isEqualTo("22012");
 
     assertThat(session.query("SHOW application_name")).containsExactly("batch");
   }
@@ -31,9 +34,13 @@ class KnownDifferencesTest extends DatabaseTest {
     session.execute("INSERT INTO scratch VALUES (1)");
 
     String rewrite = "ALTER TABLE scratch ALTER id TYPE text";
-    assertThat(session.getSqlState("DO $$BEGIN " + rewrite + "; COMMIT; PERFORM 1 / 0; END$$")).isEqualTo("0A000");
+    assertThat(session.getSqlState("DO $$BEGIN " + rewrite + "; COMMIT; PERFORM 1 / 0; END$$"))
+        .isEqualTo("0A000");
     assertThat(session.query("SELECT id FROM scratch")).containsExactly("1");
-    session.execute("DO $$BEGIN TRUNCATE scratch; CREATE TEMP TABLE batch (id int); COMMIT; ALTER TABLE batch ADD PRIMARY KEY (id); COMMIT; " + rewrite + "; END$$");
+    session.execute(
+        "DO $$BEGIN TRUNCATE scratch; CREATE TEMP TABLE batch (id int); COMMIT; ALTER TABLE batch ADD PRIMARY KEY (id); COMMIT; "
+            + rewrite
+            + "; END$$");
   }
 
   @Test

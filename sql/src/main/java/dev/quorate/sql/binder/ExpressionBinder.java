@@ -95,8 +95,13 @@ final class ExpressionBinder {
           yield row == null ? scope.expandStar(star.qualifier()) : expandFields(row);
         }
         case Expr.ColumnRef reference -> List.of(resolveColumn(reference));
-        case Expr.FieldSelect select when select.field() == null ->
-            expandFields(requireRecord(bind(select.operand()), "*"));
+        case Expr.FieldSelect select when select.field() == null -> {
+          List<BoundColumn> fields = expandFields(requireRecord(bind(select.operand()), "*"));
+          if (scope.statement.resolvedNames != null) {
+            scope.statement.resolvedNames.recordPositionalUse(fields);
+          }
+          yield fields;
+        }
         default -> List.of(BoundColumn.of(ColumnNames.deriveName(expr), bind(expr)));
       };
     } catch (SqlException e) {

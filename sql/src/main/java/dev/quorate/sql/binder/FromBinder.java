@@ -262,6 +262,9 @@ final class FromBinder {
       statement.rowTypesByColumns.put(
           rows.getValues(), results.calls().getFirst().getResultType().getBaseType());
     }
+    if (statement.resolvedNames != null) {
+      statement.resolvedNames.recordFunction(rows.columns(), item.alias());
+    }
     String name = ColumnNames.deriveName(item.calls().getFirst());
     boolean isScalar =
         rows.columns().size() == 1

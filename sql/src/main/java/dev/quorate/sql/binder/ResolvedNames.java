@@ -42,6 +42,7 @@ final class ResolvedNames {
   private final Map<Integer, Name> references = new HashMap<>();
   private final Map<Integer, List<Name>> expansions = new HashMap<>();
   private final Set<Table> groupedTables = new LinkedHashSet<>();
+  private final List<List<String>> positionalNames = new ArrayList<>();
   private boolean hasPositionalColumns;
 
   /**
@@ -118,6 +119,26 @@ final class ResolvedNames {
     return hasPositionalColumns;
   }
 
+  /** Returns the lists of names that the text selects by position, and not by name. */
+  List<List<String>> getPositionalNames() {
+    return positionalNames;
+  }
+
+  /** Records that the text takes {@code columns} by position. */
+  void recordPositionalUse(List<BoundColumn> columns) {
+    positionalNames.add(columns.stream().map(BoundColumn::name).toList());
+  }
+
+  /** Records the {@code columns} of a function in FROM, before {@code alias} renames them. */
+  void recordFunction(List<BoundColumn> columns, FromItem.@Nullable Alias alias) {
+    boolean usesAll =
+        Trees.findAll(query, FromItem.Join.class).stream()
+            .anyMatch(join ->
+                join.natural() || (join.alias() != null && !join.alias().columnNames().isEmpty()));
+    int count = usesAll ? columns.size() : alias == null ? 0 : alias.columnNames().size();
+    recordPositionalUse(columns.stream().limit(count).toList());
+  }
+
   Set<Table> getGroupedTables() {
     return groupedTables;
   }
@@ -162,6 +183,7 @@ final class ResolvedNames {
       references.put(star.position().offset(), new Name(sources.getFirst(), null));
     }
     List<BoundColumn> columns = scope.expandStar(star.qualifier());
+    recordPositionalUse(columns);
     List<Name> names = new ArrayList<>();
     for (BoundColumn column : columns) {
       Source owner =

@@ -73,9 +73,17 @@ public final class ViewDeparser {
     }
   }
 
-  /** Returns the name and type of each output of the query, or throws the error of binding it. */
-  public static List<DataType.Field> bindView(ViewDefinition view, ExecutionContext context) {
-    return new ResolvedNames(view, context).getOutputs();
+  /**
+   * What a change to the fields of a row type must leave as it is.
+   *
+   * @param positionalNames the columns and fields that stars and lists of aliases stand for
+   */
+  public record Binding(List<DataType.Field> outputs, List<List<String>> positionalNames) {}
+
+  /** Binds the query, or throws the error of doing so. */
+  public static Binding bindView(ViewDefinition view, ExecutionContext context) {
+    ResolvedNames names = new ResolvedNames(view, context);
+    return new Binding(names.getOutputs(), names.getPositionalNames());
   }
 
   /** Returns the tables whose primary keys make the GROUP BY clauses of {@code view} valid. */

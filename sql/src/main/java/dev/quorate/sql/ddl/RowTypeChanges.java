@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
@@ -56,6 +57,9 @@ final class RowTypeChanges {
         }
       }
       checkDefinitions(context, relation, users);
+      if (!relation.getLivePositions().containsAll(old.getLivePositions())) {
+        StandardBodies.checkDroppedColumn(context, relation, users);
+      }
     }
   }
 
@@ -155,6 +159,8 @@ final class RowTypeChanges {
           userOids.contains(definition.oid())
               || (definition instanceof ViewDefinition view
                   && view.references().stream().anyMatch(used -> userOids.contains(used.oid())))
+              || StoredExpressions.listTexts(definition).stream()
+                  .anyMatch(RoutineDefinition::mayBeCalledBy)
               || (StoredExpressions.mayNameAny(definition, typeNames)
                   && StoredExpressions.mayNameAny(definition, List.of("::")));
       if (old == null || !mayUseType || DefinitionCheck.findError(old, before) != null) {

@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
@@ -124,6 +125,52 @@ final class StandardBodies {
             .with(SqlException.Field.DETAIL, String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  /**
+   * Refuses to drop a column of {@code relation} if a body may take its columns by position, where
+   * the later ones would replace it. {@code typeUsers} have its row type.
+   */
+  static void checkDroppedColumn(
+      DdlContext context, Relation relation, List<CatalogObject> typeUsers) {
+    ExecutionContext execution = context.createExecutionContext();
+    Set<Integer> changedOids = new HashSet<>(Set.of(relation.oid()));
+    typeUsers.forEach(user -> changedOids.add(user.oid()));
+    for (RoutineDefinition routine : context.getCatalog().list(RoutineDefinition.class)) {
+      if (!routine.body().isStandard()) {
+        continue;
+      }
+      Set<Integer> usedOids = new HashSet<>(RoutineDependencies.findUsedOids(routine, execution));
+      for (int oid : routine.body().usedOids()) {
+        RoutineDefinition called = context.getCatalog().find(RoutineDefinition.class, oid);
+        if (called != null) {
+          usedOids.addAll(RoutineDependencies.findUsedOids(called, execution));
+        }
+      }
+      if (!Collections.disjoint(usedOids, changedOids)
+          && Parser.parseStandardBody(routine.body().source()).stream()
+              .flatMap(parsed -> Trees.findAll(parsed.statement(), Object.class).stream())
+              .anyMatch(node -> isPositional(node, relation))) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop a column of \"%s\" because the body of %s %s takes columns by position"
+                .formatted(relation.name(), routine.getKindName(), routine.name()));
+      }
+    }
+  }
+
+  private static boolean isPositional(Object node, Relation relation) {
+    return switch (node) {
+      case Expr.Star _ -> true;
+      case Expr.FieldSelect select -> select.field() == null;
+      case FromItem.Alias alias -> !alias.columnNames().isEmpty();
+      case FromItem.Join join -> join.natural();
+      case DataStatement.Insert insert ->
+          insert.columns().isEmpty()
+              && insert.source() != null
+              && insert.table().name().name().equals(relation.name());
+      default -> false;
+    };
   }
 
   private Binder bindStatement(DataStatement statement, NameResolver resolver) {

@@ -9,6 +9,8 @@ import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.RoutineCall;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.TransactionControl;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.RecordValue;
 import dev.quorate.transaction.Transaction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,12 @@ final class Activation {
   /** Null unless the code can commit. Its statements are then not nested in the caller's. */
   private final @Nullable TransactionControl control;
 
+  /** The catalog whose row types the variables have. */
+  private Catalog typeCatalog;
+
+  /** Null until the fields of a variable's type have changed. */
+  private @Nullable VariableTypes changedTypes;
+
   private boolean isCatalogCurrent;
   private @Nullable Command runningCommand;
 
@@ -51,6 +59,7 @@ final class Activation {
     this.call = call;
     values = new Object[program.slotCount()];
     context = call.context();
+    typeCatalog = context.getCatalog();
     control = context.getTransactionControl();
     context.startRoutineBody(new Object[program.maxParameterCount()], this::describeCall);
   }
@@ -63,8 +72,41 @@ final class Activation {
         context.updateCatalog(catalog);
       }
       isCatalogCurrent = true;
+      if (!catalog.equals(typeCatalog)) {
+        typeCatalog = catalog;
+        VariableTypes types = changedTypes == null ? new VariableTypes() : changedTypes;
+        if (types.refresh(program.rowVariables(), values, context)) {
+          changedTypes = types;
+        }
+      }
     }
     return context;
+  }
+
+  /** Brings the variables up to date with the catalog, and returns null if no type has changed. */
+  @Nullable VariableTypes findChangedTypes() {
+    var _ = getContext();
+    return changedTypes;
+  }
+
+  /** Returns the declared type of {@code variable}, with its present fields. */
+  DataType getType(Variable variable) {
+    VariableTypes types = findChangedTypes();
+    return types == null ? variable.type() : types.getType(variable);
+  }
+
+  /** Returns the type of the value of {@code variable}, which for a {@code record} has fields. */
+  DataType getValueType(Variable variable) {
+    DataType declaredType = getType(variable);
+    return values[variable.slot()] instanceof RecordValue row ? row.type() : declaredType;
+  }
+
+  /** Returns the value of {@code variable} with the fields that the routine's caller expects. */
+  @Nullable Object readResult(Variable variable) {
+    Object value = values[variable.slot()];
+    return changedTypes == null || value == null
+        ? value
+        : new Conversion().convert(value, changedTypes.getType(variable), variable.type(), context);
   }
 
   void setFound(boolean isFound) {

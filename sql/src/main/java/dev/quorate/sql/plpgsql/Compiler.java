@@ -36,6 +36,7 @@ final class Compiler {
   private final ExecutionContext context;
   private final List<Variable> parameters = new ArrayList<>();
   private final ReturnStatements returns;
+  private final List<Variable> rowVariables = new ArrayList<>();
   private int slotCount;
   private int maxParameterCount;
   private int nestingDepth;
@@ -118,6 +119,7 @@ final class Compiler {
     return new Program(
         routine.signatureText(),
         List.copyOf(parameters),
+        List.copyOf(rowVariables),
         triggerVariables,
         returns,
         body,
@@ -144,8 +146,15 @@ final class Compiler {
   }
 
   Variable declare(String name, DataType type) {
-    Variable variable = new Variable(name, allocateSlot(), type, false, false, null);
+    return declare(name, type, false, false);
+  }
+
+  Variable declare(String name, DataType type, boolean isConstant, boolean isNotNull) {
+    Variable variable = new Variable(name, allocateSlot(), type, isConstant, isNotNull, null);
     namespace.add(name, variable);
+    if (variable.hasFields()) {
+      rowVariables.add(variable);
+    }
     return variable;
   }
 

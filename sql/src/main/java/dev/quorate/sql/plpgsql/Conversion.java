@@ -5,6 +5,7 @@ import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
@@ -56,6 +57,17 @@ final class Conversion {
     if (source.isRow() && target.isRow()) {
       return createRowConversion(source, target);
     }
+    if (source.isArray() && source.is(target) && !source.hasSameFields(target)) {
+      Conversion elements = new Conversion();
+      return (context, value) ->
+          ((ArrayValue) value)
+              .mapElements(element ->
+                  elements.convert(
+                      element,
+                      source.getElementType(),
+                      target.getElementType(),
+                      ExecutionContext.from(context)));
+    }
     Cast cast = Casts.find(source, target, CastContext.ASSIGNMENT);
     if (cast == null) {
       return (context, value) -> target.parseText(source.formatText(value, context), context);
@@ -69,16 +81,27 @@ final class Conversion {
     List<DataType.Field> targetFields = target.getFields();
     Conversion[] conversions =
         Stream.generate(Conversion::new).limit(targetFields.size()).toArray(Conversion[]::new);
+    // Versions of one composite type skip different dropped fields.
+    boolean isVersion = source.isComposite() && source.is(target);
+    int[] sourceIndexes = new int[conversions.length];
+    Arrays.setAll(
+        sourceIndexes,
+        index ->
+            isVersion
+                ? source.getFieldPositions().indexOf(target.getFieldPositions().get(index))
+                : index < sourceFields.size() ? index : -1);
     DataType rowType = target.getBaseType();
     return (functionContext, value) -> {
       ExecutionContext context = ExecutionContext.from(functionContext);
-      Object[] fields = Arrays.copyOf(((RecordValue) value).values(), conversions.length);
+      Object[] sourceValues = ((RecordValue) value).values();
+      Object[] fields = new Object[conversions.length];
       for (int index = 0; index < fields.length; index++) {
         DataType fieldType = targetFields.get(index).type();
+        int sourceIndex = sourceIndexes[index];
         fields[index] =
             conversions[index].convert(
-                fields[index],
-                index < sourceFields.size() ? sourceFields.get(index).type() : fieldType,
+                sourceIndex < 0 ? null : sourceValues[sourceIndex],
+                sourceIndex < 0 ? fieldType : sourceFields.get(sourceIndex).type(),
                 fieldType,
                 context);
       }

@@ -94,9 +94,7 @@ final class Declarations {
           SqlState.NULL_VALUE_NOT_ALLOWED,
           "variable \"" + name + "\" must have a default value, since it's declared NOT NULL");
     }
-    Variable variable =
-        new Variable(name, compiler.allocateSlot(), type, isConstant, isNotNull, null);
-    compiler.namespace.add(name, variable);
+    Variable variable = compiler.declare(name, type, isConstant, isNotNull);
     Target target = new Target(variable, List.of());
     TypedValue nullValue = new TypedValue(null, type);
     return Action.of(activation ->

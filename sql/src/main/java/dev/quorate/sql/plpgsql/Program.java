@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * A compiled body.
  *
  * @param parameters the variables of the routine's parameters, in order
+ * @param rowVariables the variables whose values have fields
  * @param catalogReadIds the parts of the catalog that its declarations use
  * @param maxParameterCount the most variables that one of its statements names
  */
 record Program(
     String signatureText,
     List<Variable> parameters,
+    List<Variable> rowVariables,
     @Nullable TriggerVariables triggerVariables,
     ReturnStatements returns,
     Action body,

@@ -94,10 +94,10 @@ final class ReturnStatements {
 
   private @Nullable Object readOutputs(Activation activation) {
     if (outputs.size() == 1 && !isProcedure) {
-      return activation.values[outputs.getFirst().slot()];
+      return activation.readResult(outputs.getFirst());
     }
     Object[] fields = new Object[outputs.size()];
-    Arrays.setAll(fields, index -> activation.values[outputs.get(index).slot()]);
+    Arrays.setAll(fields, index -> activation.readResult(outputs.get(index)));
     return new RecordValue(resultType, fields);
   }
 
@@ -116,6 +116,14 @@ final class ReturnStatements {
       }
       if (trigger != null && !trigger.isForEachRow()) {
         return null;
+      }
+      if (value instanceof RecordValue changed
+          && resultType.isComposite()
+          && changed.type().is(resultType)
+          && activation.findChangedTypes() != null) {
+        // The caller's plan has the earlier fields.
+        return new Conversion()
+            .convert(changed, changed.type(), resultType, activation.getContext());
       }
       Object row = value == null ? null : relabelRow((RecordValue) value);
       if (resultType.isDomain()) {

@@ -37,7 +37,7 @@ record RowTarget(List<Target> targets) {
 
   /** Keeps {@code values}. Missing columns are null, and extra ones are dropped. */
   void assignRow(Activation activation, DataType rowType, Object[] values) {
-    DataType firstType = targets.getFirst().variable.type();
+    DataType firstType = activation.getType(targets.getFirst().variable);
     int targetCount =
         isRowVariable(targets.getFirst()) ? firstType.getFields().size() : targets.size();
     if (targetCount != values.length && targetCount > 0) {

@@ -11,7 +11,6 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.ParsedStatement;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.NestedStatement;
-import dev.quorate.sql.runtime.NestedStatements;
 import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
@@ -39,11 +38,8 @@ final class SqlFragment {
     /** The index of each reference's field, or -1 for a whole variable or a missing field. */
     private final int[] fieldIndexes = new int[references.size()];
 
-    private Variant(ParsedStatement parsed, Object[] values, NestedStatements statements) {
-      rowTypes =
-          Arrays.stream(rowVariables)
-              .map(variable -> variable.getTypeOf(values[variable.slot()]))
-              .toArray(DataType[]::new);
+    private Variant(Activation activation) {
+      rowTypes = Arrays.stream(rowVariables).map(activation::getValueType).toArray(DataType[]::new);
       List<DataType> parameterTypes = new ArrayList<>();
       for (int index = 0; index < fieldIndexes.length; index++) {
         Namespace.Reference reference = references.get(index);
@@ -55,7 +51,12 @@ final class SqlFragment {
         parameterTypes.add(
             fieldIndexes[index] < 0 ? type : type.getFields().get(fieldIndexes[index]).type());
       }
-      statement = statements.prepare(parsed, parameterTypes, this);
+      statement =
+          activation
+              .getContext()
+              .getEnvironment()
+              .statements()
+              .prepare(parsed != null ? parsed : parse(), parameterTypes, this);
     }
 
     private DataType getVariableType(Variable variable) {
@@ -63,10 +64,9 @@ final class SqlFragment {
       return index < 0 ? variable.type() : rowTypes[index];
     }
 
-    private boolean matches(Object[] values) {
+    private boolean matches(Activation activation) {
       for (int index = 0; index < rowTypes.length; index++) {
-        Variable variable = rowVariables[index];
-        if (!isSameType(rowTypes[index], variable.getTypeOf(values[variable.slot()]))) {
+        if (!isSameType(rowTypes[index], activation.getValueType(rowVariables[index]))) {
           return false;
         }
       }
@@ -145,7 +145,7 @@ final class SqlFragment {
     rowVariables =
         references.stream()
             .map(Namespace.Reference::variable)
-            .filter(variable -> variable.type().isRow())
+            .filter(Variable::hasFields)
             .distinct()
             .toArray(Variable[]::new);
     compiler.recordParameterCount(slots.length);
@@ -220,17 +220,19 @@ final class SqlFragment {
   }
 
   Variant getVariant(Activation activation) {
+    VariableTypes changedTypes = rowVariables.length == 0 ? null : activation.findChangedTypes();
+    if (changedTypes != null) {
+      return changedTypes.variants.compute(
+          this,
+          (_, last) -> last != null && last.matches(activation) ? last : new Variant(activation));
+    }
     Variant[] known = variants;
     for (Variant variant : known) {
-      if (variant.matches(activation.values)) {
+      if (variant.matches(activation)) {
         return variant;
       }
     }
-    Variant added =
-        new Variant(
-            parsed != null ? parsed : parse(),
-            activation.values,
-            activation.getContext().getEnvironment().statements());
+    Variant added = new Variant(activation);
     variants =
         Stream.concat(Stream.of(added), Arrays.stream(known))
             .limit(MAX_VARIANT_COUNT)

@@ -69,8 +69,8 @@ final class Target {
   }
 
   void assign(Activation activation, TypedValue value) {
-    Object updated =
-        replacePart(activation, activation.values[variable.slot()], variable.type(), 0, value);
+    DataType type = activation.getType(variable);
+    Object updated = replacePart(activation, activation.values[variable.slot()], type, 0, value);
     if (updated == null && variable.isNotNull()) {
       throw new SqlException(
           SqlState.NULL_VALUE_NOT_ALLOWED,

@@ -3,7 +3,6 @@ package dev.quorate.sql.plpgsql;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.RecordValue;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +25,15 @@ record Variable(
 
   record BoundCursor(List<Variable> parameters, SqlFragment query, boolean isScrollable) {}
 
-  /** Returns the type of {@code value}, which for a {@code record} variable has the fields. */
-  DataType getTypeOf(@Nullable Object value) {
-    return value instanceof RecordValue row ? row.type() : type;
+  /** Returns whether its values have fields, at any depth. */
+  boolean hasFields() {
+    return type.contains(DataType::isRow);
   }
 
-  /** Returns the index of {@code fieldName} in {@code rowType}, a result of {@link #getTypeOf}. */
+  /**
+   * Returns the index of {@code fieldName} in {@code rowType}, a result of {@link
+   * Activation#getValueType}.
+   */
   int resolveField(DataType rowType, String fieldName) {
     requireAssigned(rowType);
     int index = rowType.findField(fieldName);

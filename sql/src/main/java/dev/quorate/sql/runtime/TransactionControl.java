@@ -1,10 +1,9 @@
 package dev.quorate.sql.runtime;
 
-import java.util.function.UnaryOperator;
-import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.VolatileSource;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,14 +165,16 @@ public final class TransactionControl {
     if (session.getTemporaryObjects().equals(start.settings().temporaryObjects())) {
       return;
     }
-    Catalog catalog = runStatement(outermost, context -> context.getEnvironment().statements().readCatalog(context));
+    Catalog catalog =
+        runStatement(
+            outermost, context -> context.getEnvironment().statements().readCatalog(context));
     for (Table old : outermost.getCatalog().list(Table.class)) {
       Table table = catalog.find(Table.class, old.oid());
-      if (old.isTemporary()
-          && table != null
-          && !isSameOrTruncated(old, table)) {
+      if (old.isTemporary() && table != null && !isSameOrTruncated(old, table)) {
         throw SqlException.unsupported(
-            "COMMIT in a procedure or a DO block that has altered the existing temporary table \"" + old.name() + "\"");
+            "COMMIT in a procedure or a DO block that has altered the existing temporary table \""
+                + old.name()
+                + "\"");
       }
     }
   }
@@ -182,7 +184,10 @@ public final class TransactionControl {
         index -> table.storageId() == old.storageId() ? index : index.withStorageId(0);
     return table.columns().equals(old.columns())
         && table.constraints().equals(old.constraints())
-        && table.indexes().stream().map(normalizer).toList().equals(old.indexes().stream().map(normalizer).toList());
+        && table.indexes().stream()
+            .map(normalizer)
+            .toList()
+            .equals(old.indexes().stream().map(normalizer).toList());
   }
 
   private void commit() {

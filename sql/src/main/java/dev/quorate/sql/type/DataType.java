@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -330,6 +331,24 @@ public final class DataType {
             new ArrayFormat(withoutTypmod())),
         getDeclaredTypmod(),
         this);
+  }
+
+  /**
+   * Returns whether {@code other}, a version of this type, has the same fields at every depth.
+   * {@link #equals} ignores those of a composite type.
+   */
+  public boolean hasSameFields(DataType other) {
+    if (isArray() && other.isArray()) {
+      return getElementType().hasSameFields(other.getElementType());
+    }
+    if (!(definition.format() instanceof RecordFormat format)) {
+      return true;
+    }
+    List<Field> fields = format.fields();
+    return format.equals(other.definition.format())
+        && IntStream.range(0, fields.size())
+            .allMatch(index ->
+                fields.get(index).type().hasSameFields(other.getFields().get(index).type()));
   }
 
   /** Returns the fields of a record type; empty for other types and where they are unknown. */

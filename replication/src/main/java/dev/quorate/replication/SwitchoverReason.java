@@ -5,7 +5,8 @@ public enum SwitchoverReason {
   SLOW_COORDINATOR("this node is slower than its peers", true),
   COORDINATOR_PRIORITY("that node has a higher coordinator priority", false),
   AVOIDING_SESSIONS("that node has far fewer sessions that avoid the coordinator", false),
-  OUTGOING_VOTER("a spare has replaced this node", false);
+  OUTGOING_VOTER("a spare has replaced this node", false),
+  TRANSACTION_IDS("this term has used most of its transaction IDs", false);
 
   private final String description;
   private final boolean isUrgent;

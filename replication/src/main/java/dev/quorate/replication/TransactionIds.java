@@ -22,4 +22,8 @@ public final class TransactionIds {
   public static long getTerm(long transactionId) {
     return transactionId >>> COUNTER_BITS;
   }
+
+  public static long getCounter(long transactionId) {
+    return transactionId & MAX_COUNTER;
+  }
 }

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
  * @param addedRoundTripMillisByVoter for each other voter that is heard, by how much the latest
  *     round trip exceeds what its distance explains
  * @param cpuPercent see {@link dev.quorate.replication.Replica#onCpuUsage}
+ * @param needsNewTerm whether this node coordinates a term that has used most of its transaction IDs
  * @param healthByPeer the recent reports of the other members
  */
 public record HealthSample(
@@ -19,6 +20,7 @@ public record HealthSample(
     NodeHealth health,
     Map<Integer, Long> addedRoundTripMillisByVoter,
     long cpuPercent,
+    boolean needsNewTerm,
     Map<Integer, NodeHealth> healthByPeer) {
   /** Returns the number of other voters whose recent report satisfies {@code condition}. */
   int countPeerVoters(Predicate<NodeHealth> condition) {
@@ -30,6 +32,6 @@ public record HealthSample(
 
   public HealthSample withHealth(NodeHealth changed) {
     return new HealthSample(
-        nodeId, configuration, changed, addedRoundTripMillisByVoter, cpuPercent, healthByPeer);
+        nodeId, configuration, changed, addedRoundTripMillisByVoter, cpuPercent, needsNewTerm, healthByPeer);
   }
 }

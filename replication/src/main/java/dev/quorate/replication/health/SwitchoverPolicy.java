@@ -74,6 +74,11 @@ public final class SwitchoverPolicy {
                 1,
                 10 * timeoutMillis,
                 (own, _) -> own.configuration().hasRole(own.nodeId(), Member.Role.OUTGOING_VOTER)),
+            new Rule(
+                SwitchoverReason.TRANSACTION_IDS,
+                1,
+                60 * timeoutMillis,
+                (own, _) -> own.needsNewTerm()),
             // The delay lets an operator stop or remove the node that has just handed over.
             new Rule(
                 SwitchoverReason.COORDINATOR_PRIORITY,

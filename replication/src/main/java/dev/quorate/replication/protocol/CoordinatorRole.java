@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends, ships and commits the events of one term. It is always a voter. */
 final class CoordinatorRole implements ReplicaRole {
+  /** From this counter of the term's transaction IDs, switchovers are attempted. */
+  static final long SWITCHOVER_ID_COUNTER = TransactionIds.MAX_COUNTER / 4 * 3;
+
+  /** From this one, the coordinator resigns, which needs no successor and no drain. */
+  static final long RESIGNATION_ID_COUNTER = TransactionIds.MAX_COUNTER / 8 * 7;
+
   private record Handover(int successorId, long deadlineMillis) {}
 
   final FollowerGroup followers;
@@ -48,6 +54,12 @@ final class CoordinatorRole implements ReplicaRole {
   private final ByteWindow applyWindow;
 
   private long unflushedBytes;
+
+  /**
+   * Commit records show it even under a read-only load, since one is logged each hour. Abort records
+   * do not count: a client can cause one for an ID that was never reserved.
+   */
+  private long maxIdCounter;
 
   /** Whether the opening event is committed and applied; nothing is served before. */
   private boolean ready;
@@ -102,7 +114,14 @@ final class CoordinatorRole implements ReplicaRole {
     LogEvent event = LogEvent.of(term, lsn, transactionId, status, payload);
     node.log.append(event);
     unflushedBytes += event.getEncodedSize();
+    if (status == EventStatus.COMMITTED) {
+      maxIdCounter = Math.max(maxIdCounter, TransactionIds.getCounter(transactionId));
+    }
     return lsn;
+  }
+
+  boolean needsNewTerm() {
+    return maxIdCounter >= SWITCHOVER_ID_COUNTER;
   }
 
   long appendConfiguration(Configuration configuration) {
@@ -142,6 +161,10 @@ final class CoordinatorRole implements ReplicaRole {
     if (stall != null) {
       node.limitReadiness(Readiness.SUSPECT);
       resign(stall, Member.NO_NODE);
+      return;
+    }
+    if (maxIdCounter >= RESIGNATION_ID_COUNTER) {
+      resign("the term is about to run out of transaction IDs", Member.NO_NODE);
       return;
     }
     if (handover != null && node.nowMillis >= handover.deadlineMillis()) {

@@ -197,8 +197,9 @@ final class HealthMonitor {
             sampleIndex < bulkEndSampleIndex,
             configuration.listNodeIds().stream().filter(heardNodeIds::get).toList());
     heardNodeIds.clear();
+    boolean needsNewTerm = node.getRole() instanceof CoordinatorRole role && role.needsNewTerm();
     return new HealthSample(
-        node.nodeId, configuration, health, addedMillisByVoter, cpuPercent, healthByPeer);
+        node.nodeId, configuration, health, addedMillisByVoter, cpuPercent, needsNewTerm, healthByPeer);
   }
 
   /** Returns the part of a round trip that distance explains. */

@@ -75,6 +75,10 @@ final class Scenario {
       return this;
     }
 
+    void abort() {
+      append(EventStatus.ABORTED, new byte[0]);
+    }
+
     /** Returns true if some coordinator has committed the commit record. */
     boolean isCommitted() {
       for (LogEvent event : cluster.checker.getHistory().reversed()) {
@@ -203,6 +207,10 @@ final class Scenario {
     runFor(5_000);
     assertThat(getElectionCount()).isEqualTo(electionCount);
     network.heal();
+  }
+
+  void setNextIdCounter(long counter) {
+    transactionCount = counter - 1;
   }
 
   Transaction begin(int nodeId) {

@@ -21,10 +21,11 @@ final class ApplyFeed {
 
   private @Nullable SnapshotDescriptor installingSnapshot;
 
-  ApplyFeed(ReplicatedLog log, ReplicaSettings settings, Effects effects) {
+  ApplyFeed(ReplicatedLog log, long consumedLsn, ReplicaSettings settings, Effects effects) {
     this.log = log;
     this.settings = settings;
-    consumedLsn = log.getIndex().snapshot.replayLsn() - 1;
+    this.consumedLsn = consumedLsn;
+    log.getIndex().transactions.forgetCommitSizesThrough(consumedLsn);
     cursor = new LogCursor(log, settings, consumedLsn + 1, effects::apply);
   }
 

@@ -15,10 +15,12 @@ public final class RecoveredLog {
 
   private @Nullable LogIndex index;
   private boolean startsAfterStore;
+  private long consumedLsn;
 
   public RecoveredLog(SnapshotDescriptor store, ReplicaSettings settings) {
     this.store = store;
     this.settings = settings;
+    consumedLsn = store.replayLsn() - 1;
   }
 
   /** Adds the next event, which must be durable. The first one may have any LSN. */
@@ -53,6 +55,20 @@ public final class RecoveredLog {
     if (index != null) {
       index.addPadding(bytes);
     }
+  }
+
+  /** Records that the applier already has the events up to the store's applied LSN. */
+  public void markReplayed() {
+    LogIndex usableIndex = findUsableIndex();
+    if (usableIndex == null || !usableIndex.terms.contains(store.getAppliedPosition())) {
+      throw new IllegalStateException("the log lacks the applied event " + store.getAppliedPosition());
+    }
+    consumedLsn = store.appliedLsn();
+  }
+
+  /** Returns the LSN after which the applier continues. */
+  long getConsumedLsn() {
+    return consumedLsn;
   }
 
   /** Where the term before the first event is unknown, that event itself becomes the base. */

@@ -74,7 +74,7 @@ final class ReplicaContext {
     random = new SplittableRandom(startup.randomSeed());
     log = new ReplicatedLog(recovered, effects);
     state = new DurableState(startup, log.getTerms(), effects);
-    applyFeed = new ApplyFeed(log, settings, effects);
+    applyFeed = new ApplyFeed(log, recovered.getConsumedLsn(), settings, effects);
     retention = new LogRetention(log, settings, effects);
     readRounds = new ReadRounds(random.nextLong(), settings, effects);
     health = new HealthMonitor(this);

@@ -1,5 +1,7 @@
 package dev.quorate.server.replica;
 
+import dev.quorate.replication.protocol.GrowthRules;
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.replication.Configuration;
@@ -45,6 +47,10 @@ public final class LocalReplica {
   private final NodeConfig config;
   private final ProtocolThread protocolThread;
   private final ReplicaStorage storage;
+
+  /** Null once the state machine owns it. */
+  private @Nullable RecoveredLog recoveredLog;
+
   private final EventLoopGroup bulkLoops;
   private final PeerEndpoint endpoint;
   private final PeerStreams streams;
@@ -71,7 +77,9 @@ public final class LocalReplica {
     this.config = config;
     protocolThread = resources.add(new ProtocolThread(failureHandler));
     ReadBatcher readRounds = new ReadBatcher(protocolThread);
-    storage = ReplicaStorage.open(config, directory, readRounds, resources);
+    RecoveredStorage recovered = RecoveredStorage.open(config, directory, readRounds, resources);
+    storage = recovered.storage();
+    recoveredLog = recovered.log();
     Database database = storage.database();
     ApplyThread applyThread = resources.add(new ApplyThread(database, protocolThread));
     FlushMonitor flushMonitor = new FlushMonitor(database, protocolThread);
@@ -154,7 +162,9 @@ public final class LocalReplica {
   /** Recovers the state machine from the log, and joins the cluster. */
   public void start() throws IOException {
     endpoint.startListening(bulkLoops);
-    RecoveredLog log = storage.readLog(config);
+    RecoveredLog log = Objects.requireNonNull(recoveredLog, "the replica is already started");
+    recoveredLog = null;
+    GrowthRules.checkStartup(config.cluster().keySet(), log);
     Startup startup = storage.createStartup(config);
     protocolThread.start(
         () -> {

@@ -66,6 +66,7 @@ public final class OfflineDisk {
             ReplicaStorage.openLog(
                 directory,
                 database.getAppliedState(),
+                /* defersNeededSegments= */ false,
                 () -> {
                   if (nodeId != Member.NO_NODE) {
                     MetadataStore.recordLostEvents(file, nodeId);

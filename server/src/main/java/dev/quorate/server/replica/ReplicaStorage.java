@@ -25,25 +25,10 @@ import org.slf4j.LoggerFactory;
 record ReplicaStorage(
     DataDirectory directory, Database database, SegmentedLog log, MetadataStore metadata) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
-  private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
   private static final int SEGMENT_BYTES = 16 << 20;
-  private static final int READ_BYTES = 1 << 20;
-
-  static ReplicaStorage open(
-      NodeConfig config, DataDirectory directory, ReadIndex readIndex, CloseStack resources)
-      throws IOException {
-    MetadataStore metadata =
-        resources.add(new MetadataStore(directory, MEMORY_DIRECTORY, config.nodeId()));
-    Database database =
-        resources.add(
-            Database.open(directory.getRowsDirectory(), config.offHeapBytes(), readIndex));
-    SegmentedLog log =
-        resources.add(openLog(directory, database.getAppliedState(), metadata::recordLostEvents));
-    return new ReplicaStorage(directory, database, log, metadata);
-  }
 
   /** Runs {@code lossRecorder} before it cuts a damaged log, and not for a torn tail. */
-  static SegmentedLog openLog(DataDirectory directory, AppliedState state, Runnable lossRecorder)
+  static SegmentedLog openLog(DataDirectory directory, AppliedState state, boolean defersNeededSegments, Runnable lossRecorder)
       throws IOException {
     return SegmentedLog.open(
         directory.getLogDirectory(),
@@ -51,6 +36,7 @@ record ReplicaStorage(
         SEGMENT_BYTES,
         state.replayLsn() - 1,
         state.termBeforeReplay(),
+        defersNeededSegments,
         damage -> {
           LOGGER.error("the log is damaged and will be repaired from peers: {}", damage);
           lossRecorder.run();
@@ -63,25 +49,6 @@ record ReplicaStorage(
     } catch (IOException e) {
       LOGGER.warn("cannot delete {}: {}", directory.getQuarantineDirectory(), e.toString());
     }
-  }
-
-  RecoveredLog readLog(NodeConfig config) throws IOException {
-    RecoveredLog recovered =
-        new RecoveredLog(database.getAppliedState().toDescriptor(), config.replicaSettings());
-    for (long lsn = log.getFirstLsn(); lsn <= log.getLastLsn(); ) {
-      LogRange range = log.findUnverifiedRange(lsn);
-      if (range != null) {
-        recovered.add(range);
-        lsn = range.lastLsn() + 1;
-      } else {
-        List<LogEvent> events = log.readEvents(lsn, log.getLastLsn(), READ_BYTES);
-        events.forEach(recovered::add);
-        recovered.addPadding(log.getPaddingBytesAfter(events.getLast().getLsn()));
-        lsn = events.getLast().getLsn() + 1;
-      }
-    }
-    GrowthRules.checkStartup(config.cluster().keySet(), recovered);
-    return recovered;
   }
 
   Startup createStartup(NodeConfig config) throws IOException {

@@ -29,13 +29,15 @@ final class LogRecovery {
   private final Deque<Segment> segments = new ArrayDeque<>();
   private final List<Path> spareFiles = new ArrayList<>();
   private final List<Path> discardedFiles = new ArrayList<>();
+  private final boolean defersNeededSegments;
   private int unneededSegmentCount;
   private long nextSequence;
   private @Nullable String damage;
 
   /** Scans from the newest file to the oldest, since newer segments supersede older ones. */
-  LogRecovery(Path directory, long baseLsn, long baseTerm) throws IOException {
+  LogRecovery(Path directory, long baseLsn, long baseTerm, boolean defersNeededSegments) throws IOException {
     this.directory = directory;
+    this.defersNeededSegments = defersNeededSegments;
     boolean complete = false;
     for (Path file : DurableFiles.listDirectory(directory).reversed()) {
       String name = file.getFileName().toString();
@@ -74,8 +76,10 @@ final class LogRecovery {
   private boolean prependSegment(Segment segment, long baseLsn) throws IOException {
     Segment next = segments.peekFirst();
     if (next != null
-        && next.getFirstLsn() <= baseLsn
-        && ++unneededSegmentCount > VERIFIED_UNNEEDED_SEGMENT_COUNT
+        && (next.getFirstLsn() <= baseLsn
+            ? ++unneededSegmentCount > VERIFIED_UNNEEDED_SEGMENT_COUNT
+            // A segment that directly precedes baseLsn + 1 may be left from before a reset.
+            : defersNeededSegments && next.getFirstLsn() > baseLsn + 1)
         && segment.getHeader().previousTerm() == next.getHeader().previousTerm()) {
       segment.deferIndexing(next.getFirstLsn() - 1);
       segments.addFirst(segment);

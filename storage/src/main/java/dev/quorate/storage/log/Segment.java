@@ -67,7 +67,8 @@ final class Segment {
   }
 
   synchronized int getEndOffset() {
-    return endOffset;
+    Segment copy = indexedCopy;
+    return copy == null ? endOffset : copy.getEndOffset();
   }
 
   /** Returns the term at {@code lsn}, or -1 if it is outside this segment and its predecessor. */
@@ -153,6 +154,13 @@ final class Segment {
     try (FileChannel channel = FileChannel.open(file)) {
       contents = readRange(channel, start, end);
     }
+    return decodeEvents(contents, lsn, fromLsn, toLsn);
+  }
+
+  /** The frames in {@code contents} begin with the event {@code firstLsn}. */
+  private List<LogEvent> decodeEvents(ByteBuffer contents, long firstLsn, long fromLsn, long toLsn)
+      throws CorruptDataException {
+    long lsn = firstLsn;
     List<LogEvent> events = new ArrayList<>();
     while (contents.hasRemaining() && lsn <= toLsn) {
       Frame frame = Frame.decode(contents, header.nonce());
@@ -172,15 +180,21 @@ final class Segment {
   private List<LogEvent> readDeferredEvents(long fromLsn, long toLsn, int maxBytes)
       throws IOException {
     Segment copy = indexedCopy;
+    ByteBuffer frames = null;
     if (copy == null) {
       copy = new Segment(file, header);
-      copy.indexFrames();
+      ByteBuffer contents = copy.indexFrames();
+      frames = contents.flip().position(Math.min(SegmentHeader.BYTES, contents.limit()));
       indexedCopy = copy;
     }
-    if (fromLsn > copy.getLastLsn()) {
+    // Another term means a superseded tail, whose superseding segment is missing.
+    if (fromLsn > copy.getLastLsn()
+        || copy.getTerm(Math.min(toLsn, copy.getLastLsn())) != header.previousTerm()) {
       throw createDamageException(fromLsn);
     }
-    return copy.readEvents(fromLsn, toLsn, maxBytes);
+    return frames != null && frames.remaining() <= maxBytes
+        ? decodeEvents(frames, header.firstLsn(), fromLsn, toLsn)
+        : copy.readEvents(fromLsn, toLsn, maxBytes);
   }
 
   private ByteBuffer readRange(FileChannel channel, int start, int end) throws IOException {

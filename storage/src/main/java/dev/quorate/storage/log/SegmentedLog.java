@@ -47,6 +47,10 @@ public final class SegmentedLog implements Closeable {
    * Opens or creates a log that contains, or directly follows, the committed event at {@code
    * baseLsn}. It cuts a torn tail silently, and corruption after telling {@code damageListener};
    * the segments that follow the corruption move to {@code quarantineDirectory}.
+   *
+   * @param defersNeededSegments leaves the verification of most segments after {@code baseLsn} to
+   *     {@link #readEvents}. The caller must read all of them before it relies on the log, and after
+   *     a {@link CorruptDataException} open it again with false.
    */
   public static SegmentedLog open(
       Path directory,
@@ -54,10 +58,11 @@ public final class SegmentedLog implements Closeable {
       int segmentBytes,
       long baseLsn,
       long baseTerm,
+      boolean defersNeededSegments,
       Consumer<String> damageListener)
       throws IOException {
     DurableFiles.createDirectory(directory);
-    LogRecovery recovery = new LogRecovery(directory, baseLsn, baseTerm);
+    LogRecovery recovery = new LogRecovery(directory, baseLsn, baseTerm, defersNeededSegments);
     String damage = recovery.getDamage();
     if (damage != null) {
       damageListener.accept(damage);
@@ -89,6 +94,11 @@ public final class SegmentedLog implements Closeable {
     Segment segment = getLastSegment();
     long lastLsn = segment.getLastLsn();
     return new LogPosition(segment.getTerm(lastLsn), lastLsn);
+  }
+
+  public boolean containsEvent(LogPosition position) {
+    Segment segment = findSegment(position.lsn());
+    return segment != null && segment.getTerm(position.lsn()) == position.term();
   }
 
   public synchronized long getSizeBytes() {

@@ -191,10 +191,27 @@ class SegmentedLogTest {
     assertThatThrownBy(() -> log.appendEvents(List.of(event))).hasMessageContaining("LSN 1");
   }
 
+  @Test
+  void defersNeededSegmentsToTheirFirstRead() throws IOException {
+    appendFrames(100);
+    closeLog();
+    openLog(0, 0, true);
+    assertThat(log.findUnverifiedRange(50)).isNotNull();
+    long lastLsn = log.findUnverifiedRange(50).lastLsn();
+    assertThat(log.readEvents(50, 100, Integer.MAX_VALUE))
+        .isEqualTo(expectedEvents.subList(49, (int) lastLsn));
+    assertThat(log.getPaddingBytesAfter(lastLsn)).isLessThan(1_100);
+    assertThat(readAllEvents()).isEqualTo(expectedEvents);
+  }
+
   private void openLog(long baseLsn, long baseTerm) throws IOException {
+    openLog(baseLsn, baseTerm, false);
+  }
+
+  private void openLog(long baseLsn, long baseTerm, boolean defersNeededSegments) throws IOException {
     log =
         SegmentedLog.open(
-            directory, quarantineDirectory, SEGMENT_BYTES, baseLsn, baseTerm, damageReports::add);
+            directory, quarantineDirectory, SEGMENT_BYTES, baseLsn, baseTerm, defersNeededSegments, damageReports::add);
   }
 
   private void appendFrames(int frameCount) throws IOException {

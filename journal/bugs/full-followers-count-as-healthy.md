@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The rule of commit 9c4499b2 is reverted: the request of any node aborts the transaction.
 
-**Cost.** The node with the least spare space again limits every transaction.
+**Cost.** The node with the least spare space again limited every transaction, until [a later fix](small-follower-disk-aborts-transactions.md).
 
-**Test.** `LogLimitTest.thirdDiskSetsTheLimitAfterTwoFollowersHaveStoppedLogging`, and `smallestDiskSetsTheLimit` for a minority's disks.
+**Test.** `LogLimitTest.thirdDiskSetsTheLimitAfterTwoFollowersHaveStoppedLogging`, and `followersDiskSetsTheLimitIfAnotherVoterIsFaulty`.

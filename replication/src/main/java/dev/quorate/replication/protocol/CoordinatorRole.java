@@ -202,7 +202,7 @@ final class CoordinatorRole implements ReplicaRole {
       case TermConfirmation confirmation ->
           readProber.onConfirmation(message.senderId(), confirmation);
       case ReadRequest request -> readConfirmer.add(message.senderId(), request);
-      case AbortRequest request -> requestAbort(request, message.senderId());
+      case AbortRequest request -> onAbortRequest(stream, request);
       case CommandLineReport report -> stream.setCommandLineIds(report.nodeIds());
       default -> {} // Late votes and pre-votes.
     }
@@ -222,6 +222,22 @@ final class CoordinatorRole implements ReplicaRole {
     } else {
       node.send(readerId, report);
     }
+  }
+
+  private void onAbortRequest(FollowerStream stream, AbortRequest request) {
+    if (request.exceedsDiskLimit()) {
+      boolean isNewShortage = !stream.isShortOfDiskSpace();
+      stream.onDiskLimitExceeded();
+      if (margin.toleratesDiskShortage()) {
+        if (isNewShortage) {
+          node.effects.logNotice(
+              "node %d is short of disk space for the log of open transaction %d; add space before it stops logging"
+                  .formatted(stream.followerId, request.transactionId()));
+        }
+        return;
+      }
+    }
+    requestAbort(request, stream.followerId);
   }
 
   void requestAbort(AbortRequest request, int requesterId) {

@@ -39,6 +39,7 @@ final class FollowerStream {
   private long lastHeardMillis;
   private long lastProgressMillis;
   private long nextSnapshotMillis;
+  private long diskShortageEndMillis;
   private @Nullable List<Integer> commandLineIds;
 
   FollowerStream(ReplicaContext node, int followerId, boolean unanimous) {
@@ -70,6 +71,15 @@ final class FollowerStream {
   void onConnectionClosed() {
     disconnected = true;
     commandLineIds = null;
+  }
+
+  /** A follower repeats its request in each heartbeat interval while the shortage lasts. */
+  void onDiskLimitExceeded() {
+    diskShortageEndMillis = node.nowMillis + node.settings.electionTimeoutMillis();
+  }
+
+  boolean isShortOfDiskSpace() {
+    return node.nowMillis < diskShortageEndMillis;
   }
 
   void setCommandLineIds(List<Integer> nodeIds) {

@@ -42,6 +42,16 @@ final class ReplicaMargin {
     return stream.isResponsive() && stream.isProven() && stream.getDurableLsn() >= referenceLsn;
   }
 
+  /**
+   * Returns whether at most one voter is short of disk space, behind or down, and the others are a
+   * majority. A voter whose disk has filled may request nothing, but is behind.
+   */
+  boolean toleratesDiskShortage() {
+    int healthyCount = followers.countVoters(stream -> isCurrent(stream) && !stream.isShortOfDiskSpace());
+    return healthyCount >= followers.getVoterStreams().size() - 1
+        && healthyCount + 1 >= followers.getMajority();
+  }
+
   int getCurrentCount() {
     return currentCount;
   }

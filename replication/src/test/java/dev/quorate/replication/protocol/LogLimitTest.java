@@ -9,7 +9,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither a transaction nor the row store holds the log past its limit. */
 class LogLimitTest {
@@ -31,15 +30,32 @@ class LogLimitTest {
     assertThat(scenario.cluster.getCounters()).containsKey("flush requests");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void smallestDiskSetsTheLimit(int nodeId) {
+  @Test
+  void coordinatorsDiskSetsTheLimit() {
     Transaction old = scenario.begin(1).write();
     scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
     assertThat(getAbortRequesterIds()).isEmpty();
 
-    reportFullDisk(nodeId);
-    assertThat(getAbortRequesterIds()).isEqualTo(Map.of(old.id, nodeId));
+    reportFullDisk(1);
+    assertThat(getAbortRequesterIds()).isEqualTo(Map.of(old.id, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"short of space", "not logging", "down"})
+  void followersDiskSetsTheLimitIfAnotherVoterIsFaulty(String fault) {
+    Transaction old = scenario.begin(1).write();
+    scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
+    switch (fault) {
+      case "short of space" -> reportFullDisk(5);
+      case "not logging" -> scenario.getNode(5).setDiskStalled(true);
+      default -> scenario.getNode(5).kill();
+    }
+    scenario.commitTransaction(1);
+    scenario.runFor(600);
+    assertThat(getAbortRequesterIds()).isEmpty();
+
+    reportFullDisk(4);
+    assertThat(getAbortRequesterIds()).containsOnlyKeys(old.id);
   }
 
   @Test
@@ -60,12 +76,19 @@ class LogLimitTest {
   }
 
   @Test
-  @ExpectedToFail("The coordinator obeys the abort request of any follower")
   void transactionOutlivesOneFollowersDiskLimit() {
-    scenario.begin(1).write();
+    Transaction old = scenario.begin(1).write();
     scenario.commitTransactions(1, TRANSACTION_COUNT / 4);
     reportFullDisk(4);
     assertThat(getAbortRequesterIds()).isEmpty();
+
+    scenario.getNode(4).setDiskStalled(true);
+    scenario.commitTransactions(1, 10);
+    scenario.runFor(2_000);
+    assertThat(getAbortRequesterIds()).isEmpty();
+    scenario.waitUntil(old.commit()::isCommitted);
+    scenario.getNode(4).setDiskStalled(false);
+    scenario.waitForConvergence(ALL_NODES);
   }
 
   @Test

@@ -67,17 +67,19 @@ final class Dependencies {
 
   private final Catalog catalog;
   private final ExecutionContext context;
+  private final DependentIndex dependentIndex;
   private @Nullable Map<Integer, List<RoutineDefinition>> routinesByUsedOid;
 
   Dependencies(ExecutionContext context) {
     this.context = context;
     this.catalog = context.getCatalog();
+    dependentIndex = new DependentIndex(catalog);
   }
 
   /** Returns what is dropped with {@code item} even without CASCADE. */
   List<Item> findOwnedItems(Item item) {
     List<Item> owned = new ArrayList<>();
-    TriggerDdl.findOwned(catalog, item).forEach(trigger -> owned.add(Item.of(trigger)));
+    TriggerDdl.findOwned(dependentIndex.listCandidates(Trigger.class, catalog.get(CatalogObject.class, item.oid())), item).forEach(trigger -> owned.add(Item.of(trigger)));
     if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
       if (catalog.get(CatalogObject.class, item.oid()) instanceof InstalledExtension extension) {
         extension.memberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
@@ -156,9 +158,9 @@ final class Dependencies {
   List<Item> findDependents(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
     List<Item> dependents = new ArrayList<>();
-    TriggerDdl.findDependents(context, item).forEach(trigger -> dependents.add(Item.of(trigger)));
+    TriggerDdl.findDependents(context, dependentIndex.listCandidates(Trigger.class, object), item).forEach(trigger -> dependents.add(Item.of(trigger)));
     if (object instanceof Schema) {
-      for (CatalogObject member : catalog.list(CatalogObject.class)) {
+      for (CatalogObject member : dependentIndex.listCandidates(CatalogObject.class, object)) {
         if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
             || (member instanceof UserType type && type.schemaOid() == item.oid())
             || (member instanceof InstalledExtension extension
@@ -181,7 +183,7 @@ final class Dependencies {
           .filter(index -> item.part() == Part.WHOLE || item.equals(Item.ofIndex(index)))
           .forEach(index -> dependents.addAll(findUsers(index)));
     }
-    for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
+    for (ViewDefinition view : dependentIndex.listCandidates(ViewDefinition.class, object)) {
       if (view.references().stream()
           .anyMatch(reference ->
               reference.oid() == item.oid()
@@ -194,7 +196,7 @@ final class Dependencies {
     if (item.part() == Part.INDEX
         && object instanceof Table table
         && table.getIndex(item.partId()).isPrimary()) {
-      catalog.list(ViewDefinition.class).stream()
+      dependentIndex.listCandidates(ViewDefinition.class, table).stream()
           .filter(view -> ViewDeparser.findGroupedTables(view, context).contains(table))
           .map(Item::of)
           .forEach(dependents::add);
@@ -330,15 +332,17 @@ final class Dependencies {
    */
   private List<Item> findUsers(CatalogObject object) {
     List<Item> users = new ArrayList<>();
-    catalog.list(RangeType.class).stream()
+    dependentIndex.listCandidates(RangeType.class, object).stream()
         .filter(type -> type.subtype().stripArray().getDeclaredOid() == object.oid())
         .forEach(type -> users.add(Item.of(type)));
-    for (CompositeType type : catalog.list(CompositeType.class)) {
+    for (CompositeType type : dependentIndex.listCandidates(CompositeType.class, object)) {
       type.getLivePositions().stream()
           .filter(position -> hasType(type.columns().get(position), object))
           .forEach(position -> users.add(Item.ofColumn(type, position)));
     }
-    for (Table table : catalog.listTablesAndDomains()) {
+    List<Table> tables = new ArrayList<>(dependentIndex.listCandidates(Table.class, object));
+    dependentIndex.listCandidates(DomainType.class, object).forEach(domain -> tables.add(domain.toTable()));
+    for (Table table : tables) {
       for (int position = 0; position < table.columns().size(); position++) {
         Column column = table.columns().get(position);
         if (hasType(column, object)) {
@@ -371,7 +375,7 @@ final class Dependencies {
         }
       }
     }
-    catalog.list(ViewDefinition.class).stream()
+    dependentIndex.listCandidates(ViewDefinition.class, object).stream()
         .filter(view ->
             view.columns().stream().anyMatch(column -> hasType(column, object))
                 || isNaming(view.query(), Parser::parseQuery, object))
@@ -386,9 +390,7 @@ final class Dependencies {
   }
 
   private boolean isNaming(String text, Function<String, Object> parser, CatalogObject object) {
-    String name =
-        object instanceof RoutineDefinition routine ? routine.getStoredQualifier() : object.name();
-    if (!StoredExpressions.mayName(text, name)) {
+    if (!StoredExpressions.mayName(text, StoredExpressions.getStoredName(object))) {
       return false;
     }
     Set<Integer> oids =

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import java.util.stream.Collectors;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
@@ -186,8 +187,10 @@ final class Dropper {
   /** Objects go last, so that the tables that lose a part can still be read and rewritten. */
   private void apply() {
     Catalog catalog = context.getCatalog();
+    Set<Integer> changedOids = items.stream().map(Item::oid).collect(Collectors.toSet());
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
-      if (!isDroppedWhole(view.oid())) {
+      if (!isDroppedWhole(view.oid())
+          && view.references().stream().anyMatch(reference -> changedOids.contains(reference.oid()))) {
         ViewDdl.removeColumnAliases(context, view, items);
       }
     }

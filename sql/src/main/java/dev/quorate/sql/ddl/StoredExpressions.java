@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.NameTranslator;
@@ -135,6 +137,11 @@ final class StoredExpressions {
   static boolean mayNameAny(Relation relation, List<String> names) {
     return listTexts(relation).stream()
         .anyMatch(text -> names.stream().anyMatch(name -> mayName(text, name)));
+  }
+
+  /** Returns the name by which a stored expression refers to {@code object}. */
+  static String getStoredName(CatalogObject object) {
+    return object instanceof RoutineDefinition routine ? routine.getStoredQualifier() : object.name();
   }
 
   /** A name that quoting leaves unchanged appears verbatim, so most texts need no parsing. */

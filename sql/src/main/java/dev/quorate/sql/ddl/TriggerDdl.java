@@ -278,12 +278,12 @@ final class TriggerDdl {
     return positions;
   }
 
-  /** Returns the triggers that are dropped with {@code item} even without CASCADE. */
-  static List<Trigger> findOwned(Catalog catalog, Dependencies.Item item) {
+  /** Returns the candidates that are dropped with {@code item} even without CASCADE. */
+  static List<Trigger> findOwned(List<Trigger> candidates, Dependencies.Item item) {
     if (item.part() != Dependencies.Part.WHOLE) {
       return List.of();
     }
-    return catalog.list(Trigger.class).stream()
+    return candidates.stream()
         .filter(trigger ->
             trigger.relationOid() == item.oid()
                 || trigger.parentOid() == item.oid()
@@ -291,9 +291,9 @@ final class TriggerDdl {
         .toList();
   }
 
-  /** Returns the triggers that call {@code item}, or name it in a column list or a condition. */
-  static List<Trigger> findDependents(ExecutionContext context, Dependencies.Item item) {
-    return context.getCatalog().list(Trigger.class).stream()
+  /** Returns the candidates that call {@code item}, or name it in a column list or a condition. */
+  static List<Trigger> findDependents(ExecutionContext context, List<Trigger> candidates, Dependencies.Item item) {
+    return candidates.stream()
         .filter(trigger ->
             switch (item.part()) {
               case COLUMN ->

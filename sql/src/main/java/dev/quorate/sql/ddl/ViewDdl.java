@@ -159,11 +159,7 @@ final class ViewDdl {
    * Column aliases are positional, so the text of {@code view} must lose those of dropped columns.
    */
   static void removeColumnAliases(DdlContext context, ViewDefinition view, Set<Item> droppedItems) {
-    boolean isAffected =
-        view.references().stream()
-            .anyMatch(
-                reference -> droppedItems.stream().anyMatch(item -> item.oid() == reference.oid()));
-    if (isAffected && hasColumnAliases(Parser.parseQuery(view.query()))) {
+    if (hasColumnAliases(Parser.parseQuery(view.query()))) {
       Query query =
           new ViewDeparser(view, context.createExecutionContext())
               .removeColumnAliases(

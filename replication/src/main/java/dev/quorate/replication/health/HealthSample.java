@@ -11,7 +11,8 @@ import java.util.function.Predicate;
  * @param addedRoundTripMillisByVoter for each other voter that is heard, by how much the latest
  *     round trip exceeds what its distance explains
  * @param cpuPercent see {@link dev.quorate.replication.Replica#onCpuUsage}
- * @param needsNewTerm whether this node coordinates a term that has used most of its transaction IDs
+ * @param needsNewTerm whether this node coordinates a term that has used most of its transaction
+ *     IDs
  * @param healthByPeer the recent reports of the other members
  */
 public record HealthSample(
@@ -32,6 +33,12 @@ public record HealthSample(
 
   public HealthSample withHealth(NodeHealth changed) {
     return new HealthSample(
-        nodeId, configuration, changed, addedRoundTripMillisByVoter, cpuPercent, needsNewTerm, healthByPeer);
+        nodeId,
+        configuration,
+        changed,
+        addedRoundTripMillisByVoter,
+        cpuPercent,
+        needsNewTerm,
+        healthByPeer);
   }
 }

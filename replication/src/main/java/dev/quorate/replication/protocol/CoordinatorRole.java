@@ -56,8 +56,8 @@ final class CoordinatorRole implements ReplicaRole {
   private long unflushedBytes;
 
   /**
-   * Commit records show it even under a read-only load, since one is logged each hour. Abort records
-   * do not count: a client can cause one for an ID that was never reserved.
+   * Commit records show it even under a read-only load, since one is logged each hour. Abort
+   * records do not count: a client can cause one for an ID that was never reserved.
    */
   private long maxIdCounter;
 

@@ -199,7 +199,13 @@ final class HealthMonitor {
     heardNodeIds.clear();
     boolean needsNewTerm = node.getRole() instanceof CoordinatorRole role && role.needsNewTerm();
     return new HealthSample(
-        node.nodeId, configuration, health, addedMillisByVoter, cpuPercent, needsNewTerm, healthByPeer);
+        node.nodeId,
+        configuration,
+        health,
+        addedMillisByVoter,
+        cpuPercent,
+        needsNewTerm,
+        healthByPeer);
   }
 
   /** Returns the part of a round trip that distance explains. */

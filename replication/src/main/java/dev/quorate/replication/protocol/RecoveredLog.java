@@ -61,7 +61,8 @@ public final class RecoveredLog {
   public void markReplayed() {
     LogIndex usableIndex = findUsableIndex();
     if (usableIndex == null || !usableIndex.terms.contains(store.getAppliedPosition())) {
-      throw new IllegalStateException("the log lacks the applied event " + store.getAppliedPosition());
+      throw new IllegalStateException(
+          "the log lacks the applied event " + store.getAppliedPosition());
     }
     consumedLsn = store.appliedLsn();
   }

@@ -47,7 +47,8 @@ final class ReplicaMargin {
    * majority. A voter whose disk has filled may request nothing, but is behind.
    */
   boolean toleratesDiskShortage() {
-    int healthyCount = followers.countVoters(stream -> isCurrent(stream) && !stream.isShortOfDiskSpace());
+    int healthyCount =
+        followers.countVoters(stream -> isCurrent(stream) && !stream.isShortOfDiskSpace());
     return healthyCount >= followers.getVoterStreams().size() - 1
         && healthyCount + 1 >= followers.getMajority();
   }

@@ -1,7 +1,5 @@
 package dev.quorate.server.replica;
 
-import dev.quorate.replication.protocol.GrowthRules;
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.replication.Configuration;
@@ -12,6 +10,7 @@ import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.replication.TransactionEntry;
+import dev.quorate.replication.protocol.GrowthRules;
 import dev.quorate.replication.protocol.RecoveredLog;
 import dev.quorate.replication.protocol.ReplicaStateMachine;
 import dev.quorate.server.BuildVersion;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -32,7 +32,8 @@ record RecoveredStorage(ReplicaStorage storage, RecoveredLog log) {
     for (boolean defersVerification = true; ; defersVerification = false) {
       CloseStack attempt = resources.add(new CloseStack());
       Database database =
-          attempt.add(Database.open(directory.getRowsDirectory(), config.offHeapBytes(), readIndex));
+          attempt.add(
+              Database.open(directory.getRowsDirectory(), config.offHeapBytes(), readIndex));
       SegmentedLog log =
           attempt.add(
               ReplicaStorage.openLog(

@@ -1,21 +1,14 @@
 package dev.quorate.server.replica;
 
 import dev.quorate.replication.Configuration;
-import dev.quorate.replication.LogEvent;
-import dev.quorate.replication.LogRange;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.Startup;
-import dev.quorate.replication.protocol.GrowthRules;
-import dev.quorate.replication.protocol.RecoveredLog;
-import dev.quorate.server.CloseStack;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.log.SegmentedLog;
-import dev.quorate.transaction.ReadIndex;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import org.slf4j.Logger;
@@ -28,7 +21,11 @@ record ReplicaStorage(
   private static final int SEGMENT_BYTES = 16 << 20;
 
   /** Runs {@code lossRecorder} before it cuts a damaged log, and not for a torn tail. */
-  static SegmentedLog openLog(DataDirectory directory, AppliedState state, boolean defersNeededSegments, Runnable lossRecorder)
+  static SegmentedLog openLog(
+      DataDirectory directory,
+      AppliedState state,
+      boolean defersNeededSegments,
+      Runnable lossRecorder)
       throws IOException {
     return SegmentedLog.open(
         directory.getLogDirectory(),

@@ -1,31 +1,31 @@
 package dev.quorate.server.replica;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.quorate.transaction.apply.LoggedChanges;
-import dev.quorate.transaction.apply.Payload;
-import dev.quorate.transaction.apply.Change;
-import dev.quorate.replication.TransactionIds;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.TestConfigs;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.apply.LoggedChanges;
+import dev.quorate.transaction.apply.Payload;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStorageTest {
   private static final int NODE_ID = 2;
@@ -98,10 +98,20 @@ class ReplicaStorageTest {
           storage.database().apply(events);
         } else {
           // The first and the last segment are read twice.
-          assertThat(getThreadReadBytes() - startBytes).isLessThan(7 * HELD_EVENT_COUNT / 4L * EVENT_BYTES);
+          assertThat(getThreadReadBytes() - startBytes)
+              .isLessThan(7 * HELD_EVENT_COUNT / 4L * EVENT_BYTES);
         }
         byte[] commit = Payload.encodeCommit(Payload.COMMIT, logged, List.of(), 0);
-        storage.database().apply(List.of(LogEvent.of(1, HELD_EVENT_COUNT + 1, TransactionIds.of(1, 1), EventStatus.COMMITTED, commit)));
+        storage
+            .database()
+            .apply(
+                List.of(
+                    LogEvent.of(
+                        1,
+                        HELD_EVENT_COUNT + 1,
+                        TransactionIds.of(1, 1),
+                        EventStatus.COMMITTED,
+                        commit)));
         assertThat(storage.database().readReservedKey(KEY)).containsExactly(1);
       }
     }

@@ -79,7 +79,11 @@ final class Dependencies {
   /** Returns what is dropped with {@code item} even without CASCADE. */
   List<Item> findOwnedItems(Item item) {
     List<Item> owned = new ArrayList<>();
-    TriggerDdl.findOwned(dependentIndex.listCandidates(Trigger.class, catalog.get(CatalogObject.class, item.oid())), item).forEach(trigger -> owned.add(Item.of(trigger)));
+    TriggerDdl.findOwned(
+            dependentIndex.listCandidates(
+                Trigger.class, catalog.get(CatalogObject.class, item.oid())),
+            item)
+        .forEach(trigger -> owned.add(Item.of(trigger)));
     if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
       if (catalog.get(CatalogObject.class, item.oid()) instanceof InstalledExtension extension) {
         extension.memberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
@@ -158,7 +162,8 @@ final class Dependencies {
   List<Item> findDependents(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
     List<Item> dependents = new ArrayList<>();
-    TriggerDdl.findDependents(context, dependentIndex.listCandidates(Trigger.class, object), item).forEach(trigger -> dependents.add(Item.of(trigger)));
+    TriggerDdl.findDependents(context, dependentIndex.listCandidates(Trigger.class, object), item)
+        .forEach(trigger -> dependents.add(Item.of(trigger)));
     if (object instanceof Schema) {
       for (CatalogObject member : dependentIndex.listCandidates(CatalogObject.class, object)) {
         if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
@@ -341,7 +346,9 @@ final class Dependencies {
           .forEach(position -> users.add(Item.ofColumn(type, position)));
     }
     List<Table> tables = new ArrayList<>(dependentIndex.listCandidates(Table.class, object));
-    dependentIndex.listCandidates(DomainType.class, object).forEach(domain -> tables.add(domain.toTable()));
+    dependentIndex
+        .listCandidates(DomainType.class, object)
+        .forEach(domain -> tables.add(domain.toTable()));
     for (Table table : tables) {
       for (int position = 0; position < table.columns().size(); position++) {
         Column column = table.columns().get(position);

@@ -41,7 +41,9 @@ final class DependentIndex {
     this.catalog = catalog;
   }
 
-  /** Returns, in OID order, a superset of the objects of {@code kind} that refer to {@code used}. */
+  /**
+   * Returns, in OID order, a superset of the objects of {@code kind} that refer to {@code used}.
+   */
   <T extends CatalogObject> List<T> listCandidates(Class<T> kind, CatalogObject used) {
     List<String> words = findWords(StoredExpressions.getStoredName(used)).toList();
     if (++scanCount <= MAX_SCAN_COUNT || words.isEmpty()) {
@@ -69,7 +71,8 @@ final class DependentIndex {
     }
     for (String text : listTexts(user)) {
       findWords(text)
-          .forEach(word -> userOidsByWord.computeIfAbsent(word, _ -> new HashSet<>()).add(user.oid()));
+          .forEach(
+              word -> userOidsByWord.computeIfAbsent(word, _ -> new HashSet<>()).add(user.oid()));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import java.util.stream.Collectors;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
@@ -29,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Drops objects together with what they own and, under CASCADE, with what depends on them. */
 final class Dropper {
@@ -190,7 +190,8 @@ final class Dropper {
     Set<Integer> changedOids = items.stream().map(Item::oid).collect(Collectors.toSet());
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
       if (!isDroppedWhole(view.oid())
-          && view.references().stream().anyMatch(reference -> changedOids.contains(reference.oid()))) {
+          && view.references().stream()
+              .anyMatch(reference -> changedOids.contains(reference.oid()))) {
         ViewDdl.removeColumnAliases(context, view, items);
       }
     }

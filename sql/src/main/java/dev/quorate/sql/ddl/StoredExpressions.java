@@ -1,18 +1,18 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.RoutineDefinition;
-import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.PartitionKey;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.TableExpressions;
@@ -141,7 +141,9 @@ final class StoredExpressions {
 
   /** Returns the name by which a stored expression refers to {@code object}. */
   static String getStoredName(CatalogObject object) {
-    return object instanceof RoutineDefinition routine ? routine.getStoredQualifier() : object.name();
+    return object instanceof RoutineDefinition routine
+        ? routine.getStoredQualifier()
+        : object.name();
   }
 
   /** A name that quoting leaves unchanged appears verbatim, so most texts need no parsing. */

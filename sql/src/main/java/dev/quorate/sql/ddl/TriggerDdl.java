@@ -292,7 +292,8 @@ final class TriggerDdl {
   }
 
   /** Returns the candidates that call {@code item}, or name it in a column list or a condition. */
-  static List<Trigger> findDependents(ExecutionContext context, List<Trigger> candidates, Dependencies.Item item) {
+  static List<Trigger> findDependents(
+      ExecutionContext context, List<Trigger> candidates, Dependencies.Item item) {
     return candidates.stream()
         .filter(trigger ->
             switch (item.part()) {

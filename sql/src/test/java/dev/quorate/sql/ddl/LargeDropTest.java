@@ -66,7 +66,8 @@ class LargeDropTest extends DatabaseTest {
           EXECUTE FUNCTION suppress_redundant_updates_trigger();
         """
             + IntStream.range(0, partitionCount)
-                .mapToObj("CREATE TABLE event_%1$d PARTITION OF event FOR VALUES IN (%1$d)"::formatted)
+                .mapToObj(
+                    "CREATE TABLE event_%1$d PARTITION OF event FOR VALUES IN (%1$d)"::formatted)
                 .collect(joining(";")));
   }
 

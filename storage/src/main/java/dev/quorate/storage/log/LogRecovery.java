@@ -35,7 +35,8 @@ final class LogRecovery {
   private @Nullable String damage;
 
   /** Scans from the newest file to the oldest, since newer segments supersede older ones. */
-  LogRecovery(Path directory, long baseLsn, long baseTerm, boolean defersNeededSegments) throws IOException {
+  LogRecovery(Path directory, long baseLsn, long baseTerm, boolean defersNeededSegments)
+      throws IOException {
     this.directory = directory;
     this.defersNeededSegments = defersNeededSegments;
     boolean complete = false;

@@ -49,8 +49,8 @@ public final class SegmentedLog implements Closeable {
    * the segments that follow the corruption move to {@code quarantineDirectory}.
    *
    * @param defersNeededSegments leaves the verification of most segments after {@code baseLsn} to
-   *     {@link #readEvents}. The caller must read all of them before it relies on the log, and after
-   *     a {@link CorruptDataException} open it again with false.
+   *     {@link #readEvents}. The caller must read all of them before it relies on the log, and
+   *     after a {@link CorruptDataException} open it again with false.
    */
   public static SegmentedLog open(
       Path directory,

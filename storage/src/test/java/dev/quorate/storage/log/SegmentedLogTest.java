@@ -208,10 +208,17 @@ class SegmentedLogTest {
     openLog(baseLsn, baseTerm, false);
   }
 
-  private void openLog(long baseLsn, long baseTerm, boolean defersNeededSegments) throws IOException {
+  private void openLog(long baseLsn, long baseTerm, boolean defersNeededSegments)
+      throws IOException {
     log =
         SegmentedLog.open(
-            directory, quarantineDirectory, SEGMENT_BYTES, baseLsn, baseTerm, defersNeededSegments, damageReports::add);
+            directory,
+            quarantineDirectory,
+            SEGMENT_BYTES,
+            baseLsn,
+            baseTerm,
+            defersNeededSegments,
+            damageReports::add);
   }
 
   private void appendFrames(int frameCount) throws IOException {

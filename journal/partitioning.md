@@ -34,5 +34,10 @@ At the main job's rate, 2 TB is eight days of rows, and the only way to remove a
 ## Many partitions
 
 One run on a busy host, with one node, 200,000 rows and 1,000 partitions, in ms, beside PostgreSQL 15 without fsync: creating one 6.5 (3.0), a prepared point query 0.8 (0.2),
-a lookup without the key 35 (20), dropping one 24 (1.3), and dropping all 4,900 (450). Each dropped table searches all definitions for its name, which is quadratic and open.
+a lookup without the key 35 (20), dropping one 24 (1.3), and dropping all 4,900 (450).
 `ORDER BY` the key with a `LIMIT` took 13 (1.3). Selecting was charged like reading a row, which probably had each execution planned again; it is now charged less, not measured.
+
+Dropping all was quadratic, because each dropped object searched every definition for its OID and its name. After 100 such searches, a statement now builds `DependentIndex`,
+which maps OIDs and the words of stored expressions to the definitions that have them; the same checks then run on those alone. Building it at once would make a small drop split
+every view's text into words, and parsing each expression once would cost more still. With two indexes a partition, 1,000 partitions took 5.0 to 6.3 s without the index and 0.15 to 0.28 s with it
+(three runs each, not alternated); 2,000 took 24 s and 0.35 s, and 4,000 took 0.55 s with it.

@@ -19,3 +19,6 @@ needs a stored generation in every reference, which is a new format. The error i
 **Cost.** None.
 
 **Test.** `ObjectIdExhaustionTest`, whose `newTableGetsAnUnusedId` is expected to fail.
+
+**What else a reuse must handle**, from a later reading: a rollback forgets the sequence of every ID that it drew, which would include skipped live ones; a temporary claim that
+was seen without a session is freed at any later time; `UpgradeState.firstStorageId` compares IDs by age; and an ID with `Relation.ARRAY_OID_BIT` flipped names an array type.

@@ -237,6 +237,12 @@ public final class SqlStatement {
     return null;
   }
 
+  /** Returns whether its newest plan on this node may write rows, which predicts its route. */
+  public boolean hasWritingPlan() {
+    CompiledStatement[] known = plans;
+    return known.length > 0 && known[0].effects().contains(Effect.WRITES_ROWS);
+  }
+
   void evictPlans() {
     evictedPlans = new WeakReference<>(plans);
     plans = NO_PLANS;

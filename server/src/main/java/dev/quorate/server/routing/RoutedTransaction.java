@@ -3,6 +3,7 @@ package dev.quorate.server.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Pipeline;
@@ -340,11 +341,15 @@ public final class RoutedTransaction {
                 || (admitLocally(request)
                     && !forwarder.isNextTransactionRequired()
                     && !routes.isReplicaLagging()));
+    // The replica would refuse a call of a writing function only after a quorum round.
+    SqlStatement statement = request.findStatement();
+    boolean mayWrite =
+        !expectsNoWrites || (!session.isReadOnly() && statement != null && statement.hasWritingPlan());
     StatementRoute route =
         RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),
             new RoutingPolicy.Starting(
-                !expectsNoWrites, commitFollows, link.holdsSessionLocks(), mayRunLocally));
+                mayWrite, commitFollows, link.holdsSessionLocks(), mayRunLocally));
     link.setQueuedNanos(waitedNanos);
     return switch (route) {
       case STANDALONE -> submitOutsideTransaction(request);

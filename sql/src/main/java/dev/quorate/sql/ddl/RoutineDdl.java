@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
@@ -37,6 +39,7 @@ final class RoutineDdl {
               context,
               grant,
               signatures.stream()
+                  .filter(signature -> grant.revoke() || !isPublicBuiltIn(context, grant.kind(), signature))
                   .map(signature -> RoutineLookup.resolveOwned(context, grant.kind(), signature))
                   .toList());
     }
@@ -81,6 +84,15 @@ final class RoutineDdl {
                   catalog.get(Schema.class, routine.schemaOid()).name()));
     }
     context.editor.put(routine);
+  }
+
+  /** Every role can call a built-in function without effects, so a grant on it changes nothing. */
+  private static boolean isPublicBuiltIn(DdlContext context, DdlStatement.ObjectKind kind, RoutineStatement.Signature signature) {
+    ExecutionContext execution = context.createExecutionContext();
+    return RoutineLookup.findMatches(execution.createResolver(), kind, signature).isEmpty()
+        && !RoutineLookup.findBuiltIns(execution, signature).isEmpty()
+        && execution.getEnvironment().functions().findOverloads(signature.name().name()).stream()
+            .allMatch(function -> function.effects().equals(PlanEffects.NONE));
   }
 
   static void rejectAggregate(RoutineDefinition routine) {

@@ -56,3 +56,6 @@ REVOKE EXECUTE ON FUNCTION row_total() FROM PUBLIC
 SET ROLE reader
 SELECT row_total(*) FROM sale
   ERROR 42501
+RESET ROLE
+-- A dump repeats the grants on built-in functions.
+GRANT ALL ON FUNCTION pg_catalog.gen_random_uuid() TO PUBLIC

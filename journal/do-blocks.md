@@ -1,7 +1,7 @@
 # DO blocks
 
 - Area: SQL
-- Decision: A `DO` block is one statement, without variables or loops
+- Decision: A `DO` block is one statement. It had no variables or loops until [PL/pgSQL](plpgsql.md) replaced its interpreter
 
 ## Problem
 

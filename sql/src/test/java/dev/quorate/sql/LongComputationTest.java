@@ -43,6 +43,8 @@ class LongComputationTest {
           SELECT ARRAY[%s] FROM t | generate_series(1, %d)
           SELECT ARRAY[%s] FROM t | t IS NULL
           DO $$ BEGIN EXECUTE repeat('SET app.note = 1;', 1000); END $$ | ""
+          DO $$ BEGIN LOOP BEGIN RAISE 'x'; EXCEPTION WHEN others THEN END; END LOOP; END $$ | ""
+          DO $$ BEGIN FOR i IN 1..100000 LOOP END LOOP; END $$ | ""
           SELECT gcd(3::numeric ^ 27000, 7::numeric ^ 15000) | ""
           SELECT lcm(3::numeric ^ 27000, 7::numeric ^ 15000) | ""
           """)

@@ -3,7 +3,6 @@ package dev.quorate.server.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.quorate.sql.SqlStatement;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Pipeline;
@@ -21,6 +20,7 @@ import dev.quorate.server.routing.TransactionState.Local;
 import dev.quorate.server.routing.TransactionState.Plain;
 import dev.quorate.server.routing.TransactionState.ReadCommitted;
 import dev.quorate.server.routing.TransactionState.Reading;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
@@ -344,7 +344,8 @@ public final class RoutedTransaction {
     // The replica would refuse a call of a writing function only after a quorum round.
     SqlStatement statement = request.findStatement();
     boolean mayWrite =
-        !expectsNoWrites || (!session.isReadOnly() && statement != null && statement.hasWritingPlan());
+        !expectsNoWrites
+            || (!session.isReadOnly() && statement != null && statement.hasWritingPlan());
     StatementRoute route =
         RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),

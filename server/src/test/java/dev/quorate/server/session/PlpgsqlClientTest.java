@@ -39,12 +39,14 @@ class PlpgsqlClientTest {
   @Test
   void noticesPrecedeAnErrorWithItsFields() throws SQLException {
     SQLException error =
-        catchError("DO $$ BEGIN RAISE NOTICE 'first'; RAISE 'second' USING ERRCODE = 'LG001', HINT = 'third'; END $$");
+        catchError(
+            "DO $$ BEGIN RAISE NOTICE 'first'; RAISE 'second' USING ERRCODE = 'LG001', HINT = 'third'; END $$");
 
     assertThat(statement.getWarnings().getMessage()).isEqualTo("first");
     assertThat(error.getSQLState()).isEqualTo("LG001");
     assertThat(error.getMessage())
-        .contains("second", "Hint: third", "Where: PL/pgSQL function inline_code_block line 1 at RAISE");
+        .contains(
+            "second", "Hint: third", "Where: PL/pgSQL function inline_code_block line 1 at RAISE");
   }
 
   @ParameterizedTest

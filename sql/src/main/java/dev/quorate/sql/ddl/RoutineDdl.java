@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.effect.PlanEffects;
-import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
@@ -10,8 +8,10 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.ddl.Dependencies.Item;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.RoutineInvoker;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,8 @@ final class RoutineDdl {
               context,
               grant,
               signatures.stream()
-                  .filter(signature -> grant.revoke() || !isPublicBuiltIn(context, grant.kind(), signature))
+                  .filter(signature ->
+                      grant.revoke() || !isPublicBuiltIn(context, grant.kind(), signature))
                   .map(signature -> RoutineLookup.resolveOwned(context, grant.kind(), signature))
                   .toList());
     }
@@ -87,7 +88,8 @@ final class RoutineDdl {
   }
 
   /** Every role can call a built-in function without effects, so a grant on it changes nothing. */
-  private static boolean isPublicBuiltIn(DdlContext context, DdlStatement.ObjectKind kind, RoutineStatement.Signature signature) {
+  private static boolean isPublicBuiltIn(
+      DdlContext context, DdlStatement.ObjectKind kind, RoutineStatement.Signature signature) {
     ExecutionContext execution = context.createExecutionContext();
     return RoutineLookup.findMatches(execution.createResolver(), kind, signature).isEmpty()
         && !RoutineLookup.findBuiltIns(execution, signature).isEmpty()

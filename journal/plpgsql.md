@@ -37,6 +37,8 @@ Only the chosen options were built, so the others have no numbers.
 ## Wrong guesses
 
 - Waiting for a reply barrier by polling hung the routing simulator, whose workers yield only in untimed waits.
+- `SELECT writing_function()` looks like a read, so each call first tried the replica, after a quorum round. The statement's
+  newest plan now predicts the route. The figures below precede that change, whose gain was not measured.
 - An aggregate's language is `internal`, which range constructors already used as their mark.
 
 ## The ledger as functions
@@ -52,6 +54,16 @@ Only the chosen options were built, so the others have no numbers.
 The goal of three times PostgreSQL is not met there, and five equal machines were not measured. In the last run the coordinator
 took 11.0 s of CPU in 10 s, and each follower 4.5 to 6.3 s. Of 245 Java samples on the coordinator, 33% were in the function,
 and 28% in its nested statements, so the interpreter itself is a small part.
+
+One `DO` block on three nodes that shared four cores, one run each, against one PostgreSQL server:
+
+| Loop | Quorate | PostgreSQL |
+|---|---|---|
+| 5 million additions | 0.50 s | 0.25 s |
+| 200,000 inserts | 1.3 s | 1.0 s |
+| 50,000 handled unique violations | 1.1 s | 0.6 s |
+| 100,000 different `EXECUTE` strings | 3.0 s | 0.4 s |
+| 100,000 assignments that extend an array | 1.6 s | 0.01 s |
 
 ## Remaining bottlenecks
 

@@ -311,9 +311,14 @@ final class CoordinatorLink {
     return submit(call, true);
   }
 
+  /** Returns whether a statement so far may have written, whatever its text. */
+  boolean mayHaveWritten() {
+    return hasReportedEffects || record.hasWrites();
+  }
+
   /** A slow takeover refuses only writes, since a transaction that only reads must not fail. */
   private boolean isWrite(Call call) {
-    if (hasReportedEffects || record.hasWrites() || call.step == null) {
+    if (mayHaveWritten() || call.step == null) {
       return true;
     }
     Request request = call.step.request();

@@ -73,6 +73,11 @@ public final class RoutedTransaction {
     return state != Plain.IDLE;
   }
 
+  /** See {@link CoordinatorLink#mayHaveWritten}. */
+  public boolean mayHaveWritten() {
+    return link.mayHaveWritten();
+  }
+
   /** Returns whether a failover or a failed replay has aborted the whole transaction. */
   public boolean isLost() {
     return link.hasLostTransaction();

@@ -131,6 +131,13 @@ final class TransactionBlock {
     }
   }
 
+  /** A query can write through a routine. This precedes any statement that could lose the write. */
+  private void recordIndirectWrites() {
+    if (writeScope == WriteScope.NONE && transaction.mayHaveWritten()) {
+      writeScope = WriteScope.ROWS;
+    }
+  }
+
   /**
    * Runs {@code execution}, which executes {@code statement} of a simple query. psqlODBC answers an
    * error of its metadata query with a new transaction. So if the block's writes are lost, such a
@@ -138,6 +145,7 @@ final class TransactionBlock {
    */
   CompletableFuture<?> runSimpleStatement(
       SqlStatement statement, Supplier<CompletableFuture<?>> execution) {
+    recordIndirectWrites();
     if (state != State.EXPLICIT || writeScope == WriteScope.NONE || !statement.isDataStatement()) {
       return execution.get();
     }
@@ -190,6 +198,7 @@ final class TransactionBlock {
 
   /** Opens an implicit transaction if none is open; {@code isInScript} makes it a block at once. */
   void startStatement(boolean isInScript) {
+    recordIndirectWrites();
     recordExecution();
     session.setStatementTimestamp(isInScript ? scriptTimestamp : DateTimes.readClock());
     if (state == State.NONE) {

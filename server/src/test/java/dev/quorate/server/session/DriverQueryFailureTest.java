@@ -99,6 +99,21 @@ class DriverQueryFailureTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"always", "off"})
+  void writeOfAFunctionCountsAsAWrite(String mode) {
+    session.query(
+        "CREATE FUNCTION debit() RETURNS void LANGUAGE sql AS 'UPDATE account SET balance = 9 WHERE id = 1'");
+    session.query("SET quorate.local_execution = " + mode);
+    assertThat(session.query("BEGIN; SELECT debit()")).endsWith("C(SELECT 1)");
+    failOver(false);
+    queryInOtherSession("UPDATE account SET balance = 8");
+
+    assertThat(session.query(CATALOG_QUERY)).isEqualTo("D(1) C(SELECT 1)");
+    assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+    assertThat(session.query("TABLE account")).isEqualTo("D(1,8) C(SELECT 1)");
+  }
+
   @Test
   void catalogQueryAfterLostDdlClosesTheConnection() {
     session.query("BEGIN; CREATE TABLE note ()");

@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -110,6 +111,29 @@ class JdbcWrapperIT {
 
       assertThat(proxy.hasCut()).isTrue();
       assertThat(countItems(connection)).isEqualTo(cut == Cut.REQUEST ? 0 : 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The text of the query shows no call",
+      withExceptions = AssertionError.class)
+  void queryOfAViewThatWritesIsNeverReportedAsRetryable() throws Exception {
+    executeDirectly(
+        "CREATE OR REPLACE FUNCTION add_item() RETURNS void LANGUAGE sql AS '" + INSERT + "'");
+    // The column's name makes the proxy cut the reply, although the wrapper sends no COMMIT.
+    executeDirectly("CREATE VIEW addition AS SELECT add_item()::text AS \"COMMIT\"");
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      proxy.cutNextCommit(Cut.REPLY);
+      try {
+        connection.createStatement().execute("TABLE addition");
+      } catch (SQLException e) {
+        assertThat(e.getSQLState() + " with " + countItems(connection) + " rows")
+            .isNotEqualTo("40001 with 1 rows");
+      }
+    } finally {
+      executeDirectly("DROP VIEW addition");
     }
   }
 

@@ -212,6 +212,19 @@ public final class DataType {
         : getFields().stream().map(Field::type).toList();
   }
 
+  /**
+   * Returns the number of fields of the rows in this type, at all depths, without visiting them.
+   */
+  int countNestedFields() {
+    if (definition.format() instanceof RecordFormat format) {
+      return format.nestedFieldCount();
+    }
+    if (elementType != null) {
+      return elementType.countNestedFields();
+    }
+    return representation == Representation.RANGE ? getSubtype().countNestedFields() : 0;
+  }
+
   /** Returns whether this type or a component at any depth satisfies {@code test}. */
   public boolean contains(Predicate<DataType> test) {
     return test.test(this)

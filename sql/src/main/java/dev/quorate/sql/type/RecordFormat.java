@@ -13,11 +13,33 @@ import org.jspecify.annotations.Nullable;
  * A row type. Only a named one has input formats. Output takes the field types from each value.
  *
  * @param positions the storage position of each field
+ * @param nestedFieldCount the number of fields at all depths, or more than the limit
  */
-record RecordFormat(List<DataType.Field> fields, List<Integer> positions) implements TypeFormat {
+record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int nestedFieldCount)
+    implements TypeFormat {
+  /**
+   * Fields can share a type, so their number can double with each level. The operations that visit
+   * them all cannot be canceled.
+   */
+  private static final int MAX_NESTED_FIELD_COUNT = 1_000_000;
+
+  private static int countNestedFields(List<DataType.Field> fields) {
+    long count = 0;
+    for (DataType.Field field : fields) {
+      count += 1 + field.type().countNestedFields();
+    }
+    return (int) Math.min(count, MAX_NESTED_FIELD_COUNT + 1);
+  }
+
   static RecordFormat createAnonymous(List<DataType.Field> fields) {
+    int nestedFieldCount = countNestedFields(fields);
+    if (nestedFieldCount > MAX_NESTED_FIELD_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row can have at most " + MAX_NESTED_FIELD_COUNT + " nested fields");
+    }
     return new RecordFormat(
-        List.copyOf(fields), IntStream.range(0, fields.size()).boxed().toList());
+        List.copyOf(fields), IntStream.range(0, fields.size()).boxed().toList(), nestedFieldCount);
   }
 
   static RecordFormat createNamed(List<DataType.@Nullable Field> columns) {
@@ -30,7 +52,7 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions) implem
         positions.add(position);
       }
     }
-    return new RecordFormat(List.copyOf(fields), List.copyOf(positions));
+    return new RecordFormat(List.copyOf(fields), List.copyOf(positions), countNestedFields(fields));
   }
 
   @Override

@@ -49,6 +49,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -434,7 +435,8 @@ public final class SqlEngine {
     } finally {
       session.getActiveStatements().leave();
       if (!hasSucceeded) {
-        session.setSessionSettings(settingsBefore);
+        session.setSessionSettings(
+            Objects.requireNonNullElse(context.findCommittedSettings(), settingsBefore));
       }
       context.close();
     }

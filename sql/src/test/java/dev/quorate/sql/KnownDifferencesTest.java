@@ -18,17 +18,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("A failed statement returns its session to the state before it")
-  void committedSettingOutlastsALaterErrorOfTheProcedure() {
-    assertThat(
-            session.getSqlState(
-                "DO $$BEGIN SET application_name = 'batch'; COMMIT; PERFORM 1 / 0; END$$"))
-        .isEqualTo("22012");
-
-    assertThat(session.query("SHOW application_name")).containsExactly("batch");
-  }
-
-  @Test
   void procedureCannotCommitAnotherDefinitionOfAnExistingTemporaryTable() {
     session.execute("CREATE TEMP TABLE scratch (id int)");
     session.execute("INSERT INTO scratch VALUES (1)");

@@ -113,6 +113,9 @@ final class CoordinatorLink {
   /** Whether that statement is a CALL or DO, which announces its first commit. */
   private boolean hasCommittingProcedure;
 
+  /** Whether its final reply, even an error, leaves the settings of its last commit. */
+  private boolean hasCommittedSettings;
+
   private @Nullable CompletableFuture<?> interruptibleWait;
   private @Nullable SqlException interruptReason;
   private boolean isClosed;
@@ -378,6 +381,7 @@ final class CoordinatorLink {
     if (reply.status() == Status.PARTIAL && reply.tag().equals(Reply.COMMITTING_TAG)) {
       commitsInSteps = true;
       hasCommittingProcedure = true;
+      hasCommittedSettings = true;
     }
     if (call.scope == Scope.RECORD) {
       record.markAllSent();
@@ -426,8 +430,17 @@ final class CoordinatorLink {
         });
   }
 
+  /** Returns {@link #hasCommittedSettings}, and clears it for the next transaction. */
+  boolean takeCommittedSettingsFlag() {
+    boolean wasSet = hasCommittedSettings;
+    hasCommittedSettings = false;
+    return wasSet;
+  }
+
   /** Follows {@code failure}, which shows that the transaction's present ID can never commit. */
   private CompletableFuture<Reply> recover(Call call, Reply failure) {
+    // Only a final reply brings the settings.
+    hasCommittedSettings &= call.step != null && call.step.request() == Step.COMMIT;
     if (call.step != null && call.step.request() == Step.COMMIT && hasOnlyRead()) {
       // A quorum has confirmed each reply, and nothing is left to commit.
       return abort().thenApply(_ -> Reply.COMPLETE);

@@ -88,6 +88,11 @@ public final class RoutedTransaction {
     return link.getTransactionId();
   }
 
+  /** Returns, once, whether a procedure has committed the session's present settings. */
+  public boolean takeCommittedSettingsFlag() {
+    return link.takeCommittedSettingsFlag();
+  }
+
   public boolean holdsSessionLocks() {
     return link.holdsSessionLocks();
   }

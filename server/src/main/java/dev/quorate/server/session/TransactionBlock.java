@@ -528,10 +528,11 @@ final class TransactionBlock {
   }
 
   private void close(boolean isCommitted) {
+    boolean keepsSettings = transaction.takeCommittedSettingsFlag() || isCommitted;
     if (state != State.NONE) {
       SessionSettings settings = session.getSessionSettings();
       session.setSessionSettings(
-          isCommitted ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));
+          keepsSettings ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));
     }
     state = State.NONE;
     analysisTimestamp = 0;

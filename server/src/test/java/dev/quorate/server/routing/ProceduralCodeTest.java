@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** PL/pgSQL through a follower: commits, failovers, cancels, raised codes and cursors. */
 class ProceduralCodeTest extends ScriptedClusterTest {
@@ -117,6 +118,57 @@ class ProceduralCodeTest extends ScriptedClusterTest {
     failOver(false);
 
     assertThat(session.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, FOLLOWER})
+  void errorKeepsTheCommittedSettingsAndTemporaryTables(int nodeId) {
+    ClientConnection client = connect(nodeId);
+    String state =
+        "SELECT current_setting('application_name'), to_regclass('kept') IS NOT NULL, to_regclass('undone') IS NOT NULL";
+
+    assertThat(client.query("DO $$ BEGIN SET application_name = first; COMMIT; RAISE 'x'; END $$"))
+        .isEqualTo("E(P0001)");
+    assertThat(client.query(state)).startsWith("D(first,f,f)");
+    assertThat(
+            client.query(
+                """
+                DO $$ BEGIN
+                  SET application_name = second; CREATE TEMP TABLE kept AS SELECT 5 AS id; COMMIT;
+                  SET application_name = third; CREATE TEMP TABLE undone (); TRUNCATE kept; RAISE 'x';
+                END $$
+                """))
+        .isEqualTo("E(P0001)");
+    assertThat(client.query("SET application_name = fourth; SELECT 1 / 0")).isEqualTo("E(22012)");
+    assertThat(client.query(state)).startsWith("D(second,t,f)");
+    assertThat(client.query("TABLE kept")).startsWith("D(5)");
+  }
+
+  @Test
+  void cancelKeepsOnlyTheCommittedSettings() {
+    lockGate();
+    var pending =
+        session.sendQuery(
+            "DO $$ BEGIN SET application_name = kept; COMMIT; SET application_name = undone; DELETE FROM gate; END $$");
+    cluster.loop.runFor(REQUEST_MICROS);
+    session.cancel();
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("E(57014)");
+    assertThat(session.query("SHOW application_name")).startsWith("D(kept)");
+  }
+
+  @Test
+  @ExpectedToFail("Only the final reply of a statement carries the session's settings")
+  void failoverKeepsTheCommittedSettings() {
+    lockGate();
+    var pending =
+        session.sendQuery(
+            "DO $$ BEGIN SET application_name = kept; COMMIT; DELETE FROM gate; END $$");
+    cluster.loop.runFor(REQUEST_MICROS);
+    failOver(true);
+    session.awaitLastReply(pending);
+
+    assertThat(session.query("SHOW application_name")).startsWith("D(kept)");
   }
 
   /** The server acts on each of these codes when the error is its own. */

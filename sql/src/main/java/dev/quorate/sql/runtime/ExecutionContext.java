@@ -15,6 +15,7 @@ import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.function.VolatileSource;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
@@ -71,6 +72,7 @@ public final class ExecutionContext implements QueryContext {
   private @Nullable List<Notice> notices;
   private @Nullable NoticeSink clientSink;
   private @Nullable TransactionControl transactionControl;
+  @Nullable SessionSettings committedSettings;
   private @Nullable Supplier<String> callDescription;
 
   /** The number of routines that are running in this context and its callers. */
@@ -233,6 +235,11 @@ public final class ExecutionContext implements QueryContext {
   /** Returns null unless this is the context of a CALL or DO that can commit, or of its body. */
   public @Nullable TransactionControl getTransactionControl() {
     return transactionControl;
+  }
+
+  /** Returns the settings of the statement's last COMMIT, which its failure keeps, or null. */
+  public @Nullable SessionSettings findCommittedSettings() {
+    return committedSettings;
   }
 
   public void setTransactionControl(@Nullable TransactionControl control) {

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.VolatileSource;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Values;
@@ -198,12 +199,14 @@ public final class TransactionControl {
           return null;
         });
     awaitReplyBarrier();
-    if (transaction.hasEffects()) {
+    SessionSettings settings = session.getSessionSettings().dropLocalValues();
+    if (transaction.hasEffects() || !settings.equals(start.settings())) {
       outermost.startIrreversibleEffect();
       session.announceCommit();
     }
     // No cancel ends this wait, since the client must learn that the commit may have happened.
     awaitCompletion(transaction.commit());
+    outermost.committedSettings = settings;
   }
 
   private static void awaitCompletion(CompletableFuture<?> future) {

@@ -62,3 +62,13 @@ One warm cluster had its threads and affinity changed every 6.5 s. Compaction ra
 
 So [loops that share threads](shared-loops.md) now also apply to six loops, once a node has 1,000 connections. With few connections, a pause would limit the throughput.
 Two guesses were wrong: that affinity would save CPU by keeping the caches warm, and that the batch makes the p99. Without batches, blocking loops had 20 to 36 ms.
+
+The policy that chooses those threads was not run on the quiet host. On 16 cores of a busy one, with 8,000 connections and 5,000 writes a second, a follower went down to two or three threads.
+In that run a pause of the coordinator delayed no write or read by over 1.7 s, and the batch by 2.6 s. Coordination returned to the paused node after 21 s; that second had a p99 of about 140 ms, like those around it.
+
+## Remaining bottlenecks
+
+1. **The event loops**, at 11 of 24 cores. Everything else that takes a core, such as a compaction, then raises the p99 past 25 ms.
+2. **The load generator**, at 7 cores. Each read costs a failed `read`, an `epoll_ctl`, a timer and a wake-up of its virtual thread.
+3. **The death of a follower**, or of a coordinator that has clients, still brings thousands of logins. Neither was measured again, nor was a pause at full size.
+4. **The queues' deadline** of 2.5 s is above the goal of 2 s for a request.

@@ -58,3 +58,6 @@ chain of contexts, because the body of a PL/pgSQL `FOR` loop is not nested in th
 The wrapper took every `SELECT` for a read, and reported 40001 when its connection broke. It cannot
 ask the catalog, so a query with any function outside a list of common built-ins is now a write, and
 costs the two more round trips that resolve its outcome.
+
+A view can hide such a call. Asking the next node afterwards whether any view could write was tried first: a read then waited for that node, which broke
+the three seconds, and got 08007 if none answered. So the node refuses the query before it runs, and the wrapper runs it again in a block.

@@ -38,7 +38,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -115,9 +114,6 @@ class JdbcWrapperIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The text of the query shows no call",
-      withExceptions = AssertionError.class)
   void queryOfAViewThatWritesIsNeverReportedAsRetryable() throws Exception {
     executeDirectly(
         "CREATE OR REPLACE FUNCTION add_item() RETURNS void LANGUAGE sql AS '" + INSERT + "'");
@@ -128,6 +124,7 @@ class JdbcWrapperIT {
       proxy.cutNextCommit(Cut.REPLY);
       try {
         connection.createStatement().execute("TABLE addition");
+        assertThat(countItems(connection)).isEqualTo(1);
       } catch (SQLException e) {
         assertThat(e.getSQLState() + " with " + countItems(connection) + " rows")
             .isNotEqualTo("40001 with 1 rows");

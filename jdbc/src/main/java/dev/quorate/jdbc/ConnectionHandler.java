@@ -65,6 +65,7 @@ final class ConnectionHandler implements Invocation.Handler {
       Statement statement,
       SqlKind kind,
       BooleanSupplier isRepeatable,
+      BooleanSupplier hasSeveralStatements,
       InterruptibleCommit pendingCommit) {
     @Nullable Object invoke() throws SQLException {
       return call.invokeOn(statement);
@@ -465,7 +466,17 @@ final class ConnectionHandler implements Invocation.Handler {
       return executeWithRetries(physical, execution);
     }
     mayHaveUnreadRows |= !autoCommit && execution.statement().getFetchSize() > 0;
-    return run(physical, execution::invoke, kind);
+    try {
+      return run(physical, execution::invoke, kind);
+    } catch (SQLException e) {
+      if (autoCommit
+          && SqlErrors.isHiddenWriteRefusal(e)
+          && !execution.hasSeveralStatements().getAsBoolean()
+          && execution.isRepeatable().getAsBoolean()) {
+        return executeWithRetries(physical, execution);
+      }
+      throw e;
+    }
   }
 
   /** Inside a block, the node retries no conflict and pgjdbc no obsolete plan, so this does. */

@@ -30,6 +30,9 @@ import org.postgresql.core.BaseConnection;
  * comes after those, so that its failure disconnects no client.
  */
 final class NodeConnector {
+  /** Makes a node refuse an autocommit query whose writes {@link SqlKind} cannot see. */
+  static final String REFUSE_HIDDEN_WRITES = "quorate.refuse_hidden_writes";
+
   private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int RETRY_DELAY_MILLIS = 50;
   private static final String TOO_MANY_CONNECTIONS = "53300";
@@ -221,10 +224,13 @@ final class NodeConnector {
       attempt.setProperty("cancelSignalTimeout", Integer.toString(silenceTimeoutSeconds));
     }
     attempt.putAll(properties);
-    if (requestsRefusal) {
-      attempt.setProperty(
-          "options", "-c " + AVOID_COORDINATOR + "=on " + properties.getProperty("options", ""));
-    }
+    attempt.setProperty(
+        "options",
+        "-c "
+            + REFUSE_HIDDEN_WRITES
+            + "=on "
+            + (requestsRefusal ? "-c " + AVOID_COORDINATOR + "=on " : "")
+            + properties.getProperty("options", ""));
     NodeSocketFactory.install(attempt);
     attempt.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
     BaseConnection connection;

@@ -29,6 +29,12 @@ final class SqlErrors {
     return "40001".equals(error.getSQLState()) || "40P01".equals(error.getSQLState());
   }
 
+  /** Returns whether the node has not run an autocommit query, because its plan can write. */
+  static boolean isHiddenWriteRefusal(SQLException error) {
+    return "25P01".equals(error.getSQLState())
+        && String.valueOf(error.getMessage()).contains(NodeConnector.REFUSE_HIDDEN_WRITES);
+  }
+
   /** pgjdbc reports {@code maxResultBuffer} as a communication error that no I/O error caused. */
   static boolean isResultTooLarge(SQLException error) {
     return "08S01".equals(error.getSQLState()) && !(error.getCause() instanceof IOException);

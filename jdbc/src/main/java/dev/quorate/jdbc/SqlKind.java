@@ -1,5 +1,6 @@
 package dev.quorate.jdbc;
 
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -81,7 +82,16 @@ enum SqlKind {
     for (String statement : code.split(";")) {
       kind = kind.combine(classifyStatement(statement));
     }
-    return kind;
+    // A node refuses the unseen writes only of a query that is alone in its transaction.
+    return kind == READ && hasSeveralStatements(sql) ? WRITE : kind;
+  }
+
+  static boolean hasSeveralStatements(String sql) {
+    return sql.indexOf(';') >= 0
+        && Arrays.stream(removeCommentsAndStrings(sql).split(";"))
+                .filter(statement -> !statement.isBlank())
+                .count()
+            > 1;
   }
 
   /** Returns whether {@code sql} calls a function whose effect a rollback does not undo. */

@@ -128,6 +128,7 @@ final class StatementHandler implements Invocation.Handler {
                   !isBatch
                       && streamParameters.isEmpty()
                       && !SqlKind.hasImmediateEffect(String.valueOf(sql)),
+              () -> SqlKind.hasSeveralStatements(String.valueOf(sql)),
               commit));
     } finally {
       // pgjdbc empties a batch only if the call reaches it.

@@ -19,6 +19,7 @@ class SqlKindTest {
           READ    | SET LOCAL lock_timeout = 5
           READ    | SELECT pg_advisory_xact_lock(1)
           WRITE   | SELECT 1 INTO copied
+          WRITE   | TABLE addition; SELECT 1
           WRITE   | SELECT transfer(?, ?)
           WRITE   | SELECT * FROM ledger . count (1)
           WRITE   | SELECT count(*) FROM "Post"(1) AS t(a)

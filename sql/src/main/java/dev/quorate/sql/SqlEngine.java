@@ -389,6 +389,7 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
+    refuseHiddenWrite(statement, compiled.effects(), context);
     admitEffects(compiled.effects(), context);
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
       context.requireBlocking();
@@ -515,6 +516,24 @@ public final class SqlEngine {
         && !session.isReadOnly()
         && !session.canForwardCalls()) {
       throw new NeedsCoordinatorException();
+    }
+  }
+
+  /**
+   * A client that resolves each commit by its ID must run a writing query in a block, but cannot
+   * see a write behind a view. The setting is a custom one, so that earlier releases accept it.
+   */
+  private void refuseHiddenWrite(
+      SqlStatement statement, PlanEffects effects, ExecutionContext context) {
+    if (statement.getKind() == StatementKind.READ
+        && effects.contains(Effect.WRITES_ROWS)
+        && !context.isNested()
+        && !context.getSession().isInTransactionBlock()
+        && "on".equals(context.getSession().getSettings().find("quorate.refuse_hidden_writes"))
+        && classifier.callsOnlyBuiltInNames(statement.getSyntaxTree())) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "a query that can write needs a transaction block under quorate.refuse_hidden_writes");
     }
   }
 

@@ -126,6 +126,11 @@ final class StatementClassifier {
         : RowEffects.ANYWHERE;
   }
 
+  boolean callsOnlyBuiltInNames(Statement statement) {
+    return Trees.findAll(statement, Expr.FunctionCall.class).stream()
+        .allMatch(call -> effectsByFunctionName.containsKey(call.name().name()));
+  }
+
   private long countRowEffectCalls(Object tree) {
     return streamCallEffects(tree).filter(ROW_EFFECTS::containsAny).count();
   }

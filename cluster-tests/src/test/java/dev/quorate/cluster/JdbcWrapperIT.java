@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -131,6 +132,28 @@ class JdbcWrapperIT {
       }
     } finally {
       executeDirectly("DROP VIEW addition");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reply of a commit has no output",
+      withExceptions = AssertionError.class)
+  void noticeOfADeferredTriggerReachesTheClient() throws Exception {
+    executeDirectly(
+        """
+        CREATE TABLE announced (id int);
+        CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN RAISE WARNING 'fired'; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER announce AFTER INSERT ON announced INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION announce()
+        """);
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy);
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; INSERT INTO announced VALUES (1); COMMIT");
+
+      assertThat((Throwable) statement.getWarnings()).hasMessage("fired");
     }
   }
 

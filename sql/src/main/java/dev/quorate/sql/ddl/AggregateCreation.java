@@ -23,6 +23,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -163,10 +164,16 @@ final class AggregateCreation {
     SupportFunction function = binder.resolveSupportFunction(toName(name), types);
     RoutineDefinition routine = context.getCatalog().find(RoutineDefinition.class, function.oid());
     List<Integer> declaredOids = routine == null ? List.of() : routine.listInputTypeOids();
+    // Whether the arguments of the anyelement family are polymorphic. They must agree on one type.
+    Set<Boolean> elementKinds = new HashSet<>();
     for (int index = 0; index < Math.min(types.size(), declaredOids.size()); index++) {
-      if (PolymorphicTypes.isPolymorphic(types.get(index))
-          && !PolymorphicTypes.isPolymorphic(
-              RoutineTypes.getType(context.getCatalog(), declaredOids.get(index)))) {
+      DataType declared = RoutineTypes.getType(context.getCatalog(), declaredOids.get(index));
+      boolean isPolymorphic = PolymorphicTypes.isPolymorphic(types.get(index));
+      if (PolymorphicTypes.isPolymorphic(declared)
+          && !PolymorphicTypes.isCompatibleFamily(declared)) {
+        elementKinds.add(isPolymorphic);
+      }
+      if (elementKinds.size() > 1 || (isPolymorphic && !PolymorphicTypes.isPolymorphic(declared))) {
         throw new SqlException(
             SqlState.UNDEFINED_FUNCTION,
             "function " + toName(name) + "(" + Scalars.join(types, ", ") + ") does not exist");

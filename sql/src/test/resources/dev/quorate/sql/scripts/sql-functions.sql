@@ -335,3 +335,6 @@ SELECT * FROM unnest(ARRAY[ROW(1, 'a'::text)]) AS t(a int, b int)
 CREATE FUNCTION append_int(int[], int) RETURNS int[] LANGUAGE sql AS 'SELECT $1 || $2'
 CREATE AGGREGATE collect(anyelement) (sfunc = append_int, stype = int[])
   ERROR 42883
+CREATE FUNCTION append_any(anyarray, anyelement) RETURNS anyarray LANGUAGE sql AS 'SELECT $1 || $2'
+CREATE AGGREGATE collect(anyelement) (sfunc = append_any, stype = int[])
+  ERROR 42883

@@ -14,6 +14,8 @@ enum ClientGroup {
   REVEALERS,
   /** On each node, a {@link JobClient}, and a writer that sends cancel requests. */
   JOBS,
+  /** On each node, a writer that appends through a PL/pgSQL function and a trigger. */
+  ROUTINES,
   /** On each node, several instances of {@link ImplicitBlockClient}. */
   IMPLICIT_BLOCKS
 }

@@ -67,6 +67,12 @@ final class ListTransactions {
     return session.runTransaction(Kind.AUTOCOMMIT, () -> appendByRandomStatement(session, random));
   }
 
+  void runRoutineAppend(RecordingSession session, SplittableRandom random) {
+    session.runTransaction(
+        random.nextBoolean() ? Kind.AUTOCOMMIT : Kind.READ_WRITE,
+        () -> session.appendByRoutine(keys.createAppend(random), random.nextBoolean()));
+  }
+
   void appendByRandomStatement(RecordingSession session, SplittableRandom random)
       throws SQLException {
     if (random.nextInt(5) == 0) {

@@ -41,6 +41,29 @@ final class RecordingSession implements AutoCloseable {
       CREATE TABLE batch_row (
         batch_id bigint, row_index int, element bigint NOT NULL, PRIMARY KEY (batch_id, row_index))
       """;
+  static final String ROUTINE_SCHEMA =
+      """
+      CREATE TABLE append_request (list_id bigint, element text);
+      CREATE FUNCTION apply_request() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN
+        UPDATE list SET elements = elements || NEW.element WHERE id = NEW.list_id;
+        IF NOT FOUND THEN
+          INSERT INTO list VALUES (NEW.list_id, NEW.element)
+          ON CONFLICT (id) DO UPDATE SET elements = list.elements || excluded.elements;
+        END IF;
+        RETURN NULL;
+      END $$;
+      CREATE TRIGGER apply AFTER INSERT ON append_request FOR EACH ROW EXECUTE FUNCTION apply_request();
+      CREATE FUNCTION append_twice_and_undo_one(key bigint, added text) RETURNS void LANGUAGE plpgsql AS $$
+      BEGIN
+        INSERT INTO append_request VALUES (key, added);
+        BEGIN
+          INSERT INTO append_request VALUES (key, added);
+          RAISE 'the second append must be undone';
+        EXCEPTION WHEN raise_exception THEN NULL;
+        END;
+      END $$
+      """;
 
   private static final String INSERT = "INSERT INTO list VALUES (?, ?)";
   private static final String APPEND =
@@ -207,6 +230,15 @@ final class RecordingSession implements AutoCloseable {
     if (executeUpdate(update, append.element() + ",", append.key()) == 0) {
       sendAppend(APPEND, append);
     }
+  }
+
+  void appendByRoutine(Append append, boolean callsFunction) throws SQLException {
+    operations.add(append);
+    sendAppend(
+        callsFunction
+            ? "SELECT append_twice_and_undo_one(?, ?)"
+            : "INSERT INTO append_request VALUES (?, ?)",
+        append);
   }
 
   void appendAndRead(Append append) throws SQLException {

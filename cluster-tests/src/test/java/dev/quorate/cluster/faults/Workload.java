@@ -73,6 +73,9 @@ final class Workload implements AutoCloseable {
       statement.execute(ProbeClient.SCHEMA);
       statement.execute(ImplicitBlockClient.SCHEMA);
       statement.execute(JobClient.SCHEMA);
+      if (groups.contains(ClientGroup.ROUTINES)) {
+        statement.execute(RecordingSession.ROUTINE_SCHEMA);
+      }
     }
     startClient(Attempt.WRAPPER, writerLists::runBatch);
     for (ClientGroup group : groups.stream().sorted().toList()) {
@@ -92,6 +95,16 @@ final class Workload implements AutoCloseable {
           addresses.getNodeIds().stream()
               .limit(capacity.scaleCount(addresses.getNodeIds().size()))
               .forEach(nodeId -> startJobClients(nodeId, lists));
+        }
+        case ROUTINES -> {
+          ListTransactions lists = createLists("routines", CONTENDED_KEY_COUNT);
+          for (int nodeId : addresses.getNodeIds()) {
+            startDelayedClient(
+                nodeId,
+                addresses.getUrl(nodeId),
+                MAX_FEATURE_DELAY_MILLIS,
+                (session, random) -> () -> lists.runRoutineAppend(session, random));
+          }
         }
         case IMPLICIT_BLOCKS -> addresses.getNodeIds().forEach(this::startImplicitBlockClients);
       }

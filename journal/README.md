@@ -33,8 +33,10 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [access-control](access-control.md) | Eight holes, each closed in a way that survives a rolling upgrade |  |
+| [cluster-version-4](cluster-version-4.md) | A node gives version 3's results until version 4 is raised, and only c8213dc3 can upgrade one node at a time | One rolling upgrade of five nodes at 414 writes a second lost nothing, with a longest write outage of 156 ms |
 | [cluster-version](cluster-version.md) | A replicated version decides which formats may be written |  |
 | [diagnostics](diagnostics.md) | Statements are measured in the session, and waits are collected on demand | Costs 0.60-0.74% of CPU samples |
+| [disaster-recovery](disaster-recovery.md) | An offline command applies a survivor's whole log to a copy of its rows, and makes it the only voter of a new cluster; outcomes in the lost terms are NULL | No timing; tests check the outcomes of kept, lost and rolled-back transactions on real processes |
 | [operator-trial](operator-trial.md) | The release archive is operated from the manual alone | A rolling upgrade under load lost none of 40,841 writes |
 | [peer-security](peer-security.md) | Mutual TLS with a P-256 key derived from the cluster secret | 128 handshakes from 844-1,201 ms to 217-322 |
 | [point-in-time-recovery](point-in-time-recovery.md) | A client archives committed events, and incremental backups use hard links | 308 MB of log in a 57 MB archive, for 34 ms of CPU each MB |
@@ -47,15 +49,23 @@ the fix, its cost and its test.
 |---|---|---|
 | [design-family](design-family.md) | Raft's rules over interleaved transaction events, in a state machine with no I/O | At most 15% of the protocol thread at 300,000 events a second |
 | [elections](elections.md) | Candidates defer to the best log, a closed connection starts an election, and the timeout is 500 ms | Simulated median outage after a kill: 24 ms, against 285 without ranking |
+| [evidence-before-growth](evidence-before-growth.md) | Refuse a promotion until three voters' logs, or every voter's `--cluster`, name the learner, and always await such a node in a unanimous election | 72 unsafe elections in 684 simulated growths became none |
 | [exit-signal](exit-signal.md) | A socket in a private descriptor table closes before a killed process frees its memory | Outage from 399-568 ms to 86-121 |
 | [large-commits](large-commits.md) | A large transaction is sorted as its events arrive | Outage after a commit of 11 million rows: from 33-42 s to 0.13-0.71 |
 | [longest-waits](longest-waits.md) | An isolated node falls silent after 200 ms, and an earlier failover cancels no probation | A wrapper client leaves a bridged coordinator in 1.1 s instead of 1.9; two hung disks still take 2.75 s |
 | [old-and-empty-disks](old-and-empty-disks.md) | A restarted node votes only with a high-water mark or after catching up | Without the mark's check, 200 of 2,000 simulator seeds fail |
+| [one-round-reads](one-round-reads.md) | The reader asks the coordinator for its commit LSN and, at the same time, just enough voters for their term | One round trip instead of two; with 16 clients, 5 to 20% more writes; a third less CPU on the coordinator's protocol thread and log writer at saturation |
 | [outage-bound](outage-bound.md) | Heartbeats carry a timestamp, so that timeouts of consecutive faults do not add up | Simulated fault chains over 3 s: from 274 of 1,440 to 0 |
+| [placement](placement.md) | Region, zone and priority are options that nodes report to each other; priority breaks ties after the log, and a switchover does the rest | In the simulator, a new cluster moves its coordinator to the preferred region after 12 s |
+| [protocol-groups](protocol-groups.md) | Space groups of commits and of reads by up to 2 ms, but only while threads wait for cores | With one-round reads, 81 to 96 µs of protocol and log CPU for a write at saturation, down from 128 to 145 |
 | [rejoin](rejoin.md) | The log is held for an absent member, and a rebuild reuses files | After ten minutes down, ready in 46 s with no snapshot |
 | [replica-threads](replica-threads.md) | One protocol thread owns the log sockets, and a group waits at most 1 ms | A third fewer syncs on the coordinator |
+| [slow-links](slow-links.md) | Every node pings every member, adds the round trip to a majority to its election waits, and subtracts it from its stall timeouts | At a round trip of 150 ms, 15 of 15 failovers took one term and 1.6 to 2.0 s; before, 22 of 40 took over 3 s |
+| [slow-nodes](slow-nodes.md) | Each node compares its round trips and stalls with a majority's; a slow coordinator hands over, and any other slow node sheds its sessions | Median write with a 400 ms round trip on the coordinator: 7 ms, against 2.1 to 4.4 s without a handover |
+| [spares](spares.md) | A spare is a role in the logged configuration; the coordinator promotes it, marks the dead voter as outgoing in the same event, and then removes that | In the simulator, 96 of 400 runs with random faults made a replacement, and none lost a commit or exceeded 3 s |
 | [stalled-successor](stalled-successor.md) | A successor keeps the takeover's short timeouts for 1.5 s | The next coordinator is ready within 400-700 simulated ms; waits had reached 4.7 s |
 | [takeover-warm-up](takeover-warm-up.md) | A follower runs writes on a scratch database at startup | Median switchover gap from 180 to 114 ms, with noise as large |
+| [transaction-id-exhaustion](transaction-id-exhaustion.md) | A switchover at three quarters of a term's IDs, and a resignation at seven eighths | Only in the simulator: one new term, with one voter or five |
 
 ## SQL
 
@@ -64,16 +74,23 @@ the fix, its cost and its test.
 | [application-sql](application-sql.md) | SQL is added where real frameworks stopped |  |
 | [composite-keys](composite-keys.md) | Index prefixes are sampled, and a range with more conditions counts as smaller | Order entry from 1,383-1,671 µs to 855-1,053, with two other changes |
 | [custom-plans](custom-plans.md) | A statement that reads over 400 rows is planned again for its values | A query on a common value from 1,141-1,482 ms to 6.3-9.6 |
-| [do-blocks](do-blocks.md) | A `DO` block is one statement, without variables or loops |  |
+| [do-blocks](do-blocks.md) | A `DO` block is one statement. It had no variables or loops until [PL/pgSQL](plpgsql.md) replaced its interpreter |  |
 | [executor-model](executor-model.md) | All operators of an execution share one frame of slots | A prepared point read takes 109-159 ns |
+| [index-bounds](index-bounds.md) | `ImpliedBounds` derives every bound that a condition does not state, and the condition stays a filter. A row comparison limits the key of one span. | 23 selective queries over 20,000 rows read at most twice PostgreSQL 15's rows plus five (`RowsReadIT`). |
 | [literal-templates](literal-templates.md) | The syntax tree and the binder approve each literal that becomes a parameter | Differences from PostgreSQL: from 61 in one seed to none in 30 |
 | [parallel-queries](parallel-queries.md) | Fork and join over batches of key ranges | `count(*)` of 3 million rows from 470-583 ms to 82-94 |
+| [partitioning](partitioning.md) | Readers see every leaf with the root's column positions, writers use each leaf's own writer, and pruning reuses index bounds | Two scripts of 190 statements match PostgreSQL 15, hash placement included |
 | [plan-cache](plan-cache.md) | Statements and plans belong to the node | A point `UPDATE` from 32-71 µs to 1.5-2.8 |
+| [plpgsql](plpgsql.md) | Bodies compile to closures over typed slots, their statements nest in the caller's, and code that commits runs in inner transactions | 87% of PostgreSQL's `plpgsql` test before triggers; the ledger as functions commits 3,034 a second against PostgreSQL's 3,211, on four shared cores |
 | [postgres-results](postgres-results.md) | An own regular expression automaton, rewritten templates and correctly rounded floats | Differences in `exp`: from 1,096 of 20,599 arguments to 12 |
 | [query-planner](query-planner.md) | One top-down pass, and index probes that switch to a hash table | The switch: a million-row NOT EXISTS from 10 s to 4.0-4.6 |
+| [regression-suite-differences](regression-suite-differences.md) | Fix each silent difference from PostgreSQL's regression suite that changes a row, value or count. Keep unspecified orders, equivalent printed definitions, and input that has one meaning | Of 27,527 statements, 200 differ silently, against 265 on c8213dc3. 55.0% have PostgreSQL's result, against 54.6% |
+| [routines-and-triggers](routines-and-triggers.md) | Stored text qualifies a call with its routine's OID; the planner treats IMMUTABLE routines as STABLE; AFTER triggers and foreign-key events form one queue | PostgreSQL's result for 93% of `create_function_sql`, 97% of `create_procedure` and 86% of `triggers`, in the first run |
+| [security-barriers](security-barriers.md) | Only leakproof conditions pass a `Barrier` node, which a view gets from `security_barrier` or from its reader's privileges. | No timings. `ViewBarrierTest` checks eight conditions on six kinds of view, and seven index plans. |
 | [spilling](spilling.md) | Mapped hash tables, packed sort prefixes, and moving window frames | A spilled join from 8.7-12.6 s to 4.5-5.3 |
 | [sql-parser](sql-parser.md) | A recursive-descent parser with no backtracking | 1.9-4.4 µs for a ledger statement, against JSqlParser's 54-130 |
 | [temporary-tables](temporary-tables.md) | Rows are replicated, and definitions are session state |  |
+| [user-defined-types](user-defined-types.md) | A domain is an annotation of its base type, a row type has its relation's OID, and only GIN has its own index structure | PostgreSQL's regression files, statements with the same result: domain 3% to 99%, rowtypes 39% to 68%, bit 0% to 100%, rangetypes 10% to 94%, multirangetypes 5% to 94%, matview 30% to 93% |
 | [value-representation](value-representation.md) | Plain objects, with one class for each family of types | Over 34 function workloads, a median of 0.78 times PostgreSQL's time |
 
 ## Sessions and clients
@@ -82,14 +99,17 @@ the fix, its cost and its test.
 |---|---|---|
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
 | [jdbc-wrapper](jdbc-wrapper.md) | A 1 s read timeout, and the transaction's ID before COMMIT | Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput |
+| [many-connections](many-connections.md) | Clients keep off the coordinator, and the load generator has few carrier threads | The longest delay in a kill from 7.3-12.5 s to 0.6-0.7; the load generator from 11.1 cores to 7.3 |
 | [memory-budget](memory-budget.md) | One budget that fails its largest consumer | Peak resident memory at `--memory 2g` from 2,240 MiB to 1,848 |
 | [overload-pacing](overload-pacing.md) | Long statements are paced to the collector, the cores and the log | From two elections in 200 s of the mix to none from pauses in ten minutes; rows of 30 MB can still exceed `--memory` |
+| [overload](overload.md) | Slow clients keep their locks deferred, and a wait for rows has a deadline in an overload | On a starved host, the longest request from 24-30 s to 3.0-3.4 |
 | [range-claims](range-claims.md) | A waiting batch claims the rest of its range against first locks | The batch is no longer the longest wait; not measured by itself |
 | [reconnect-storm](reconnect-storm.md) | A long warm-up through forwarding and replay, and no unloading of compiled code | At half scale, the successor's compile time from 7.7 s to 2.9. At full scale, with pacing and five other changes, from 9.3 s to 2.2-2.6 in seven trials of eight on a quiet host |
 | [resource-mix](resource-mix.md) | An independent, seeded mix of memory-hungry loads runs beside the ledger | Three defects fixed, and the elections that pacing then removed |
 | [session-forwarding](session-forwarding.md) | Statements are forwarded, with predicted replies and whole pipelines | Autocommit through a follower from 4,939-6,481 a second to 8,666-10,825 |
 | [session-memory](session-memory.md) | An idle session holds no buffer, thread or plan | About 4 KB of heap for each TLS connection |
 | [shared-loops](shared-loops.md) | Under CPU contention, a few threads poll all event loops | From 22,500 writes a second to 26,500, or 32,700-34,000 with huge pages. Sized for latency, p99 at 12,000 a second from 400-1,150 ms to 12-58 |
+| [statement-path](statement-path.md) | Send the replies of one loop iteration together, and repeat an access log without a statement object. Keep the chain of futures | 3 to 7% less CPU for a request from batched sends, and 21 KB to 16 KB allocated for a replay. Four cores a node carry about 20,000 ledger writes a second, as before |
 | [statement-threads](statement-threads.md) | Short statements run on the event loop, and long ones on platform threads | A third less CPU than virtual threads |
 | [transaction-pacing](transaction-pacing.md) | An event loop starts a few transactions in each iteration | Nothing by itself; it keeps open transactions short in a backlog, and bounds the queue |
 
@@ -103,6 +123,8 @@ the fix, its cost and its test.
 | [key-and-row-encodings](key-and-row-encodings.md) | Variable-length ordered keys, length-prefixed fields and binary jsonb | A jsonb member lookup from 391-438 ms to 51-174 |
 | [large-data](large-data.md) | One cold read in eight fills the block cache, a purge marks no file for compaction, and scans skip spans of commits | From 5,600-8,500 writes a second to 19,700-21,400, with a larger memory limit too. Spans, on five machines: from 7,000 to 11,300 |
 | [log-format](log-format.md) | Checksummed frames in recycled, zero-filled segments | Median write and sync from 801-879 µs to 368-446 |
+| [restart-reads](restart-reads.md) | One pass verifies the log, indexes it and rebuilds the applier's buffers | A start with 600 MB of held log reads 0.71 GB instead of 1.85 GB |
+| [row-store-layout](row-store-layout.md) | Leveled compaction with a fan-out of 6, filter partitions of 6,500 keys, and reads on the event loop while the page cache holds every file | In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction |
 | [row-store](row-store.md) | RocksDB with sorted apply batches and an off-heap row cache | The cache saves about 13% of the event loops' CPU |
 | [short-scans](short-scans.md) | Inline key prefixes for validation; no iterator pool and no C API | Validation from 10.5% of the profile to 4.2% |
 | [write-buffer](write-buffer.md) | Sorted runs in Java are drained into the memtable | Apply from 40-43 µs a transaction to 14-18 |
@@ -129,10 +151,21 @@ the fix, its cost and its test.
 | [hot-row-locks](hot-row-locks.md) | A commit spins briefly for a lock, and a release wakes two commits | One row: from 2,950 writes a second to 16,400 |
 | [idempotency-keys](idempotency-keys.md) | A key is an ordinary write, under a prefix for each day of uptime | Disk at 12,000 keys a second: from 1.4 TB to 340 GB, extrapolated |
 | [local-execution](local-execution.md) | Statements run on the session's node, and the coordinator repeats them at COMMIT | On five machines, from 7,070 writes a second to 17,600 |
+| [notifications](notifications.md) | NOTIFY writes a reserved key, which the applier passes to a listener instead of the row store. Channels travel with the session's settings | 600 notifications through a kill of the coordinator arrive once and in order |
+| [read-committed-routing](read-committed-routing.md) | Run each statement on the session's node, and have the coordinator lock and validate it before the reply. Defer no lock | From 15,900-16,300 ledger writes a second to 17,500-18,200, which is 80 to 91% of the default level's in the same run |
 | [read-committed](read-committed.md) | A statement keeps its snapshot and rechecks the locked row |  |
 | [rerun-side-effects](rerun-side-effects.md) | A discarded attempt restores the session's state, or forbids the rerun |  |
+| [routing-by-effects](routing-by-effects.md) | Functions declare effects, one function routes by them, and a replica refuses what it cannot do | Every combination of effect and route passes through a view or a default. No timing was taken |
 | [skip-locked](skip-locked.md) | `SKIP LOCKED` validates the added rows that no other worker has taken | Costs no retries on a FIFO backlog, and 29% with priorities |
+| [statement-frames](statement-frames.md) | A frame owns a statement's snapshot, write position and cursors, and each fetch is an ordinary statement that resumes one | Five expected failures pass. 480 generated transactions with interleaved portals match PostgreSQL 15 |
 | [undurable-commits](undurable-commits.md) | An update is evaluated on every value that a failover could leave | Costs 0.3 µs an update, and 30 ns for each pending version |
+
+## Bugs: documented difference
+
+- [A cancel during an automatic SAVEPOINT misses a very long statement](bugs/autosave-discards-cancel-of-long-statement.md)
+- [A row lock ignores a `lock_timeout` from its statement's SET list or subquery](bugs/lock-timeout-in-set-ignored.md)
+- [A prepared statement's enum literal follows the label's name](bugs/prepared-enum-literal-follows-name.md)
+- [A literal that an unapplied migration makes a time value is read at its first use](bugs/unapplied-migration-delays-time-literal.md)
 
 ## Bugs: fixed
 
@@ -140,6 +173,7 @@ the fix, its cost and its test.
 - [pg_advisory_unlock released nothing in a READ ONLY transaction](bugs/advisory-unlock-ignored-in-read-only.md)
 - [Several type changes in one ALTER TABLE stored wrong values](bugs/alter-types-use-converted-values.md)
 - [A session kept its cached sequence values after a rolled-back `ALTER SEQUENCE`](bugs/altered-sequence-keeps-cache.md)
+- [Any role could turn off log_statement](bugs/any-role-disables-logging.md)
 - [A continued copy of the archive could not be restored](bugs/archive-copy-is-unreadable-after-continuation.md)
 - [`archive list --since` showed commits from before the archiver started](bugs/archive-list-ignores-period.md)
 - [archive list showed the batches of a bulk load as transactions](bugs/archive-list-misreports-bulk-load.md)
@@ -152,6 +186,7 @@ the fix, its cost and its test.
 - [With pgjdbc's autosave, a failed SAVEPOINT silently undid the previous statement](bugs/autosave-undoes-previous-statement.md)
 - [A default idle timeout could end a backup](bugs/backup-inherits-idle-timeout.md)
 - [A batch with wide parameters got no keep-alive](bugs/batch-gets-no-keep-alive.md)
+- [A batch with generated keys hung at sizes that PostgreSQL handles](bugs/batch-with-keys-deadlocks.md)
 - [A binary FETCH converted the rows from text](bugs/binary-fetch-goes-through-text.md)
 - [The snapshot of a Bind ignored another transaction's table lock](bugs/bind-snapshot-ignores-table-lock.md)
 - [A statement on a worker kept its lock on a deleted row](bugs/blocking-wait-keeps-lock-on-deleted-row.md)
@@ -185,12 +220,15 @@ the fix, its cost and its test.
 - [After a lost INSERT, currval returned a value that the successor issued again](bugs/currval-reveals-undurable-value.md)
 - [currval returned a discarded value after a redraw](bugs/currval-stale-after-redraw.md)
 - [currval was stale after a MERGE inserted only in its replay](bugs/currval-stale-after-replayed-merge.md)
+- [A cursor returned what was committed after its DECLARE](bugs/cursor-reads-past-declare.md)
 - [An unread cursor used the settings of its DECLARE](bugs/cursor-uses-settings-of-declare.md)
 - [A row store without its manifest was never quarantined](bugs/damaged-current-file-never-rebuilt.md)
 - [A log that was cut at startup forgot the voters that it had promoted](bugs/damaged-log-after-reboot-forgets-voters.md)
 - [A node that met a damaged block while it started halted](bugs/damaged-rows-at-start-halt.md)
+- [DECLARE ran side effects with no FETCH](bugs/declare-runs-side-effects.md)
 - [One deep CHECK made every rename fail](bugs/deep-check-breaks-every-rename.md)
 - [The catalogs printed a default's constant as it was typed](bugs/default-printed-as-typed.md)
+- [A deferred foreign key locked its parent row at the write](bugs/deferred-foreign-key-locks-early.md)
 - [A statement behind a deferred lock wait had no timeout, cancel or keep-alive](bugs/deferred-lock-wait-ignores-cancel.md)
 - [`quorate dev` printed a restart command without shell quoting](bugs/dev-restart-command-unquoted.md)
 - [`DifferentialIT` stopped at seeds from 910001 and 920001](bugs/differential-seeds-stop-without-a-difference.md)
@@ -252,6 +290,7 @@ the fix, its cost and its test.
 - [A simulation demanded a commit from a cluster without a quorum](bugs/implicit-block-simulation-needs-quorum.md)
 - [NULLIF, CASE, VARIADIC and interval input resolved types differently](bugs/implicit-cast-differences.md)
 - [CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema](bugs/index-if-not-exists-skips-privilege.md)
+- [An index's enum type was resolved with the reader's search path](bugs/index-uses-readers-search-path.md)
 - [An infinite RANGE offset gave wrong frames](bugs/infinite-range-offset.md)
 - [INSERT ... SELECT stored the wrong lastval() or currval()](bugs/insert-select-lastval.md)
 - [A dump changed the default of an interval column with fields](bugs/interval-default-dumped-without-fields.md)
@@ -261,6 +300,8 @@ the fix, its cost and its test.
 - [JDKs with different time zone data disagree on an index](bugs/kb11-time-zone-data-differs.md)
 - [A prepared statement never read its literals again](bugs/kb12-prepared-literals.md)
 - [READ COMMITTED reran a statement where PostgreSQL rechecks one row](bugs/kb4-read-committed-reruns.md)
+- [A portal took its snapshot at its first Execute](bugs/kb6-portal-snapshot-at-execute.md)
+- [Definitions and rows of 0.1.0 can keep a wrong value after an upgrade](bugs/kb8-upgraded-definitions.md)
 - [Concurrent reads of wide rows took the process past its memory limit](bugs/kc1-wide-rows-exceed-memory.md)
 - [Forwarded requests were not in the coordinator's budget](bugs/kc2-forwarded-requests.md)
 - [An idle coordinator whose disk hung was never replaced](bugs/kc3-idle-coordinator-disk-hang.md)
@@ -273,6 +314,7 @@ the fix, its cost and its test.
 - [An autocommit UPDATE or DELETE of a whole table never succeeded beside inserts](bugs/ke11-whole-table-write-beside-inserts.md)
 - [A node that was behind reported ready, and a removed node was not told](bugs/ke12-ready-while-behind.md)
 - [Pages of the manual contradicted one another](bugs/ke15-documents-disagree.md)
+- [Writers of contended rows wait over 3 s on a busy host](bugs/ke5-contended-writers-on-busy-host.md)
 - [The timeouts of the queues added up to 3.4 s](bugs/ke6-queue-timeouts-add-up.md)
 - [On slow disks, a healthy successor resigned before its first commit](bugs/ke8-successor-resigns-on-slow-disks.md)
 - [A load that filled the heap caused false elections](bugs/ke9-heavy-load-causes-election.md)
@@ -281,6 +323,7 @@ the fix, its cost and its test.
 - [One SIGKILL of the coordinator lost acknowledged rows of a table without a key](bugs/kill-loses-acknowledged-row.md)
 - [The first node of a grown cluster could create a second cluster](bugs/kl1-second-bootstrap.md)
 - [A redraw had no durability barrier, and setval ran twice if its reply was lost](bugs/kl10-undurable-redraw-and-repeated-setval.md)
+- [Under a row limit, volatile functions also ran for later rows](bugs/kl11-row-limit-runs-later-rows.md)
 - [A cancel had no effect on FETCH from a WITH HOLD cursor](bugs/kl13-held-cursor-ignores-cancel.md)
 - [Planning and some functions ran on past statement_timeout](bugs/kl13-planning-and-functions.md)
 - [A call with an argument of type anyarray gave an internal error](bugs/kl16-polymorphic-argument.md)
@@ -322,6 +365,8 @@ the fix, its cost and its test.
 - [MERGE got 21000 for a deleted row whose key another target had taken](bugs/merge-reused-key-gets-21000.md)
 - [MERGE did not recheck the second match of a changed row](bugs/merge-skips-recheck-on-second-match.md)
 - [The status metrics vanished after a node rebuilt its rows](bugs/metrics-vanish-after-rebuild.md)
+- [During an upgrade, a dump includes an index whose build had failed](bugs/mixed-dump-has-failed-index.md)
+- [In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes](bugs/mixed-dump-omits-indexes.md)
 - [Expressions within the nesting limit overflowed the stack](bugs/nesting-limit-overflows-stack.md)
 - [A new archive did not continue a backup that started with it](bugs/new-archive-misses-running-backup.md)
 - [A new enum label gave a READ COMMITTED statement a new snapshot](bugs/new-label-rerun-changes-snapshot.md)
@@ -329,7 +374,10 @@ the fix, its cost and its test.
 - [Without a UTF-8 locale, a secret lost its non-ASCII characters](bugs/non-ascii-secret-loses-characters.md)
 - [`NOT EXISTS` was tested again after a lock wait](bugs/not-exists-rechecked-after-lock-wait.md)
 - [The notices of a statement were buffered without a limit](bugs/notices-are-unbounded.md)
+- [After a cancel, every prepared statement of psqlODBC got 42P05](bugs/odbc-cancel-of-deallocate.md)
+- [psqlODBC continues in a new transaction after its own statement fails](bugs/odbc-continues-in-new-transaction.md)
 - [psqlODBC reported a commit of a transaction that was lost in SQLDescribeCol](bugs/odbc-describe-hides-lost-transaction.md)
+- [psqlODBC reports a commit of a transaction that timed out in SQLDescribeCol](bugs/odbc-describe-hides-timeout.md)
 - [An older backup command labeled a newer cluster's rows as its own](bugs/old-backup-command-hides-version.md)
 - [A definition from an earlier release blocked unrelated DDL](bugs/old-definition-blocks-unrelated-ddl.md)
 - [An old disk at another path discarded its high-water mark](bugs/old-disk-at-other-path-ignores-mark.md)
@@ -337,6 +385,7 @@ the fix, its cost and its test.
 - [A start erased the high-water mark before the disk was proven](bugs/old-disk-erases-high-water-mark.md)
 - [Old disks ignored new voters that reused the IDs of removed nodes](bugs/old-disk-ignores-reused-node-id.md)
 - [Old disks ignored new voters whose incarnations they already had](bugs/old-disk-knows-new-voter-incarnation.md)
+- [Old disks with no sign of the cluster's growth could elect a coordinator](bugs/old-disks-without-evidence.md)
 - [A session on a node of 0.1.0 got a temporary table that its node ignored](bugs/old-node-gets-temporary-table.md)
 - [One open transaction made the log fill every disk](bugs/open-transaction-fills-every-disk.md)
 - [A recheck took a subquery under OR or NOT for a semijoin](bugs/optional-filter-recheck-skips-row.md)
@@ -407,6 +456,7 @@ the fix, its cost and its test.
 - [A repeated restore with one cluster ID reused transaction IDs](bugs/repeated-restore-reuses-transaction-ids.md)
 - [The archiver joined the histories of two restores with one cluster ID](bugs/repeated-restore-splices-archive.md)
 - [member replace failed when it was repeated after its end](bugs/replace-is-not-repeatable.md)
+- [In a failover, a waiter can get a lock before its holder's replay](bugs/replay-follows-later-lock-holder.md)
 - [A replay stored a value that setval had rewound under a table lock](bugs/replay-keeps-value-after-setval.md)
 - [A replay used a row ID that no durable commit had reserved](bugs/replay-reuses-undurable-row-id.md)
 - [A statement that moved to a worker kept sequence values whose lock it had released](bugs/rerun-keeps-sequence-value-without-lock.md)
@@ -443,6 +493,7 @@ the fix, its cost and its test.
 - [SKIP LOCKED omitted a row whose key had changed](bugs/skip-locked-omits-moved-row.md)
 - [Where a majority was slow, one takeover after another timed out](bugs/slow-majority-never-completes-takeover.md)
 - [Writes and logins were held while a node applied the log after a failover](bugs/slow-takeover-holds-writes-and-logins.md)
+- [One follower that is short of disk aborts transactions on healthy nodes](bugs/small-follower-disk-aborts-transactions.md)
 - [Five narrow forms gave other values than PostgreSQL](bugs/small-type-resolution-differences.md)
 - [PostgreSQL's dump of a sorted VALUES view did not restore](bugs/sorted-values-view-does-not-restore.md)
 - [A correlated subquery got the rows of a sorted view in reverse order](bugs/sorted-view-reversed.md)
@@ -452,6 +503,7 @@ the fix, its cost and its test.
 - [A commit that stalled for 100 ms looked like a step of the clock](bugs/stalled-commit-looks-like-clock-step.md)
 - [A follower with a stalled disk kept its row locks](bugs/stalled-follower-keeps-row-locks.md)
 - [Closing a portal that had written got 57014 under log backpressure](bugs/stopped-portal-fails-under-backpressure.md)
+- [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A setval in a view or a default ran twice after a lost reply](bugs/stored-setval-runs-twice.md)
 - [Swapping could void the high-water mark](bugs/swapping-voids-high-water-mark.md)
 - [quorate_switchover() waited for its own transaction](bugs/switchover-blocked-by-own-transaction.md)
@@ -465,6 +517,7 @@ the fix, its cost and its test.
 - [Renaming a temporary table got 40001 beside unrelated DDL](bugs/temporary-rename-conflicts-with-any-ddl.md)
 - [A killed node's temporary tables stayed once its clients had reconnected](bugs/temporary-storage-survives-restart.md)
 - [One temporary table made a node retain every obsolete catalog](bugs/temporary-table-retains-catalogs.md)
+- [A foreign key from text to regclass left an orphan](bugs/text-key-to-regclass-leaves-orphan.md)
 - [A time without colons was refused before a negative offset](bugs/time-input-with-offset.md)
 - [The time zone record made the catalog unreadable for 9f169e00](bugs/time-zone-record-breaks-version-3-nodes.md)
 - [A slow scan of tombstones looked like a hung disk, and deposed three coordinators](bugs/tombstone-scan-deposes-coordinators.md)
@@ -473,6 +526,7 @@ the fix, its cost and its test.
 - [A trim overtook a cut that waited for a stalled log](bugs/trim-overtakes-queued-cut.md)
 - [A large commit with a range deletion was copied twice into native memory](bugs/truncate-and-reload-bypasses-ingestion.md)
 - [A single node that had lost its rows suggested trusting its empty disk](bugs/trusted-node-without-data.md)
+- [Flyway applied a migration twice, and failed one of over a minute](bugs/try-lock-misses-previous-holder.md)
 - [ALTER COLUMN TYPE still omitted some implicit casts](bugs/type-change-omits-some-casts.md)
 - [ALTER COLUMN TYPE changed the meaning of a stored expression](bugs/type-change-reinterprets-literal.md)
 - [ALTER COLUMN TYPE kept a constraint's mode, and got 55006 needlessly](bugs/type-change-with-deferred-constraints.md)
@@ -480,12 +534,15 @@ the fix, its cost and its test.
 - [The documented undo command failed on three kinds of table](bugs/undo-fails-on-some-tables.md)
 - [The documented undo procedure set the live sequences back](bugs/undo-procedure-rewinds-sequence.md)
 - [The documented undo command copied no row of a table outside public](bugs/undo-skips-qualified-table.md)
+- [With pgjdbc's autosave, an error in an unfetched row fails the transaction](bugs/unfetched-row-error-fails-autosave-commit.md)
 - [The ID of an 08007 stayed "in progress" until the next election](bugs/unknown-outcome-never-resolves.md)
 - [A write hung if the coordinator's JDK lacked its session's time zone](bugs/unknown-time-zone-hangs-write.md)
 - [A statement that had released an advisory lock ran again without it](bugs/unlock-reruns-without-advisory-lock.md)
+- [An update between two timestamps that equal no date skipped its foreign key](bugs/unmatched-timestamp-update-is-unchecked.md)
 - [A role without privileges blocked all DDL with BEGIN; ANALYZE](bugs/unprivileged-role-holds-schema-lock.md)
 - [Without I/O counters, a hung read went unnoticed](bugs/unreadable-io-counters-hide-hung-read.md)
 - [An upgrade changes the type of a stored NULLIF](bugs/upgrade-breaks-nullif-definitions.md)
+- [In a rolling upgrade, older nodes trust index entries that a newer coordinator computed](bugs/upgrade-failover-accepts-duplicate.md)
 - [A coordinator of 0.1.0 ignored session_replication_role](bugs/upgrade-ignores-replication-role.md)
 - [After an upgrade, rows violated a check that was marked valid](bugs/upgrade-leaves-violated-check.md)
 - [Under a coordinator of 0.1.0, a write after SET CONSTRAINTS got 0A000](bugs/upgrade-refuses-set-constraints.md)
@@ -495,6 +552,7 @@ the fix, its cost and its test.
 - [A coordinator of 0.1.0 deleted a permanent table in place of a temporary one](bugs/upgrade-temp-table-deletes-permanent.md)
 - [ADD COLUMN corrupted a whole-row index that d28f5e9 had stored](bugs/upgraded-whole-row-index-goes-stale.md)
 - [`VALUES` accepted `FOR UPDATE OF "*VALUES*"`](bugs/values-accepts-named-locking-clause.md)
+- [A star in VALUES was one record](bugs/values-star-not-expanded.md)
 - [quorate verify failed a table with a check on the text of a float](bugs/verify-fails-check-of-float-text.md)
 - [verify never ended in a rolling upgrade from cluster version 2](bugs/verify-hangs-in-mixed-cluster.md)
 - [verify never ended while a member was cut off from the coordinator](bugs/verify-hangs-on-partitioned-member.md)
@@ -531,23 +589,16 @@ the fix, its cost and its test.
 
 ## Bugs: open
 
-- [A cancel during an automatic SAVEPOINT misses a very long statement](bugs/autosave-discards-cancel-of-long-statement.md)
 - [A pause of G1 can cause an election in the resource mix](bugs/collection-pause-causes-election.md)
 - [Scans next to a wide table can take a node past `--memory`](bugs/coordinator-exceeds-memory-in-the-mix.md)
-- [DECLARE ran side effects with no FETCH](bugs/declare-runs-side-effects.md)
-- [A deferred foreign key locks its parent row at the statement](bugs/deferred-foreign-key-locks-early.md)
 - [A failed wait for a deferred lock aborts the whole transaction, despite a savepoint](bugs/deferred-lock-failure-loses-savepoint.md)
 - [Some differences from PostgreSQL were documented instead of removed](bugs/differences-added-to-the-manual.md)
-- [A portal took its snapshot at its first Execute](bugs/kb6-portal-snapshot-at-execute.md)
-- [Definitions and rows of 0.1.0 can keep a wrong value after an upgrade](bugs/kb8-upgraded-definitions.md)
 - [An upgrade from 0.1.0 does not close its privilege holes by itself](bugs/kd5-earlier-holes.md)
 - [READ COMMITTED can get 40001 with no failover](bugs/ke10-read-committed-gets-40001.md)
 - [Short writes are slow beside several memory-hungry loads](bugs/ke13-resource-mix-latency.md)
 - [A failover under 34,000 connections can delay a client for over 3 s](bugs/ke2-failover-with-34000-connections.md)
 - [Schema changes wait over 3 s in failovers on a starved host](bugs/ke4-schema-changes-on-starved-host.md)
-- [Writers of contended rows wait over 3 s on a busy host](bugs/ke5-contended-writers-on-busy-host.md)
 - [A failover after large commits can take over 3 s](bugs/ke7-failover-after-large-commits.md)
-- [Under a row limit, volatile functions also ran for later rows](bugs/kl11-row-limit-runs-later-rows.md)
 - [A READ ONLY transaction could take no ID or advisory lock after a query](bugs/kl19-read-only-locks.md)
 - [Commands before the first query fixed the snapshot and the modes](bugs/kl19-transaction-modes.md)
 - [Object IDs end at 2^31 and are never reused](bugs/kl5-object-ids-end.md)
@@ -556,23 +607,10 @@ the fix, its cost and its test.
 - [The benchmark of 34,000 connections asks for no transaction IDs](bugs/kt5-benchmark-omits-transaction-ids.md)
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
 - [`LOCK` also keeps the lock of a table that was renamed while it waited](bugs/lock-keeps-renamed-table.md)
-- [A row lock ignores a `lock_timeout` from its statement's SET list or subquery](bugs/lock-timeout-in-set-ignored.md)
-- [During an upgrade, a dump includes an index whose build had failed](bugs/mixed-dump-has-failed-index.md)
-- [In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes](bugs/mixed-dump-omits-indexes.md)
 - [Under ZGC, the largest transaction of narrow rows can get 53200](bugs/narrow-transaction-fills-zgc-heap.md)
-- [psqlODBC continues in a new transaction after its own statement fails](bugs/odbc-continues-in-new-transaction.md)
-- [psqlODBC reports a commit of a transaction that timed out in SQLDescribeCol](bugs/odbc-describe-hides-timeout.md)
-- [Old disks with no sign of the cluster's growth can elect a coordinator](bugs/old-disks-without-evidence.md)
-- [A prepared statement's enum literal follows the label's name](bugs/prepared-enum-literal-follows-name.md)
-- [In a failover, a waiter can get a lock before its holder's replay](bugs/replay-follows-later-lock-holder.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
-- [One follower that is short of disk aborts transactions on healthy nodes](bugs/small-follower-disk-aborts-transactions.md)
 - [A reader gets 40001 for an ID, a sequence value or an advisory lock](bugs/stale-reader-cannot-take-id-or-lock.md)
-- [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A reader that runs on the coordinator can get 40001 in a failover](bugs/streamed-reader-fails-in-failover.md)
-- [A literal that an unapplied migration makes a time value is read at its first use](bugs/unapplied-migration-delays-time-literal.md)
-- [With pgjdbc's autosave, an error in an unfetched row fails the transaction](bugs/unfetched-row-error-fails-autosave-commit.md)
-- [In a rolling upgrade, older nodes trust index entries that a newer coordinator computed](bugs/upgrade-failover-accepts-duplicate.md)
 
 ## Bugs: refuted
 

@@ -49,4 +49,33 @@ class KnownDifferencesTest extends DatabaseTest {
     session.execute("CREATE VIEW route AS SELECT * FROM list_stops()");
     assertThat(session.getSqlState("ALTER TABLE stop ADD name text")).isEqualTo("00000");
   }
+
+  @Test
+  @ExpectedToFail("A notification counts as a write")
+  void stableFunctionCanNotify() {
+    session.execute(
+        "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");
+    assertThat(session.getSqlState("SELECT announce()")).isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("The lock of an earlier arbiter is kept")
+  void skippedInsertKeepsNoLock() {
+    session.execute(
+        "CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE); INSERT INTO stop VALUES (1, 1)");
+    session.execute(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (8, 1) ON CONFLICT DO NOTHING");
+    other.execute("SET lock_timeout = 1");
+    assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 8)")).isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("Only a pending write of the index entry is awaited")
+  void duplicateOfAnUpdatedRowWaitsForItsWriter() {
+    session.execute(
+        "CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO stop VALUES (1, 1)");
+    session.execute("BEGIN; UPDATE stop SET n = 1");
+    other.execute("SET lock_timeout = 1; SET default_transaction_isolation = 'read committed'");
+    assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 1)")).isEqualTo("55P03");
+  }
 }

@@ -43,14 +43,14 @@ final class ReplicaMargin {
   }
 
   /**
-   * Returns whether at most one voter is short of disk space, behind or down, and the others are a
-   * majority. A voter whose disk has filled may request nothing, but is behind.
+   * Returns whether at most one voter is short of disk space, behind or down, and the others are
+   * more than a majority. A voter whose disk has filled may request nothing, but is behind.
    */
   boolean toleratesDiskShortage() {
     int healthyCount =
         followers.countVoters(stream -> isCurrent(stream) && !stream.isShortOfDiskSpace());
-    return healthyCount >= followers.getVoterStreams().size() - 1
-        && healthyCount + 1 >= followers.getMajority();
+    int faultyCount = followers.getVoterStreams().size() - healthyCount;
+    return faultyCount == 0 || (faultyCount == 1 && healthyCount + 1 > followers.getMajority());
   }
 
   int getCurrentCount() {

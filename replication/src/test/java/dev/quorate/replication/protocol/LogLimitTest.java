@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.protocol.Scenario.Transaction;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,24 @@ class LogLimitTest {
 
     reportFullDisk(4);
     assertThat(getAbortRequesterIds()).containsOnlyKeys(old.id);
+    assertThat(getAbortRequesterIds().get(old.id))
+        .isIn(fault.equals("short of space") ? List.of(4, 5) : List.of(4));
+  }
+
+  @Test
+  void followerOfThreeVotersSetsTheLimit() {
+    Scenario small =
+        new Scenario(
+            1,
+            Scenario.SMALL_LIMITS.withCatchUp(CatchUpSettings.ofFixedRetention(30_000, 30_000)),
+            3);
+    small.cluster.bootstrap();
+    small.electAndWaitUntilReady(1);
+    Transaction old = small.begin(1).write();
+    small.commitTransactions(1, TRANSACTION_COUNT / 4);
+    small.getNode(3).submit(replica -> replica.onDiskUsage(0, 0));
+    small.runFor(100);
+    assertThat(small.getProcess(1).getAbortRequesterIds()).isEqualTo(Map.of(old.id, 3));
   }
 
   @Test

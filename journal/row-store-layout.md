@@ -2,7 +2,7 @@
 
 - Area: Storage
 - Decision: Leveled compaction with a fan-out of 6, filter partitions of 6,500 keys, and reads on the event loop while the page cache holds every file
-- Measured: In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction
+- Measured: In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction. The whole load on 80 million had a p99 of 27 and 109 ms
 
 ## Problem
 
@@ -98,6 +98,31 @@ The first version required every page, and stayed off on three of five nodes: th
 A check now reloads up to 1% of the files. A page that is evicted after a check makes its loop wait for the disk, so a disk that hangs can stall loops. `HungReadIT` shows that the coordinator is then still replaced, and that a follower loses its locks.
 It gains nothing for files beyond memory, and stays off after a reboot or an ingestion until the files have been read.
 
+## The whole load, on 80 million shipments
+
+**The load of 110 million failed**: after 12 minutes, five nodes had filled the host's 77 GB of free disk, and 25 GB were free again once they had stopped.
+c8213dc3 had completed that load on such a host. Whether larger compactions raised the peak is not known. 80 million loaded in 622 s; their row files peaked at 46,800 MiB and settled at 35,200.
+
+These are two consecutive runs of `CLIENT_NODES=avoid-coordinator benchmarks/freight.sh steady kill`, with 34,000 connections and default server settings, on 32 cores.
+The build was 2aa65a27 with "Sample the load of few loops again when they have many connections". The row files were read into the page cache first, and each warm-up took 80 s.
+Every acknowledged transaction was stored. The invariants were not scanned.
+
+| | Run 1, after the load | Run 2 |
+|---|---|---|
+| Steady phase, steal | 188 s, 1.9% | 372 s, 0.1% |
+| Writes a second | 11,992 | 11,998 |
+| Write p50, p99, p99.9 in ms | 18.5, **108.8**, 218 | 11.0, **26.7**, 42 |
+| Seconds with a p99 over 25 ms | 187 | 124 |
+| Longest batch, longest wait at a node, ms | 208, 1,496 | 83, 492 |
+| Cores: all, loops, clients | 24.5, 11.9, 7.2 | 24.0, 11.5, 7.0 |
+| Cores: flush and compaction, protocol, applier, row writer | 2.3, 1.2, 0.5, 0.5 | 2.0, 1.6, 0.5, 0.5 |
+| Largest compaction backlog at the start, middle and end, MiB | 2,416, 464, 1,555 | 839, 155, 1,104 |
+| Largest resident size at those times, MiB | 5,195, 6,725, 7,368 | 4,941, 7,309, 8,467 |
+| Kill: longest delay of a client, write outage, ms | 955, 83 | 372, 59 |
+
+No transaction failed or was interrupted, and only the kills caused elections. Workers used under 0.07 cores. The p99 of 25 ms was missed, and memory was not yet flat:
+the block cache of nearly 4 GiB was probably still filling. Flush and compaction cost about 35 µs on each node, against the model's 20. No run had files beyond the page cache.
+
 ## Two faults at terabytes
 
 - Suspended cursors kept more files open than `max_open_files`, which halted a node. Charging each iterator for its files would have refused
@@ -106,8 +131,8 @@ It gains nothing for files beyond memory, and stays off after a reboot or an ing
 
 ## Remaining bottlenecks, ranked
 
-1. The statement path and the clients, at 19 of the host's cores.
-2. Compaction: 1.1 cores on average, in bursts of one or two for each node. It is neither paced nor at a low priority. RocksDB offers only nice 19, which would starve it on a saturated
+1. The statement path and the clients, at 19 of the host's cores. A load's peak use of disk also needs a diagnosis.
+2. Compaction: 2 cores on average with flushes, in bursts of one or two for each node. It is neither paced nor at a low priority. RocksDB offers only nice 19, which would starve it on a saturated
    host, and its threads share malloc's arenas with the loops. Nice 10, or a rate that follows the backlog, is untried.
 3. The hand-off to a worker, where the files exceed memory: about 200 µs with the read.
 4. The drain and the flush, at 7.5 µs, and more under a backlog.

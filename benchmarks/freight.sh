@@ -25,16 +25,6 @@ export QUORATE_PASSWORD=benchmark
 declare -a client_pids=() monitor_pids=()
 trap 'kill "${client_pids[@]}" "${monitor_pids[@]}" 2>/dev/null || true; stop_nodes; rm -rf "$work_directory"' EXIT
 
-# With a carrier thread for each core, the virtual threads take half as much CPU again. See journal/many-connections.md.
-run_client() {
-    local cores core_count carrier_count
-    cores=$(list_cores clients) core_count=$(tr , '\n' <<<"$cores" | wc -l)
-    [[ -n ${NODE_CORES:-} ]] || core_count=$((core_count * 3 / 8))
-    carrier_count=$((core_count > 2 * process_count ? core_count / process_count : 2))
-    QUORATE_JAVA_OPTIONS="-Djdk.virtualThreadScheduler.parallelism=$carrier_count ${CLIENT_JAVA_OPTIONS:-}" \
-        exec taskset -c "$cores" "$quorate" bench "$@"
-}
-
 # start_clients SECONDS FAULT_COMMAND: returns when all have connected. They then wait for the start file.
 start_clients() {
     local process options hosts

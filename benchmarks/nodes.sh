@@ -71,3 +71,14 @@ stop_nodes() {
     wait "${node_pids[@]}" 2>/dev/null || true
     node_pids=()
 }
+
+# run_client BENCH_ARGUMENT...: as one of $process_count processes on the clients' cores.
+# With a carrier thread for each core, the virtual threads take half as much CPU again. See journal/many-connections.md.
+run_client() {
+    local cores core_count carrier_count
+    cores=$(list_cores clients) core_count=$(tr , '\n' <<<"$cores" | wc -l)
+    [[ -n ${NODE_CORES:-} ]] || core_count=$((core_count * 3 / 8))
+    carrier_count=$((core_count > 2 * ${process_count:?} ? core_count / process_count : 2))
+    QUORATE_JAVA_OPTIONS="-Djdk.virtualThreadScheduler.parallelism=$carrier_count ${CLIENT_JAVA_OPTIONS:-}" \
+        exec taskset -c "$cores" "$quorate" bench "$@"
+}

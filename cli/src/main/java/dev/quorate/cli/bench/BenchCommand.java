@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
       BenchCommand.Load.class,
       BenchCommand.Run.class,
       BenchCommand.Check.class,
+      ApplyCommand.class,
       FailoverCommand.class
     })
 public final class BenchCommand {

@@ -269,7 +269,8 @@ final class LedgerRun {
         CpuTimes.read().getStealPercentSince(startTimes),
         timeline,
         history,
-        measurements.getErrors());
+        measurements.getErrors(),
+        workload.readPercent < 100 || workload.readRate > 0);
   }
 
   private void printProgress(PrintStream progress, long elapsedNanos, Sample second) {

@@ -57,7 +57,7 @@ final class LedgerVerifier {
     checkRowsExist("dispatch", SELECT_DISPATCHES, history.dispatches);
     checkRowsExist("move", SELECT_MOVES, history.moves);
     checkRowsExist("batch", SELECT_BATCHES, history.batches);
-    if (result.total().writes().getTotalCount() == 0) {
+    if (result.total().writes().getTotalCount() == 0 && result.expectsWrites()) {
       violations.add("no write was acknowledged");
     }
     if (history.unresolvedCommitCount > 0) {

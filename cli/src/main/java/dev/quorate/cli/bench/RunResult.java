@@ -22,7 +22,8 @@ record RunResult(
     double stealPercent,
     Timeline timeline,
     CommitHistory history,
-    Map<String, ErrorGroup> errors) {
+    Map<String, ErrorGroup> errors,
+    boolean expectsWrites) {
 
   double getOutageMillis() {
     return total.longestGapNanos() / 1e6;

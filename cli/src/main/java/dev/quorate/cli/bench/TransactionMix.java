@@ -38,7 +38,7 @@ final class TransactionMix {
 
   /** Draws the next transaction of a main client, whose earlier commits are in {@code history}. */
   LedgerTransaction drawTransaction(CommitHistory history) {
-    if (workload.readRate == 0 && drawUniform(5) == 1) {
+    if (workload.readRate == 0 && drawUniform(100) <= workload.readPercent) {
       return drawTrack();
     }
     if (workload.retainedShipmentCount > 0

@@ -25,11 +25,14 @@ final class Workload {
   @Option(
       names = "--rate",
       paramLabel = "PER_SECOND",
-      description = {
-        "Poisson arrival rate; 0 is a closed loop. One transaction in five is a tracking read,"
-            + " unless there is a --read-rate."
-      })
+      description = "Poisson arrival rate, reads included; 0 is a closed loop.")
   double rate;
+
+  @Option(
+      names = "--read-percent",
+      paramLabel = "PERCENT",
+      description = "Share of tracking reads, unless there is a --read-rate.")
+  int readPercent = 20;
 
   @Option(
       names = "--ramp",
@@ -134,6 +137,9 @@ final class Workload {
     }
     if (usesLightweightDriver && (useWrapper || protocol != Protocol.PREPARED)) {
       throw new IllegalArgumentException("--lightweight excludes --wrapper and --protocol");
+    }
+    if (readPercent < 0 || readPercent > 100) {
+      throw new IllegalArgumentException("--read-percent " + readPercent + " is not from 0 to 100");
     }
     if (hotPercent < 0 || hotPercent > 100) {
       throw new IllegalArgumentException("--hot-percent " + hotPercent + " is not from 0 to 100");

@@ -18,11 +18,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Operations on the data directory of a node that is not running. */
 public final class OfflineDisk {
   private static final long ROW_STORE_BYTES = 64 << 20;
   private static final long REPLAY_ROW_STORE_BYTES = 512 << 20;
+  private static final int READ_BATCH_BYTES = 4 << 20;
 
   /**
    * A new cluster skips between one and two times this many terms. The original may have held
@@ -138,6 +140,33 @@ public final class OfflineDisk {
     DurableFiles.deleteRecursively(rows);
   }
 
+  /** Reads an {@link EventSource}, which is valid during the call. */
+  @FunctionalInterface
+  public interface LogReader {
+    void read(EventSource source) throws IOException;
+  }
+
+  /** Passes a node's log from LSN 1 to the last applied event, or throws if it has been trimmed. */
+  public static void readWholeLog(DataDirectory directory, LogReader reader) throws IOException {
+    readStorage(
+        directory,
+        (_, database, log) -> {
+          if (log.getFirstLsn() != 1) {
+            throw new IOException(
+                "the log of %s starts at LSN %d, expected 1; record it with a larger --log-retention"
+                    .formatted(directory.getRoot(), log.getFirstLsn()));
+          }
+          long lastLsn = database.getAppliedState().appliedLsn();
+          AtomicLong nextLsn = new AtomicLong(1);
+          reader.read(() -> {
+            List<LogEvent> events = log.readEvents(nextLsn.get(), lastLsn, READ_BATCH_BYTES);
+            nextLsn.addAndGet(events.size());
+            return events;
+          });
+          return lastLsn;
+        });
+  }
+
   /** Makes the releases that lack {@code clusterVersion} refuse {@code directory}. */
   public static void raiseFormatVersion(DataDirectory directory, int clusterVersion)
       throws IOException {
@@ -159,7 +188,8 @@ public final class OfflineDisk {
     return openDatabase(directory.getRowsDirectory(), ROW_STORE_BYTES);
   }
 
-  private static Database openDatabase(Path rows, long memoryBytes) throws IOException {
+  /** Opens or creates a replica that can apply events, but not serve reads. */
+  public static Database openDatabase(Path rows, long memoryBytes) throws IOException {
     return Database.open(
         rows,
         memoryBytes,

@@ -4,9 +4,9 @@
 # node that many cores of its own, as on five equal machines, and leaves the rest to the clients.
 quorate=${QUORATE:-$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bin/quorate}
 nodes=(1 2 3 4 5)
-declare -a node_pids=()
+declare -a node_pids=() node_hosts=()
 
-get_address() { echo "127.0.0.1:$((${first_port:?} + $1 - 1 + ${2:-0}))"; }
+get_address() { echo "${node_hosts[$1 - 1]:-127.0.0.1}:$((${first_port:?} + $1 - 1 + ${2:-0}))"; }
 get_status_field() { curl -s -m 2 "$(get_address "$1" 200)/status" | grep -oP "\"$2\":\"?\K[a-z0-9]+" | head -n 1 || true; }
 get_metric() { curl -sf -m 10 "$(get_address "$1" 200)/metrics" | awk -v name="$2" '$1 == name { print $2; is_found = 1 } END { exit !is_found }'; }
 get_resident_mebibytes() { awk '/^VmRSS/ { print int($2 / 1024) }' "/proc/${node_pids[$1]}/status"; }

@@ -55,14 +55,9 @@ public final class AscendingLookup implements AutoCloseable {
     if (position == null || !position.tryMoveTo(key)) {
       return snapshot.get(key, policy);
     }
-    SearchKey searchKey = new SearchKey(key);
-    for (int number = layers.runs().length - 1; number >= 0; number--) {
-      SortedRun run = layers.runs()[number];
-      int index = run.findLowerBoundNear(searchKey, position.runIndexes[number]);
-      position.runIndexes[number] = index;
-      if (index < run.size && run.compare(index, searchKey) == 0) {
-        return run.getValue(index);
-      }
+    int runNumber = position.findRun(layers.runs(), new SearchKey(key));
+    if (runNumber >= 0) {
+      return layers.runs()[runNumber].getValue(position.runIndexes[runNumber]);
     }
     return Arrays.equals(position.storedKey, key)
         ? BlockSeparators.filterValue(key, position.iterator.value())
@@ -100,6 +95,12 @@ public final class AscendingLookup implements AutoCloseable {
     /** Where the previous key was in each run of the write buffer. */
     final int[] runIndexes;
 
+    /** No run has a key from here up to the entry at its index in {@link #gapEndRunNumber}. */
+    @Nullable SearchKey runGapStart;
+
+    /** -1 if the gap has no end. */
+    int gapEndRunNumber;
+
     /**
      * No key is stored from here up to {@link #storedKey}. Null if the iterator has no position.
      */
@@ -121,6 +122,35 @@ public final class AscendingLookup implements AutoCloseable {
     boolean covers(byte[] key) {
       return key.length >= TABLE_PREFIX_BYTES
           && Arrays.equals(prefix, 0, TABLE_PREFIX_BYTES, key, 0, TABLE_PREFIX_BYTES);
+    }
+
+    /** Returns the number of the newest run that has {@code key}, or -1. A load has dozens. */
+    int findRun(SortedRun[] runs, SearchKey key) {
+      if (runGapStart != null
+          && runGapStart.compareTo(key) <= 0
+          && (gapEndRunNumber < 0
+              || runs[gapEndRunNumber].compare(runIndexes[gapEndRunNumber], key) > 0)) {
+        return -1;
+      }
+      runGapStart = null;
+      gapEndRunNumber = -1;
+      for (int number = runs.length - 1; number >= 0; number--) {
+        SortedRun run = runs[number];
+        int index = run.findLowerBoundNear(key, runIndexes[number]);
+        runIndexes[number] = index;
+        if (index == run.size) {
+          continue;
+        }
+        if (run.compare(index, key) == 0) {
+          return number;
+        }
+        if (gapEndRunNumber < 0
+            || run.compare(index, runs[gapEndRunNumber], runIndexes[gapEndRunNumber]) < 0) {
+          gapEndRunNumber = number;
+        }
+      }
+      runGapStart = key;
+      return -1;
     }
 
     /** Returns whether {@link #storedKey} is now the first stored key at or above {@code key}. */

@@ -41,7 +41,7 @@ final class BufferDrainer implements AutoCloseable {
   }
 
   /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
-  void drain(WriteBuffer buffer) throws RocksDBException, IOException {
+  void drain(WriteBuffer buffer) throws RocksDBException, IOException, InterruptedException {
     if (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes) {
       List<RowBatch.KeyRange> deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
       ingester.ingestRuns(buffer.getRuns(), deletedRanges);

@@ -2,11 +2,19 @@ package dev.quorate.storage.rows;
 
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -16,13 +24,21 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /**
- * Adds a large batch to RocksDB as table files, atomically and in constant memory. As a write batch
- * it would take its own size in native memory, and then as much again in one memtable. See
- * journal/overload-pacing.md.
+ * Adds sorted runs to RocksDB as table files, which several threads write, atomically and in
+ * constant memory. A write batch would take their size in native memory, and as much again in one
+ * memtable. See journal/overload-pacing.md and journal/bulk-loads.md.
  */
 final class FileIngester {
   /** RocksDB's own target for the files of a compaction. */
   private static final long MAX_FILE_BYTES = 64 << 20;
+
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  /** Bounds how long a backlog of level 0 delays one ingestion, which RocksDB does not throttle. */
+  private static final int MAX_THROTTLE_MILLIS = 2_000;
+
+  private static final int THROTTLE_POLL_MILLIS = 20;
 
   private interface FileContent {
     void writeTo(SstFileWriter writer) throws RocksDBException;
@@ -30,17 +46,17 @@ final class FileIngester {
 
   private final RocksDB rocksDb;
   private final BlockSeparators separators;
-  private final Options fileOptions;
+  private final RowStoreOptions options;
   private final Path directory;
-
-  /** The highest key in the files of the current batch. */
-  private byte[] lastKey = {};
+  private final FileRangePlanner planner = new FileRangePlanner();
+  private final AtomicInteger nextFileNumber = new AtomicInteger();
 
   /** {@code directory} is on the store's file system. What a crash left there is deleted later. */
-  FileIngester(RocksDB rocksDb, BlockSeparators separators, Options fileOptions, Path directory) {
+  FileIngester(
+      RocksDB rocksDb, BlockSeparators separators, RowStoreOptions options, Path directory) {
     this.rocksDb = rocksDb;
     this.separators = separators;
-    this.fileOptions = fileOptions;
+    this.options = options;
     this.directory = directory;
   }
 
@@ -49,21 +65,17 @@ final class FileIngester {
    * {@code runs} is ordered oldest first, and has a key.
    */
   void ingestRuns(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
-      throws RocksDBException, IOException {
+      throws RocksDBException, IOException, InterruptedException {
     DurableFiles.deleteRecursively(directory);
     Files.createDirectory(directory);
-    List<String> files = new ArrayList<>();
-    lastKey = new byte[0];
-    RunCursor cursor = new RunCursor(runs, new byte[0], findEndKey(runs), false);
-    while (skipDeletedKeys(runs, cursor, deletedRanges)) {
-      writeFile(files, writer -> copyEntries(writer, runs, cursor, deletedRanges));
-    }
+    List<String> files = writeRanges(runs, deletedRanges);
     if (!deletedRanges.isEmpty()) {
       byte[] record = PendingDeletions.encodeRecord(deletedRanges);
-      writeFile(files, writer -> writer.put(PendingDeletions.KEY, record));
+      files.add(writeFile(writer -> writer.put(PendingDeletions.KEY, record)));
     }
 
     separators.writePendingRows(rocksDb);
+    awaitLevel0Capacity();
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true);
         IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
       // The files are durable at once, and a crash must leave a prefix of the batches.
@@ -73,25 +85,100 @@ final class FileIngester {
     DurableFiles.deleteRecursively(directory);
   }
 
-  /** Creates the next file, and adds its path to {@code files}. */
-  private void writeFile(List<String> files, FileContent content) throws RocksDBException {
-    files.add(directory.resolve(files.size() + ".ingest").toString());
-    try (EnvOptions environment = new EnvOptions().setBytesPerSync(fileOptions.bytesPerSync());
-        SstFileWriter writer = new SstFileWriter(environment, fileOptions)) {
-      writer.open(files.getLast());
-      content.writeTo(writer);
-      writer.finish();
+  private void awaitLevel0Capacity() throws InterruptedException, RocksDBException {
+    int maxFileCount = options.get().level0SlowdownWritesTrigger() * 3 / 4;
+    for (int waitedMillis = 0;
+        waitedMillis < MAX_THROTTLE_MILLIS
+            && Integer.parseInt(rocksDb.getProperty("rocksdb.num-files-at-level0")) > maxFileCount;
+        waitedMillis += THROTTLE_POLL_MILLIS) {
+      Thread.sleep(THROTTLE_POLL_MILLIS);
     }
   }
 
-  private void copyEntries(
-      SstFileWriter writer,
-      SortedRun[] runs,
-      RunCursor cursor,
-      List<RowBatch.KeyRange> deletedRanges)
-      throws RocksDBException {
-    for (long sizeBytes = 0;
-        sizeBytes < MAX_FILE_BYTES && skipDeletedKeys(runs, cursor, deletedRanges); ) {
+  /** Returns the paths of the files, in key order. */
+  private List<String> writeRanges(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException, IOException, InterruptedException {
+    List<String> files = new ArrayList<>();
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("row-writer-", 1).daemon().factory())) {
+      List<RangeWriter> writers =
+          planner.planRanges(runs).stream()
+              .map(range -> new RangeWriter(runs, range, deletedRanges))
+              .toList();
+      for (Future<List<String>> result : threads.invokeAll(writers)) {
+        files.addAll(result.get());
+      }
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case RocksDBException cause -> throw cause;
+        case IOException cause -> throw cause;
+        case null, default -> throw new IllegalStateException("cannot write a table file", e);
+      }
+    }
+    return files;
+  }
+
+  /** Creates a file, and returns its path. */
+  private String writeFile(FileContent content) throws RocksDBException, IOException {
+    Path path = directory.resolve(nextFileNumber.getAndIncrement() + ".ingest");
+    Options fileOptions = options.getFileOptions(StoredSnapshot.getFileBytes(rocksDb));
+    try (EnvOptions environment = new EnvOptions().setBytesPerSync(fileOptions.bytesPerSync());
+        SstFileWriter writer = new SstFileWriter(environment, fileOptions)) {
+      writer.open(path.toString());
+      content.writeTo(writer);
+      writer.finish();
+    }
+    // Unlike a flush, SstFileWriter drops its file from the page cache.
+    try (InputStream input = Files.newInputStream(path)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    }
+    return path.toString();
+  }
+
+  /** Writes the files of one key range. */
+  private final class RangeWriter implements Callable<List<String>> {
+    private static final int SIZE_CHECK_INTERVAL_BYTES = 1 << 20;
+
+    private final SortedRun[] runs;
+    private final List<RowBatch.KeyRange> deletedRanges;
+    private final RunCursor cursor;
+    private final byte[] separatorLimit;
+
+    /** The highest key in the files so far, or the start of the range. */
+    private byte[] lastKey;
+
+    RangeWriter(SortedRun[] runs, RowBatch.KeyRange range, List<RowBatch.KeyRange> deletedRanges) {
+      this.runs = runs;
+      this.deletedRanges = deletedRanges;
+      cursor = new RunCursor(runs, range.from(), range.to(), false);
+      separatorLimit = Keys.getMin(range.to(), RowSnapshot.KEY_LIMIT);
+      lastKey = range.from();
+    }
+
+    @Override
+    public List<String> call() throws RocksDBException, IOException {
+      List<String> files = new ArrayList<>();
+      while (skipDeletedKeys(runs, cursor, deletedRanges)) {
+        files.add(writeFile(this::copyEntries));
+      }
+      return files;
+    }
+
+    private void copyEntries(SstFileWriter writer) throws RocksDBException {
+      for (long uncheckedBytes = 0; skipDeletedKeys(runs, cursor, deletedRanges); ) {
+        uncheckedBytes += copyEntry(writer);
+        if (uncheckedBytes >= SIZE_CHECK_INTERVAL_BYTES) {
+          if (writer.fileSize() >= MAX_FILE_BYTES) {
+            return;
+          }
+          uncheckedBytes = 0;
+        }
+      }
+    }
+
+    /** Returns the size of the entry. */
+    private int copyEntry(SstFileWriter writer) throws RocksDBException {
       byte[] key = cursor.getKey(runs);
       byte[] value = cursor.getValue(runs);
       if (BlockSeparators.isWide(value)) {
@@ -105,23 +192,22 @@ final class FileIngester {
       } else {
         writer.put(key, value);
       }
-      sizeBytes += key.length + (value == null ? 0 : value.length);
       lastKey = key;
       cursor.advance(runs);
       if (BlockSeparators.isWide(value)) {
-        writeSeparator(
-            writer, key, cursor.hasEntry() ? cursor.getKey(runs) : RowSnapshot.KEY_LIMIT);
+        writeSeparator(writer, key, cursor.hasEntry() ? cursor.getKey(runs) : separatorLimit);
       }
+      return key.length + (value == null ? 0 : value.length);
     }
-  }
 
-  /** The batch must have no key between {@code lowerKey} and {@code upperKey}. */
-  private void writeSeparator(SstFileWriter writer, byte[] lowerKey, byte[] upperKey)
-      throws RocksDBException {
-    byte[] separator = BlockSeparators.findKeyAbove(rocksDb, lowerKey);
-    if (separator != null && Arrays.compareUnsigned(separator, upperKey) < 0) {
-      writer.delete(separator);
-      lastKey = separator;
+    /** The batch must have no key between {@code lowerKey} and {@code upperKey}. */
+    private void writeSeparator(SstFileWriter writer, byte[] lowerKey, byte[] upperKey)
+        throws RocksDBException {
+      byte[] separator = BlockSeparators.findKeyAbove(rocksDb, lowerKey);
+      if (separator != null && Arrays.compareUnsigned(separator, upperKey) < 0) {
+        writer.delete(separator);
+        lastKey = separator;
+      }
     }
   }
 
@@ -134,14 +220,5 @@ final class FileIngester {
       cursor.advance(runs);
     }
     return cursor.hasEntry();
-  }
-
-  private static byte[] findEndKey(SortedRun[] runs) {
-    return Keys.getSuccessor(
-        Arrays.stream(runs)
-            .filter(run -> run.size > 0)
-            .map(run -> run.pages.getKey(run.getAddress(run.size - 1)))
-            .max(Arrays::compareUnsigned)
-            .orElseThrow());
   }
 }

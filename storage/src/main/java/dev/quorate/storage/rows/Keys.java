@@ -26,6 +26,10 @@ public final class Keys {
     return Arrays.copyOfRange(bytes, Long.BYTES - TABLE_PREFIX_BYTES, Long.BYTES);
   }
 
+  static byte[] getMin(byte[] key, byte[] otherKey) {
+    return Arrays.compareUnsigned(key, otherKey) <= 0 ? key : otherKey;
+  }
+
   /** Returns the smallest key above {@code key}. */
   public static byte[] getSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);

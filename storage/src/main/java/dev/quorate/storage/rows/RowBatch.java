@@ -46,6 +46,8 @@ public final class RowBatch {
     }
   }
 
+  private static final int MIN_BULK_WRITE_COUNT = 128;
+
   final List<Write> writes = new ArrayList<>();
   final List<KeyRange> deletedRanges = new ArrayList<>();
 
@@ -58,6 +60,7 @@ public final class RowBatch {
   private final Map<Long, Integer> wideRowBytesByPrefix = new HashMap<>();
 
   private long sizeBytes;
+  private int bulkWriteCount;
 
   public RowBatch() {
     stagedSegments = List.of();
@@ -94,6 +97,25 @@ public final class RowBatch {
    */
   public void deleteRange(byte[] from, byte[] to) {
     deletedRanges.add(new KeyRange(from, to));
+  }
+
+  /** Returns the number of puts and deletions that are not staged. */
+  public int getWriteCount() {
+    return writes.size();
+  }
+
+  /**
+   * Ends a transaction that made the writes from {@code firstWriteIndex} on. The store writes a
+   * stream of large ones straight to table files.
+   */
+  public void endTransaction(int firstWriteIndex) {
+    int writeCount = writes.size() - firstWriteIndex;
+    bulkWriteCount += writeCount >= MIN_BULK_WRITE_COUNT ? writeCount : 0;
+  }
+
+  /** Returns whether large transactions made most of the writes. */
+  boolean isBulk() {
+    return hasStagedWrites() || bulkWriteCount > writes.size() / 2;
   }
 
   public boolean hasRangeDeletion() {

@@ -28,6 +28,9 @@ public final class RowStore extends ReferenceCounted {
   private static final long MIN_BUFFER_BYTES = 1 << 20;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
 
+  /** Ingesting less of a load at a time would leave many small files. */
+  private static final long MIN_GROUP_BYTES = 48 << 20;
+
   /** An iterator keeps open a file of each level, and every file of level 0. */
   private static final int FILES_PER_ITERATOR = 16;
 
@@ -61,12 +64,13 @@ public final class RowStore extends ReferenceCounted {
       long cacheBytes,
       long bufferBytes,
       long maxSealedBytes,
+      long minGroupBytes,
       Runnable onFreed) {
     cache = new RowCache(cacheBytes);
     FileIngester ingester =
         new FileIngester(
-            rocksDb, separators, options.getFileOptions(), directory.resolve("ingestion"));
-    pipeline = new WritePipeline(rocksDb, ingester, separators, bufferBytes, maxSealedBytes);
+            rocksDb, separators, options, directory.resolve("ingestion"));
+    pipeline = new WritePipeline(rocksDb, ingester, separators, bufferBytes, maxSealedBytes, minGroupBytes);
     maxKeyCache = new MaxKeyCache(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
     wideRows = new WideRows(rocksDb, cacheBytes);
@@ -86,6 +90,10 @@ public final class RowStore extends ReferenceCounted {
   }
 
   static RowStore open(Path directory, long memoryBytes, Runnable onFreed) {
+    return open(directory, memoryBytes, MIN_GROUP_BYTES, onFreed);
+  }
+
+  static RowStore open(Path directory, long memoryBytes, long minGroupBytes, Runnable onFreed) {
     long cacheBytes = memoryBytes / 4;
     // A drain takes a core for a quarter of a second. Equal buffers would fill on all replicas at
     // once.
@@ -104,7 +112,7 @@ public final class RowStore extends ReferenceCounted {
         throw e;
       }
       return new RowStore(
-          options, rocksDb, directory, cacheBytes, bufferBytes, maxSealedBytes, onFreed);
+          options, rocksDb, directory, cacheBytes, bufferBytes, maxSealedBytes, minGroupBytes, onFreed);
     } catch (RocksDBException e) {
       options.close();
       throw new RowStoreException(e);

@@ -157,9 +157,12 @@ final class RowStoreOptions implements AutoCloseable {
     return options;
   }
 
-  /** Returns the options of a file to ingest, which is compressed as a flushed one is. */
-  Options getFileOptions() {
-    return fileOptions;
+  /**
+   * Returns the options of a file to ingest. It may go straight to the last level, so it is
+   * compressed as that level is in a store of {@code storedBytes}.
+   */
+  Options getFileOptions(long storedBytes) {
+    return storedBytes > options.maxBytesForLevelBase() ? options : fileOptions;
   }
 
   @Override

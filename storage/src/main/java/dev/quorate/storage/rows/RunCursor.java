@@ -20,6 +20,12 @@ final class RunCursor {
   /** The index in {@link #runNumbers} of the current entry's run. */
   private int current;
 
+  /**
+   * While one run supplies consecutive entries, the slot of the first entry of the others, which
+   * follows the current one. Otherwise -1.
+   */
+  private int runnerUp = -1;
+
   /** Starts on the first entry. {@code runs} is ordered oldest first. */
   RunCursor(SortedRun[] runs, byte[] from, byte[] to, boolean reverse) {
     this.from = new SearchKey(from);
@@ -60,6 +66,11 @@ final class RunCursor {
   void advance(SortedRun[] runs) {
     SortedRun currentRun = runs[runNumbers[current]];
     int currentIndex = indexes[current];
+    if (runnerUp >= 0 && precedesRunnerUp(runs, currentRun, currentIndex + step)) {
+      indexes[current] += step;
+      return;
+    }
+    int previousRunNumber = runNumbers[current];
     int previousCount = runCount;
     runCount = 0;
     for (int slot = 0; slot < previousCount; slot++) {
@@ -72,6 +83,17 @@ final class RunCursor {
       }
     }
     selectCurrent(runs);
+    runnerUp = -1;
+    if (runCount > 2 && runNumbers[current] == previousRunNumber) {
+      int slot = findFirstSlot(runs, current);
+      runnerUp = compareSlots(runs, current, slot) < 0 ? slot : -1;
+    }
+  }
+
+  private boolean precedesRunnerUp(SortedRun[] runs, SortedRun run, int index) {
+    return index >= 0
+        && index < run.size
+        && step * run.compare(index, runs[runNumbers[runnerUp]], indexes[runnerUp]) < 0;
   }
 
   private void keepIfInRange(SortedRun run, int runNumber, int index) {
@@ -88,14 +110,22 @@ final class RunCursor {
   }
 
   private void selectCurrent(SortedRun[] runs) {
-    current = 0;
-    for (int slot = 1; slot < runCount; slot++) {
-      int order =
-          runs[runNumbers[slot]].compare(
-              indexes[slot], runs[runNumbers[current]], indexes[current]);
-      if (step * order <= 0) {
-        current = slot;
+    current = findFirstSlot(runs, -1);
+  }
+
+  /** Returns the slot of the first entry outside {@code skippedSlot}, the newest of equal ones. */
+  private int findFirstSlot(SortedRun[] runs, int skippedSlot) {
+    int first = skippedSlot == 0 ? 1 : 0;
+    for (int slot = first + 1; slot < runCount; slot++) {
+      if (slot != skippedSlot && compareSlots(runs, slot, first) <= 0) {
+        first = slot;
       }
     }
+    return first;
+  }
+
+  private int compareSlots(SortedRun[] runs, int slot, int otherSlot) {
+    return step
+        * runs[runNumbers[slot]].compare(indexes[slot], runs[runNumbers[otherSlot]], indexes[otherSlot]);
   }
 }

@@ -125,6 +125,10 @@ final class SortedRun {
     return findLowerBound(key);
   }
 
+  byte[] getKey(int index) {
+    return pages.getKey(getAddress(index));
+  }
+
   /** Returns null for a deletion. */
   byte @Nullable [] getValue(int index) {
     return pages.isDeletion(getAddress(index)) ? null : pages.getValue(getAddress(index));

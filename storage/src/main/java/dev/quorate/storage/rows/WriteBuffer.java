@@ -59,6 +59,7 @@ final class WriteBuffer {
 
   private long lastBatchNumber;
   private long sizeBytes;
+  private long bulkBytes;
   private boolean isStaged;
 
   /**
@@ -75,6 +76,7 @@ final class WriteBuffer {
     runs.add(SortedRun.create(batch.writes, buffer.pages, batchNumber));
     buffer.sizeBytes += batch.getRunBytes();
     buffer.runs = runs.toArray(NO_RUNS);
+    buffer.bulkBytes = buffer.sizeBytes;
     buffer.isStaged = true;
     buffer.lastBatchNumber = batchNumber;
     buffer.addBoundary(batch.deletedRanges, null);
@@ -92,6 +94,7 @@ final class WriteBuffer {
     runs[keptCount] = run;
     lastBatchNumber = batchNumber;
     sizeBytes += batch.getRunBytes();
+    bulkBytes += batch.isBulk() ? batch.getRunBytes() : 0;
     if (batch.hasRangeDeletion()) {
       // A boundary keeps its runs alive after they have been merged.
       sizeBytes += (long) run.size * SortedRun.ELEMENT_BYTES;
@@ -110,6 +113,19 @@ final class WriteBuffer {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the part of its size that is from {@link RowBatch#isBulk bulk} batches. */
+  long getBulkBytes() {
+    return bulkBytes;
+  }
+
+  /** Returns whether RocksDB must pass through a state inside it, or at its end. */
+  boolean needsBoundary() {
+    return boundaries.stream()
+        .anyMatch(boundary ->
+            !boundary.deletedRanges().isEmpty()
+                || (boundary.snapshot() != null && !boundary.isObsolete()));
   }
 
   /** Returns the boundaries in the order of their batches. */

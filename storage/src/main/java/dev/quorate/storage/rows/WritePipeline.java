@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -23,11 +25,23 @@ import org.rocksdb.RocksDBException;
  * <p>Normally at most one buffer is sealed. A batch with staged writes becomes a sealed buffer of
  * its own, whose drain may take seconds, so later buffers of up to the same size may queue behind
  * it. See journal/large-commits.md.
+ *
+ * <p>During a load, sealed buffers accumulate until a group of them is ingested as table files. See
+ * journal/bulk-loads.md.
  */
 final class WritePipeline implements AutoCloseable {
+  /** A load has ended when no bulk batch has arrived for this long. */
+  private static final long LOAD_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A snapshot that is freed signals nothing. */
+  private static final long GROUP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final RocksDB rocksDb;
   private final long bufferBytes;
   private final long maxSealedBytes;
+  private final long groupBytes;
+  private final long minGroupBytes;
+  private final FileIngester ingester;
   private final BufferDrainer drainer;
   final ReentrantLock lock = new ReentrantLock();
   private final Condition drainEnded = lock.newCondition();
@@ -40,6 +54,7 @@ final class WritePipeline implements AutoCloseable {
   private StoredSnapshot base;
   private long drainedCount;
   private long requestedDrainCount;
+  private long lastBulkNanos = System.nanoTime() - LOAD_IDLE_NANOS;
   private boolean closed;
 
   /** Below this value of {@link #sealedBytes}, a full buffer is sealed although others are. */
@@ -60,10 +75,14 @@ final class WritePipeline implements AutoCloseable {
       FileIngester ingester,
       BlockSeparators separators,
       long bufferBytes,
-      long maxSealedBytes) {
+      long maxSealedBytes,
+      long minGroupBytes) {
     this.rocksDb = rocksDb;
     this.bufferBytes = bufferBytes;
     this.maxSealedBytes = maxSealedBytes;
+    this.minGroupBytes = minGroupBytes;
+    this.ingester = ingester;
+    groupBytes = maxSealedBytes / 8;
     drainer = new BufferDrainer(rocksDb, ingester, separators, 2 * bufferBytes);
     base = new StoredSnapshot(rocksDb);
     Thread.ofPlatform().name("row-writer").daemon().start(this::drainSealedBuffers);
@@ -77,6 +96,9 @@ final class WritePipeline implements AutoCloseable {
         drainEnded.awaitUninterruptibly();
       }
       checkNoFailure();
+      if (batch.isBulk()) {
+        lastBulkNanos = System.nanoTime();
+      }
       if (batch.hasStagedWrites()) {
         sealActive();
         WriteBuffer staged = WriteBuffer.createSealed(batch, batchNumber);
@@ -206,9 +228,23 @@ final class WritePipeline implements AutoCloseable {
     boolean isFull = active.getSizeBytes() >= bufferBytes;
     if (sealed.isEmpty()
         ? isFull || sealedCount < requestedDrainCount
-        : isFull && sealedBytes < queueLimitBytes) {
+        : isFull && (sealedBytes < queueLimitBytes || mayJoinGroup())) {
       sealActive();
     }
+  }
+
+  private boolean mayJoinGroup() {
+    return groupBytes >= minGroupBytes
+        && sealedBytes < maxSealedBytes / 2
+        && isMostlyBulk(List.of(active));
+  }
+
+  private static boolean isMostlyBulk(Collection<WriteBuffer> buffers) {
+    return 2 * buffers.stream().mapToLong(WriteBuffer::getBulkBytes).sum() > sumSizes(buffers);
+  }
+
+  private static long sumSizes(Collection<WriteBuffer> buffers) {
+    return buffers.stream().mapToLong(WriteBuffer::getSizeBytes).sum();
   }
 
   private void sealActive() {
@@ -235,10 +271,10 @@ final class WritePipeline implements AutoCloseable {
 
   private void drainSealedBuffers() {
     try {
-      while (drainNextBuffer()) {
-        replaceBase();
+      for (int count = drainNextBuffers(); count > 0; count = drainNextBuffers()) {
+        replaceBase(count);
       }
-    } catch (RocksDBException | IOException | RuntimeException | Error e) {
+    } catch (RocksDBException | IOException | InterruptedException | RuntimeException | Error e) {
       lock.lock();
       try {
         failure = e;
@@ -249,34 +285,63 @@ final class WritePipeline implements AutoCloseable {
     }
   }
 
-  /** A separate method, so that no stack frame refers to a drained buffer during the next wait. */
-  private boolean drainNextBuffer() throws RocksDBException, IOException {
-    WriteBuffer buffer = awaitSealedBuffer();
-    if (buffer != null) {
-      drainer.drain(buffer);
-    }
-    return buffer != null;
-  }
-
-  private @Nullable WriteBuffer awaitSealedBuffer() {
+  /**
+   * Returns the number of buffers drained, or 0 once closed. It is a separate method, so that no
+   * stack frame refers to a drained buffer during the next wait.
+   */
+  private int drainNextBuffers() throws RocksDBException, IOException, InterruptedException {
+    WriteBuffer first;
+    List<WriteBuffer> group;
     lock.lock();
     try {
       while (sealed.isEmpty() && !closed) {
         bufferSealed.awaitUninterruptibly();
       }
-      return sealed.peekFirst();
+      while (sumSizes(findGroup()) < groupBytes && mayGroupGrow()) {
+        var _ = bufferSealed.awaitNanos(GROUP_POLL_NANOS);
+      }
+      first = sealed.peekFirst();
+      group = findGroup();
     } finally {
       lock.unlock();
     }
+
+    if (first == null) {
+      return 0;
+    }
+    if (sumSizes(group) < minGroupBytes || !isMostlyBulk(group)) {
+      drainer.drain(first);
+      return 1;
+    }
+    ingester.ingestRuns(
+        group.stream().flatMap(buffer -> Stream.of(buffer.getRuns())).toArray(SortedRun[]::new),
+        List.of());
+    return group.size();
   }
 
-  private void replaceBase() {
+  /** Returns the oldest sealed buffers, as far as one atomic write can cover them. */
+  private List<WriteBuffer> findGroup() {
+    return sealed.stream().takeWhile(buffer -> !buffer.needsBoundary()).toList();
+  }
+
+  private boolean mayGroupGrow() {
+    return groupBytes >= minGroupBytes
+        && drainedCount >= requestedDrainCount
+        && !hasBacklog()
+        && active.getSizeBytes() < bufferBytes
+        && System.nanoTime() - lastBulkNanos < LOAD_IDLE_NANOS
+        && isMostlyBulk(sealed);
+  }
+
+  private void replaceBase(int bufferCount) {
     CompletableFuture<Void> endedBackpressure = null;
     lock.lock();
     try {
       base.close();
       base = new StoredSnapshot(rocksDb);
-      sealedBytes -= sealed.removeFirst().getSizeBytes();
+      for (int number = 0; number < bufferCount; number++) {
+        sealedBytes -= sealed.removeFirst().getSizeBytes();
+      }
       if (sealed.isEmpty()) {
         queueLimitBytes = 0;
       }
@@ -285,7 +350,7 @@ final class WritePipeline implements AutoCloseable {
         backpressure = null;
       }
       rebaseRemainingBuffers();
-      drainedCount++;
+      drainedCount += bufferCount;
       sealIfDue();
       drainEnded.signalAll();
     } finally {

@@ -487,7 +487,7 @@ class WriteBufferTest {
       new FileIngester(
               rocksDb,
               new BlockSeparators(),
-              options.getFileOptions(),
+              options,
               directory.resolve("ingestion"))
           .ingestRuns(WriteBuffer.createSealed(batch, 1).getRuns(), batch.deletedRanges);
     }

@@ -248,8 +248,10 @@ public final class Applier {
         deletions.addUnknownDeletions(event.getLsn());
       }
     }
+    int firstWriteIndex = batch.getWriteCount();
     buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, changeWriter);
+    batch.endTransaction(firstWriteIndex);
     if (!commitMessages.isEmpty()) {
       messages.addAll(commitMessages.values());
       commitMessages.clear();

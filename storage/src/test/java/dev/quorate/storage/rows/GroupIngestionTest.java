@@ -1,0 +1,147 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store with no memory budget has 1 MiB write buffers, and ingests them in groups of 2 MiB. */
+class GroupIngestionTest {
+  private record Expectation(RowSnapshot snapshot, NavigableMap<byte[], byte[]> rows) {}
+
+  private static final int BATCH_KEY_COUNT = 4_000;
+  private static final byte[] BATCH_NUMBER_KEY = {0, 1};
+
+  @TempDir Path directory;
+
+  private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  private RowStore openStore() {
+    return RowStore.open(directory, 0, 1 << 20, () -> {});
+  }
+
+  private static byte[] encodeKey(int table, long number) {
+    return ByteBuffer.allocate(13).put((byte) 1).putInt(table).putLong(number).array();
+  }
+
+  /** Appends to table 1 slightly out of order, and changes tables 2 to 4 at random. */
+  private RowBatch generateBatch(int batchNumber, Random random) {
+    RowBatch batch = new RowBatch();
+    for (int index = 0; index < BATCH_KEY_COUNT; index++) {
+      byte[] key =
+          index % 8 > 0
+              ? encodeKey(1, (long) (batchNumber ^ 5) * BATCH_KEY_COUNT + index)
+              : encodeKey(2 + random.nextInt(3), random.nextInt(20_000));
+      if (index % 32 == 0) {
+        batch.delete(key);
+        rows.remove(key);
+      } else {
+        byte[] value = new byte[random.nextInt(100_000) == 0 ? 300_000 : random.nextInt(20)];
+        random.nextBytes(value);
+        batch.put(key, value);
+        rows.put(key, value);
+      }
+    }
+    batch.endTransaction(0);
+    byte[] number = ByteBuffer.allocate(Integer.BYTES).putInt(batchNumber).array();
+    batch.put(BATCH_NUMBER_KEY, number);
+    rows.put(BATCH_NUMBER_KEY, number);
+    return batch;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readsEverySnapshotAsWritten(int seed) {
+    Random random = new Random(seed);
+    List<Expectation> open = new ArrayList<>();
+    try (RowStore store = openStore()) {
+      for (int batchNumber = 0; batchNumber < 100; batchNumber++) {
+        RowBatch batch = generateBatch(batchNumber, random);
+        if (random.nextInt(40) == 0) {
+          batch.deleteRange(encodeKey(3, 0), encodeKey(4, 0));
+          rows.subMap(encodeKey(3, 0), encodeKey(4, 0)).clear();
+        }
+        store.write(batch);
+        if (random.nextInt(15) == 0) {
+          open.add(new Expectation(store.createSnapshot(), new TreeMap<>(rows)));
+        }
+        if (!open.isEmpty() && random.nextInt(20) == 0) {
+          checkAndClose(open.remove(random.nextInt(open.size())));
+        }
+      }
+      open.forEach(GroupIngestionTest::checkAndClose);
+    }
+    try (RowStore store = openStore()) {
+      checkAndClose(new Expectation(store.createSnapshot(), rows));
+    }
+  }
+
+  @Test
+  void writesLoadToFilesWithoutFlush() throws IOException {
+    Random random = new Random(3);
+    try (RowStore store = openStore()) {
+      for (int batchNumber = 0; batchNumber < 120; batchNumber++) {
+        store.write(generateBatch(batchNumber, random));
+      }
+      store.pipeline.drain();
+
+      // A memtable flush leaves one file, and an ingestion one for each key range.
+      try (Stream<Path> files = Files.list(directory)) {
+        assertThat(files.filter(file -> file.toString().endsWith(".sst"))).hasSizeGreaterThan(4);
+      }
+      byte[] flushedNumber = Objects.requireNonNull(store.getFlushed(BATCH_NUMBER_KEY));
+      assertThat(ByteBuffer.wrap(flushedNumber).getInt()).isGreaterThan(110);
+    }
+  }
+
+  @Test
+  void dividesLargeTableIntoAdjacentRanges() {
+    RowBatch batch = new RowBatch();
+    for (int number = 0; number < 1_100_000; number++) {
+      batch.delete(encodeKey(number < 10 ? 1 : 2, number));
+    }
+    SortedRun[] runs = {SortedRun.create(batch.writes, new EntryPages(), 1)};
+
+    assertThat(new FileRangePlanner().planRanges(runs))
+        .map(range ->
+            (runs[0].findLowerBound(new SearchKey(range.to()))
+                    - runs[0].findLowerBound(new SearchKey(range.from())))
+                / 100_000)
+        .containsExactly(0, 5, 5, 0);
+  }
+
+  private static void checkAndClose(Expectation expected) {
+    try (RowSnapshot snapshot = expected.snapshot();
+        AscendingLookup lookup = new AscendingLookup(snapshot);
+        RowIterator iterator = snapshot.iterate(new byte[0], new byte[] {2}, true)) {
+      expected
+          .rows()
+          .descendingMap()
+          .forEach((key, value) ->
+              assertThat(
+                      iterator.next()
+                          && Arrays.equals(iterator.getKey(), key)
+                          && Arrays.equals(iterator.getValue(), value))
+                  .isTrue());
+      assertThat(iterator.next()).isFalse();
+      for (int number = 0; number < 400_000; number += 7) {
+        byte[] key = encodeKey(1, number);
+        assertThat(Arrays.equals(lookup.get(key), expected.rows().get(key))).isTrue();
+      }
+    }
+  }
+}

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface TermLog {
   long getTerm();
 
+  /** Returns whether every replica can read a compressed payload, as from cluster version 4. */
+  boolean acceptsCompressedPayloads();
+
   /** Appends an event that nobody waits for. */
   void append(long transactionId, EventStatus status, byte[] payload);
 

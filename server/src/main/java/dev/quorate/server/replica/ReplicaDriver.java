@@ -371,7 +371,7 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   @Override
   public void onCoordinatorReady(long term) {
-    ReplicatedTermLog started = new ReplicatedTermLog(term, protocolThread);
+    ReplicatedTermLog started = new ReplicatedTermLog(term, protocolThread, versions);
     termLog = started;
     applyThread.submitTask(() -> {
       Coordinator created = storage.database().startTerm(started);

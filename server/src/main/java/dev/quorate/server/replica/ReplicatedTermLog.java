@@ -4,6 +4,8 @@ import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Replica;
+import dev.quorate.server.peer.PeerVersions;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.TransactionException;
 import java.time.Duration;
@@ -57,6 +59,7 @@ final class ReplicatedTermLog implements TermLog {
 
   private final long term;
   private final ProtocolThread protocolThread;
+  private final PeerVersions versions;
   private final ReadBatcher confirmations;
   private final Queue<Append> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
@@ -67,8 +70,9 @@ final class ReplicatedTermLog implements TermLog {
 
   private volatile @Nullable TransactionException endReason;
 
-  ReplicatedTermLog(long term, ProtocolThread protocolThread) {
+  ReplicatedTermLog(long term, ProtocolThread protocolThread, PeerVersions versions) {
     this.term = term;
+    this.versions = versions;
     this.protocolThread = protocolThread;
     confirmations = new ReadBatcher(protocolThread);
     pacer = protocolThread.createPacer(() -> !queue.isEmpty());
@@ -77,6 +81,11 @@ final class ReplicatedTermLog implements TermLog {
   @Override
   public long getTerm() {
     return term;
+  }
+
+  @Override
+  public boolean acceptsCompressedPayloads() {
+    return versions.getClusterVersion().isAtLeast(ClusterVersion.V4);
   }
 
   @Override

@@ -24,6 +24,11 @@ final class ScratchLog implements TermLog {
   }
 
   @Override
+  public boolean acceptsCompressedPayloads() {
+    return true;
+  }
+
+  @Override
   public synchronized void append(long transactionId, EventStatus status, byte[] payload) {
     events.add(LogEvent.of(getTerm(), ++lastLsn, transactionId, status, payload));
   }

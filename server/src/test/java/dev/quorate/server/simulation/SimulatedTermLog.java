@@ -43,6 +43,11 @@ public final class SimulatedTermLog implements TermLog {
   }
 
   @Override
+  public boolean acceptsCompressedPayloads() {
+    return true;
+  }
+
+  @Override
   public void append(long transactionId, EventStatus status, byte[] payload) {
     var _ = appendDurably(transactionId, status, payload);
   }

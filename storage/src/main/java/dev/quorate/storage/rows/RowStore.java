@@ -68,9 +68,10 @@ public final class RowStore extends ReferenceCounted {
       Runnable onFreed) {
     cache = new RowCache(cacheBytes);
     FileIngester ingester =
-        new FileIngester(
-            rocksDb, separators, options, directory.resolve("ingestion"));
-    pipeline = new WritePipeline(rocksDb, ingester, separators, bufferBytes, maxSealedBytes, minGroupBytes);
+        new FileIngester(rocksDb, separators, options, directory.resolve("ingestion"));
+    pipeline =
+        new WritePipeline(
+            rocksDb, ingester, separators, bufferBytes, maxSealedBytes, minGroupBytes);
     maxKeyCache = new MaxKeyCache(rocksDb, pipeline);
     emptyRanges = new EmptyRanges(pipeline);
     wideRows = new WideRows(rocksDb, cacheBytes);
@@ -112,7 +113,14 @@ public final class RowStore extends ReferenceCounted {
         throw e;
       }
       return new RowStore(
-          options, rocksDb, directory, cacheBytes, bufferBytes, maxSealedBytes, minGroupBytes, onFreed);
+          options,
+          rocksDb,
+          directory,
+          cacheBytes,
+          bufferBytes,
+          maxSealedBytes,
+          minGroupBytes,
+          onFreed);
     } catch (RocksDBException e) {
       options.close();
       throw new RowStoreException(e);

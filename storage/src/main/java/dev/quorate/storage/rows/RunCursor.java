@@ -126,6 +126,7 @@ final class RunCursor {
 
   private int compareSlots(SortedRun[] runs, int slot, int otherSlot) {
     return step
-        * runs[runNumbers[slot]].compare(indexes[slot], runs[runNumbers[otherSlot]], indexes[otherSlot]);
+        * runs[runNumbers[slot]].compare(
+            indexes[slot], runs[runNumbers[otherSlot]], indexes[otherSlot]);
   }
 }

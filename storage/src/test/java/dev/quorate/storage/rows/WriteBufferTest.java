@@ -484,11 +484,7 @@ class WriteBufferTest {
       RowBatch batch = new RowBatch();
       batch.put(new byte[] {2}, encodeInt(2));
       batch.deleteRange(new byte[] {1}, new byte[] {2});
-      new FileIngester(
-              rocksDb,
-              new BlockSeparators(),
-              options,
-              directory.resolve("ingestion"))
+      new FileIngester(rocksDb, new BlockSeparators(), options, directory.resolve("ingestion"))
           .ingestRuns(WriteBuffer.createSealed(batch, 1).getRuns(), batch.deletedRanges);
     }
 

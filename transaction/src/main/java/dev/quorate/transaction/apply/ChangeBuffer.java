@@ -108,7 +108,7 @@ final class ChangeBuffer {
   }
 
   private static long getCost(ByteBuffer payload) {
-    return payload.remaining() + (long) CHANGE_COST_BYTES * Payload.getCount(payload);
+    return Payload.getDecodedSize(payload) + (long) CHANGE_COST_BYTES * Payload.getCount(payload);
   }
 
   @Nullable StagedWrites getStaged() {

@@ -19,6 +19,9 @@ import java.util.zip.CRC32C;
  *
  * <p>From cluster version 2, the type of a COMMIT or CHECKSUM may have the TIMED bit. The commit
  * time (8), in microseconds since the Unix epoch, then follows the checksum.
+ *
+ * <p>From cluster version 4, a type may have the COMPRESSED bit. Its changes are then replaced by
+ * their {@link CompressedChanges}.
  */
 public final class Payload {
   static final byte CHANGES = 1;
@@ -32,6 +35,7 @@ public final class Payload {
   public static final long NO_TIME = 0;
 
   private static final int TIMED = 0x40;
+  private static final int COMPRESSED = 0x20;
   private static final int ACTIVE_HEADER_BYTES = 1 + Integer.BYTES;
   private static final int COMMIT_HEADER_BYTES = ACTIVE_HEADER_BYTES + Long.BYTES;
   private static final Change.Kind[] KINDS = Change.Kind.values();
@@ -57,7 +61,7 @@ public final class Payload {
   }
 
   public static byte getType(ByteBuffer payload) {
-    return (byte) (payload.get(0) & ~TIMED);
+    return (byte) (payload.get(0) & ~(TIMED | COMPRESSED));
   }
 
   /** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
@@ -93,15 +97,44 @@ public final class Payload {
 
   /** Passes each change of a CHANGES, COMMIT or CHECKSUM payload to {@code consumer}. */
   public static void decodeChanges(ByteBuffer payload, Consumer<Change> consumer) {
-    ByteBuffer buffer = payload.duplicate();
-    int headerBytes = getType(payload) == CHANGES ? ACTIVE_HEADER_BYTES : COMMIT_HEADER_BYTES;
-    buffer.position(headerBytes + (isTimed(payload) ? Long.BYTES : 0));
+    ByteBuffer stored = payload.duplicate().position(getHeaderSize(payload));
+    ByteBuffer buffer = isCompressed(payload) ? CompressedChanges.decode(stored) : stored;
     while (buffer.hasRemaining()) {
       Change.Kind kind = KINDS[buffer.get()];
       byte[] key = ByteStringCodec.read(buffer);
       byte[] value = kind == Change.Kind.DELETE ? null : ByteStringCodec.read(buffer);
       consumer.accept(new Change.Unversioned(kind, key, value));
     }
+  }
+
+  /**
+   * Returns {@code payload}, which has {@code changeCount} changes, or a smaller equivalent for
+   * cluster version 4.
+   */
+  public static byte[] compress(byte[] payload, int changeCount) {
+    byte[] compressed =
+        CompressedChanges.tryEncode(payload, getHeaderSize(ByteBuffer.wrap(payload)), changeCount);
+    if (compressed == null) {
+      return payload;
+    }
+    compressed[0] |= COMPRESSED;
+    return compressed;
+  }
+
+  /** Returns the size that {@code payload} had before {@link #compress}. */
+  public static int getDecodedSize(ByteBuffer payload) {
+    int headerBytes = getHeaderSize(payload);
+    return isCompressed(payload) ? headerBytes + payload.getInt(headerBytes) : payload.remaining();
+  }
+
+  private static boolean isCompressed(ByteBuffer payload) {
+    return (payload.get(0) & COMPRESSED) != 0;
+  }
+
+  private static int getHeaderSize(ByteBuffer payload) {
+    byte type = getType(payload);
+    return (type == COMMIT || type == CHECKSUM ? COMMIT_HEADER_BYTES : ACTIVE_HEADER_BYTES)
+        + (isTimed(payload) ? Long.BYTES : 0);
   }
 
   public static int getEncodedSize(Change change) {

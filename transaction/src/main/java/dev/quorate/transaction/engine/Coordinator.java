@@ -67,7 +67,7 @@ public final class Coordinator implements AutoCloseable {
   final LockStamps lockStamps;
   final LostLocks lostLocks;
 
-  /** Only workers take it, since encoding one event can take tens of milliseconds. */
+  /** Makes a bulk writer's check for capacity and its append one step. */
   final Object bulkLogMutex = new Object();
 
   private final long term;
@@ -430,12 +430,19 @@ public final class Coordinator implements AutoCloseable {
   Commit commitInternal(byte payloadType, List<Change> changes) {
     Commit commit = new Commit(reserveTransactionIds(1));
     byte[] payload =
-        Payload.encodeCommit(payloadType, new LoggedChanges(), changes, commitClock.readMicros());
+        compressPayload(
+            Payload.encodeCommit(
+                payloadType, new LoggedChanges(), changes, commitClock.readMicros()),
+            changes.size());
     synchronized (commitMutex) {
       append(commit, false, payload, 0);
     }
     log.flushEvents();
     return commit;
+  }
+
+  byte[] compressPayload(byte[] payload, int changeCount) {
+    return log.acceptsCompressedPayloads() ? Payload.compress(payload, changeCount) : payload;
   }
 
   CompletableFuture<?> logAbort(long transactionId) {

@@ -2,10 +2,12 @@ package dev.quorate.transaction.engine;
 
 import dev.quorate.transaction.WouldBlockException;
 import dev.quorate.transaction.apply.Applier;
+import dev.quorate.transaction.apply.Payload;
 import dev.quorate.transaction.control.MemoryAccount;
 import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.transaction.locks.LockOwner;
 import dev.quorate.transaction.versions.WriteSet;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -47,7 +49,7 @@ final class WriteLogger {
       if (control.isBlocking() && memory.getUsedBytes() > BULK_BYTES) {
         logBulkEvent();
       } else {
-        writes.logEvent();
+        writes.logEvent(writes.encodeEvent());
         if (writes.hasUnloggedChanges()) {
           awaitCapacityBetweenEvents();
         }
@@ -67,12 +69,15 @@ final class WriteLogger {
   /** Checks for capacity and appends in one step, or all that a gate releases would append. */
   private void logBulkEvent() {
     awaitStoreCapacity();
+    byte[] encoded = writes.encodeEvent();
+    byte[] payload =
+        coordinator.compressPayload(encoded, Payload.getCount(ByteBuffer.wrap(encoded)));
     while (true) {
       CompletableFuture<?> backpressure;
       synchronized (coordinator.bulkLogMutex) {
         backpressure = coordinator.getLogBackpressure(isBulk());
         if (backpressure == null) {
-          writes.logEvent();
+          writes.logEvent(payload);
           break;
         }
       }

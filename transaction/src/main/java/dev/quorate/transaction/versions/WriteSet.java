@@ -202,13 +202,17 @@ public final class WriteSet {
     return logged.getCount() < changes.size();
   }
 
-  /** Logs the next of the unlogged changes as one event of bounded size. */
-  public void logEvent() {
+  /** Returns the next of the unlogged changes as one payload of bounded size. */
+  public byte[] encodeEvent() {
     int end = logged.getCount();
     for (int sizeBytes = 0; end < changes.size() && sizeBytes < EVENT_TARGET_BYTES; end++) {
       sizeBytes += Payload.getEncodedSize(changes.get(end));
     }
-    byte[] payload = Payload.encodeChanges(changes.subList(logged.getCount(), end));
+    return Payload.encodeChanges(changes.subList(logged.getCount(), end));
+  }
+
+  /** Logs the last result of {@link #encodeEvent}, which may have been compressed. */
+  public void logEvent(byte[] payload) {
     logged.add(ByteBuffer.wrap(payload));
     hasLoggedEvent = true;
     log.append(commit.transactionId, EventStatus.ACTIVE, payload);

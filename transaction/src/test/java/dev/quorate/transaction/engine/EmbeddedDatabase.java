@@ -162,6 +162,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
     }
 
     @Override
+    public boolean acceptsCompressedPayloads() {
+      return true;
+    }
+
+    @Override
     public void append(long transactionId, EventStatus status, byte[] payload) {
       enqueue(createAppend(transactionId, status, payload));
     }

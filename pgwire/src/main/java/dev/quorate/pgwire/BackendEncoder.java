@@ -46,6 +46,7 @@ public final class BackendEncoder {
   public static final char COPY_DATA = 'd';
   public static final char COPY_IN_RESPONSE = 'G';
   public static final char COPY_OUT_RESPONSE = 'H';
+public static final char COPY_BOTH_RESPONSE = 'W';
 
   private BackendEncoder() {}
 
@@ -129,7 +130,7 @@ public final class BackendEncoder {
     endMessage(output, lengthIndex);
   }
 
-  /** Writes a message of type {@link #COPY_IN_RESPONSE} or {@link #COPY_OUT_RESPONSE}. */
+  /** Writes the message of {@code type} that starts a COPY in, out or in both directions. */
   public static void writeCopyResponse(ByteBuf output, char type, boolean binary, int columnCount) {
     int lengthIndex = beginMessage(output, type);
     int formatCode = binary ? 1 : 0;

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 
 /** The protocol's NUL-terminated UTF-8 strings. */
-final class WireStrings {
+public final class WireStrings {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private WireStrings() {}
@@ -34,7 +34,7 @@ final class WireStrings {
   }
 
   /** An embedded NUL would end the string early and corrupt the message, so it is replaced. */
-  static void write(ByteBuf output, String value) {
+  public static void write(ByteBuf output, String value) {
     output.writeCharSequence(value.replace('\0', REPLACEMENT_CHARACTER), UTF_8);
     output.writeByte(0);
   }

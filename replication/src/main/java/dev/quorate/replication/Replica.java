@@ -104,6 +104,9 @@ public interface Replica {
   /** Holds this node's log from {@code lsn}, up to its size limit, instead of any earlier LSN. */
   void holdLog(long lsn);
 
+  /** Returns the size past which this node trims the log that is held. */
+  long getLogLimitBytes();
+
   /**
    * Holds every node's log from the {@code replayLsn} of the checkpoint that a follower is
    * receiving, during {@link Effects#sendSnapshot}. Returns false if the size limit has overtaken

@@ -165,7 +165,13 @@ public final class SqlEngine {
     return createContext(session, transaction, NO_PARAMETERS);
   }
 
-  /** The caller may fill {@code parameters} until it executes a statement in the result. */
+  /** Returns a context over an earlier {@code catalog}, in which to format and filter rows. */
+  public ExecutionContext createDecodingContext(
+      SessionState session, Transaction transaction, Catalog catalog) {
+    return new ExecutionContext(environment, catalog, session, transaction, NO_PARAMETERS);
+  }
+
+/** The caller may fill {@code parameters} until it executes a statement in the result. */
   public ExecutionContext createContext(
       SessionState session, Transaction transaction, Object[] parameters) {
     return new ExecutionContext(

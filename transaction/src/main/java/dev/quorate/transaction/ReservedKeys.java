@@ -6,11 +6,20 @@ import java.nio.ByteBuffer;
 @SuppressWarnings("MutablePublicArray") // Like every key, these are shared and never modified.
 public final class ReservedKeys {
   public static final byte[] APPLIED_STATE = {0, 'A'};
-  public static final byte[] LAST_BACKUP = {0, 'B'};
+  
+  /**
+   * A value that is written under this key is an annotation: it is logged in order among its
+   * transaction's writes, for readers of the log. It takes no lock and is never stored. It needs
+   * cluster version 4.
+   */
+  public static final byte[] ANNOTATION = {0, 'C'};
+
+public static final byte[] LAST_BACKUP = {0, 'B'};
   public static final byte[] LOG_ARCHIVE = {0, 'L'};
   public static final byte[] LOST_TERMS = {0, 'X'};
   public static final byte[] OUTCOME_RETENTION = {0, 'R'};
   public static final byte[] RETENTION_MARK_COUNT = {0, 'U'};
+  public static final byte[] REPLICATION_SLOTS = {0, 'P'};
   public static final byte[] SCHEMA_VERSION = {0, 'V'};
 
   private ReservedKeys() {}
@@ -41,7 +50,11 @@ public final class ReservedKeys {
     return isReserved(key) && key[1] == 'M';
   }
 
-  public static byte[] forSequence(long sequenceId) {
+  public static boolean isAnnotation(byte[] key) {
+    return isReserved(key) && key[1] == 'C';
+  }
+
+public static byte[] forSequence(long sequenceId) {
     return encode('S', sequenceId);
   }
 

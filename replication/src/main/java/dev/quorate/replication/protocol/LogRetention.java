@@ -108,7 +108,7 @@ final class LogRetention {
             || lsn >= log.getIndex().findLsnRetaining(rowBytes));
   }
 
-  private long getLimitBytes() {
+  long getLimitBytes() {
     return Math.max(retainedBytes, Math.min(settings.maxLogBytes(), diskLimitBytes));
   }
 

@@ -393,6 +393,11 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public long getLogLimitBytes() {
+ return node.retention.getLimitBytes();
+ }
+
+  @Override
   public boolean holdLogForSnapshot(int followerId, long replayLsn) {
     return node.retention.holdForSnapshot(followerId, replayLsn);
   }

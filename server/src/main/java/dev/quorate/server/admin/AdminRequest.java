@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.server.logical.SlotRequest;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
@@ -21,6 +22,7 @@ import dev.quorate.server.diagnostics.DiagnosticRequest;
   @JsonSubTypes.Type(AdminRequest.RecordArchive.class),
   @JsonSubTypes.Type(AdminRequest.ReleaseArchive.class),
   @JsonSubTypes.Type(AdminRequest.Diagnose.class),
+@JsonSubTypes.Type(AdminRequest.ServeSlot.class),
   @JsonSubTypes.Type(AdminRequest.ListLocks.class)
 })
 sealed interface AdminRequest {
@@ -47,6 +49,9 @@ sealed interface AdminRequest {
   record GetChecksum(long lsn, boolean urgent) implements AdminRequest {}
 
   record Diagnose(DiagnosticRequest request) implements AdminRequest {}
+
+/** From cluster version 4. */
+record ServeSlot(SlotRequest request) implements AdminRequest {}
 
   /** Tells a node that a majority has other rows at {@code lsn}. */
   record RebuildRows(long lsn) implements AdminRequest {}

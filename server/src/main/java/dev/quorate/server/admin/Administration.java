@@ -1,5 +1,7 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.server.logical.LogicalReplication;
+import dev.quorate.server.logical.SlotRequest;
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.Member;
@@ -35,6 +37,7 @@ public final class Administration implements AutoCloseable {
   private final Verifier verifier;
   private final BackupStreams backups;
   private final BackupRegistry backupRegistry;
+private final LogicalReplication logicalReplication;
 
   public Administration(
       int nodeId, DataDirectory directory, LocalReplica replica, MeterRegistry registry) {
@@ -43,6 +46,7 @@ public final class Administration implements AutoCloseable {
     backupRegistry = new BackupRegistry(replica, registry);
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     diagnostics = new DiagnosticRouter(replica, router);
+logicalReplication = new LogicalReplication(nodeId, replica, new SlotRouter(router, diagnostics), registry);
     switchover = new Switchover(nodeId, replica, registry);
     replica.setSwitchoverHandler(switchover::startAutomaticSwitchover);
     checksums = new RowChecksums(nodeId, directory, replica, CHECKSUM_STALL_TIMEOUT);
@@ -58,7 +62,11 @@ public final class Administration implements AutoCloseable {
         replica, router, verifier, new BackupFunctions(replica, router, backups, backupRegistry));
   }
 
-  public DiagnosticTransport getDiagnosticTransport() {
+  public LogicalReplication getLogicalReplication() {
+ return logicalReplication;
+}
+
+public DiagnosticTransport getDiagnosticTransport() {
     return diagnostics;
   }
 
@@ -86,7 +94,8 @@ public final class Administration implements AutoCloseable {
       case AdminRequest.StartVerification() -> verifier.startVerification(awaitLocalCoordinator());
       case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
       case AdminRequest.Diagnose(DiagnosticRequest inner) -> diagnostics.handleRequest(inner);
-      case AdminRequest.RebuildRows(long lsn) -> {
+      case AdminRequest.ServeSlot(SlotRequest inner) -> logicalReplication.handleRequest(inner);
+case AdminRequest.RebuildRows(long lsn) -> {
         replica.reportFailure(
             new DamagedRowsException(
                 "the checksum of the rows at LSN " + lsn + " differs from the majority's"));
@@ -158,6 +167,7 @@ public final class Administration implements AutoCloseable {
   @Override
   public void close() {
     backupRegistry.close();
+logicalReplication.close();
     verifier.close();
     checksums.close();
   }

@@ -1,5 +1,8 @@
 package dev.quorate.server.bootstrap;
 
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.server.logical.LogicalReplication;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.CloseStack;
@@ -74,9 +77,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       LocalReplica replica =
           new LocalReplica(config, directory, registry, failureHandler, resources);
       NodeRuntime runtime = new NodeRuntime(config, directory, registry, replica, resources);
-      SqlServer server =
-          resources.add(
-              SqlServer.start(runtime, List.of(runtime.administration.createExtension())));
+      LogicalReplication logicalReplication = runtime.findLogicalReplication();
+      List<Extension> extensions = new ArrayList<>(logicalReplication.createExtensions());
+      extensions.add(runtime.administration.createExtension());
+      SqlServer server = resources.add(SqlServer.start(runtime, extensions));
+      logicalReplication.start(server.getEngine());
       registry.getPrometheusRegistry().register(server.getDiagnostics());
       resources.addAction(
           () -> registry.getPrometheusRegistry().unregister(server.getDiagnostics()));
@@ -112,6 +117,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+public LogicalReplication findLogicalReplication() {
+ return administration.getLogicalReplication();
+}
+
+@Override
   public MeterRegistry getMeterRegistry() {
     return registry;
   }

@@ -106,7 +106,15 @@ public final class LocalBackend implements Backend {
     isBeginPending = true;
   }
 
-  @Override
+  /** Follows {@link #beginTransaction} on a replica, and supplies that transaction. */
+  public void adoptReader(Transaction reader) {
+    isBeginPending = false;
+    shedReply = null;
+    savepoints.clear();
+    transaction = reader;
+  }
+
+@Override
   public CompletableFuture<Reply> submit(Request request) {
     interruptReason = null;
     requestStartNanos = System.nanoTime() - (isBeginPending ? waitedNanos : 0);

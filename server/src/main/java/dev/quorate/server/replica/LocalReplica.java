@@ -296,7 +296,11 @@ public final class LocalReplica {
     return protocolThread.submitCall(Replica::listUndecidedTransactions);
   }
 
-  public CompletableFuture<ReplicaStatus> requestReplicaStatus() {
+  public CompletableFuture<Long> requestLogLimitBytes() {
+    return protocolThread.submitCall(Replica::getLogLimitBytes);
+  }
+
+public CompletableFuture<ReplicaStatus> requestReplicaStatus() {
     return protocolThread.submitCall(Replica::getStatus);
   }
 

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Keeps this node's log for one local reader, such as an archiver. Thread-safe.
+ * Keeps this node's log for the archiver and for replication slots. Thread-safe.
  *
  * <p>The hold is not durable: set it before {@link LocalReplica#start}. It yields to the log's size
  * limit, and a snapshot installation discards the log, so a reader must expect a gap.
@@ -13,6 +13,7 @@ import java.util.List;
 public final class LogHold {
   private final ReplicaStorage storage;
   private volatile long firstLsn = Long.MAX_VALUE;
+private volatile long slotLsn = Long.MAX_VALUE;
 
   LogHold(ReplicaStorage storage) {
     this.storage = storage;
@@ -27,8 +28,22 @@ public final class LogHold {
     firstLsn = Long.MAX_VALUE;
   }
 
+  /** Holds the log from {@code lsn} for replication slots, whatever {@link #holdFrom} holds. */
+  public void holdForSlots(long lsn) {
+    slotLsn = lsn;
+  }
+
   long getFirstLsn() {
-    return firstLsn;
+    return Math.min(firstLsn, slotLsn);
+  }
+
+  public boolean isTrimmed(long lsn) {
+    return lsn < storage.log().getFirstLsn();
+  }
+
+  /** Returns the disk space of this node's log from {@code lsn} on. */
+  public long getSizeBytesFrom(long lsn) {
+    return storage.log().getSizeBytesFrom(lsn);
   }
 
   /**

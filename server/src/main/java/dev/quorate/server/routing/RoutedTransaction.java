@@ -1,5 +1,6 @@
 package dev.quorate.server.routing;
 
+import dev.quorate.transaction.Transaction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -229,7 +230,17 @@ public final class RoutedTransaction {
     return submit(request).thenCompose(reply -> rollback().thenApply(_ -> reply));
   }
 
-  /** Ends the statement that sent the last intermediate reply, and returns its final reply. */
+  /** Starts a READ ONLY transaction as {@code reader}, which reads this node; none may be open. */
+  public void adoptReader(Transaction reader) {
+    if (link.isClosed()) {
+      var _ = reader.rollback();
+    } else {
+      beginReading(Mode.READ_ONLY);
+      replicaBackend.adoptReader(reader);
+    }
+  }
+
+/** Ends the statement that sent the last intermediate reply, and returns its final reply. */
   public CompletableFuture<Reply> stopStatement() {
     return submit(Step.STOP)
         .thenCompose(reply -> reply.isIntermediate() ? stopStatement() : completedFuture(reply));

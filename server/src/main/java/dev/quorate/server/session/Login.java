@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.HandshakeListener;
 import dev.quorate.pgwire.ProtocolException;
@@ -187,7 +188,11 @@ final class Login implements HandshakeListener {
               + DATABASE_NAME
               + "\"");
     }
-    policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
+    boolean isReplication = StartupParameters.isReplication(parameters);
+if (isReplication) {
+ LogicalReplication.requirePrivilege(role);
+}
+policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
         LoginSettings.create(
             roles,
@@ -201,7 +206,7 @@ final class Login implements HandshakeListener {
     if (LoginSettings.avoidsCoordinator(startupValues)) {
       services.registry().countAvoidingSession(channel);
     }
-    return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser());
+    return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser(), isReplication);
   }
 
   private void sendWarning(SqlException warning) {

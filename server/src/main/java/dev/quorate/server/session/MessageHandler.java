@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The simple and extended query protocols: turns a session's input into steps, one at a time. */
 final class MessageHandler {
   /**
-   * The position in a cycle, which lasts from a message to the next ReadyForQuery. COPY FROM reads
-   * its data within one step; a subprotocol that exchanges messages between steps needs a state.
+   * The position in a cycle, which lasts from a message to the next ReadyForQuery. COPY FROM reads its data within one step. A replication stream postpones the end of its cycle.
    */
   private enum State {
     /** The ReadyForQuery that completes the login is due. */
@@ -92,6 +91,11 @@ final class MessageHandler {
 
   /** Starts the next step, or returns null if that needs more input. */
   @Nullable CompletableFuture<?> startNextStep() {
+ReplicationSession replication = session.replication;
+    if (replication != null && replication.isStreaming()) {
+      FrontendMessage message = input.poll();
+      return message == null ? null : replication.handleStreamMessage(message);
+    }
     if (simpleQuery != null && simpleQuery.hasNextStatement()) {
       SqlStatement statement = simpleQuery.takeStatement();
       ExecuteOptions options = simpleQuery.createOptions();
@@ -199,6 +203,13 @@ final class MessageHandler {
   private CompletableFuture<?> startScript(String sql) {
     state = State.ENDING_CYCLE;
     session.statements.remove("");
+if (session.replication != null) {
+      session.replication.startQuery();
+      ReplicationCommand command = ReplicationParser.parse(sql);
+      if (command != null) {
+        return session.replication.execute(command);
+      }
+    }
     SqlEngine engine = session.services.execution().engine();
     LiteralTemplate template = LiteralTemplate.create(engine, sql);
     return Steps.runAfter(

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.diagnostics.DiagnosticContext;
 import dev.quorate.transaction.engine.Database;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** What a node offers to its SQL sessions. Methods are thread-safe and never block. */
 public interface NodeContext extends DiagnosticContext {
   Database getDatabase();
+
+  /** Returns null on a node without a replicated log. */
+  default @Nullable LogicalReplication findLogicalReplication() {
+    return null;
+  }
 
   /** Returns what a login waits for, so that a new cluster serves only at the newest version. */
   CompletableFuture<?> getVersionBarrier();

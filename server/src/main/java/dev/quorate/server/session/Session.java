@@ -55,7 +55,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   final PreparedStatements statements;
   final StatementMeter meter;
 
-  private final Router router;
+  /** Null unless this is a replication connection. */
+final @Nullable ReplicationSession replication;
+
+private final Router router;
   private final Channel channel;
   private final FlushBatch flushBatch;
   private final SessionTimer timer;
@@ -99,7 +102,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       Channel channel,
       SessionState state,
       int secretKey,
-      boolean isSuperuser) {
+      boolean isSuperuser,
+boolean isReplication) {
     this.services = services;
     this.router = router;
     this.channel = channel;
@@ -122,7 +126,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     portals = new Portals(services.memory(), transaction);
     block = new TransactionBlock(state, transaction, portals, output);
     meter = new StatementMeter(this);
-    messages = new MessageHandler(this, isSuperuser);
+    replication = isReplication ? new ReplicationSession(this, channel) : null;
+messages = new MessageHandler(this, isSuperuser);
     storageCheck = new TemporaryStorageCheck(this, router);
   }
 
@@ -137,7 +142,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   /** Returns what the session is doing. Another thread gets values that may be slightly stale. */
   SessionActivity getActivity() {
-    boolean isActive = isBusy || !lockAcquisition.isDone();
+    boolean isActive = isBusy || isStreaming() || !lockAcquisition.isDone();
     String status =
         isActive
             ? "active"
@@ -275,6 +280,10 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** The timeout applies whenever the session holds something for its client. */
   @Override
   public long chooseClientTimeoutMillis() {
+if (isStreaming()) {
+ // wal_sender_timeout applies instead.
+ return 0;
+}
     boolean isStalled = output.isStalled() || memory.holdsInput() || (isBusy && block.isOpen());
     return isStalled || block.isOpen() ? clientTimeouts.chooseTimeoutMillis(isStalled) : 0;
   }
@@ -310,13 +319,17 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   public boolean trySendKeepAlive() {
     boolean isAvailable =
         router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS && !router.isNodeFaulty();
-    if (isAvailable) {
-      output.sendKeepAlive();
+    if (isAvailable && !isStreaming()) {
+ output.sendKeepAlive();
     }
     return isAvailable;
   }
 
-  void sendNotificationsIfIdle() {
+  boolean isStreaming() {
+ return replication != null && replication.isStreaming();
+}
+
+void sendNotificationsIfIdle() {
     if (notifications != null
         && !isBusy
         && !isClosed
@@ -368,7 +381,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         followChannels();
       }
       output.flushIfFull();
-      boolean yields = stepCount == MAX_STEPS_PER_TASK || output.needsDrain();
+      boolean yields = !isStreaming() && (stepCount == MAX_STEPS_PER_TASK || output.needsDrain());
       CompletableFuture<?> step = yields ? output.drain() : startStep();
       if (step == null) {
         isBusy = false;
@@ -465,6 +478,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       pendingCancel =
           new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
       messages.recordCancel();
+if (replication != null) {
+ replication.interrupt(pendingCancel);
+}
       transaction.interrupt(pendingCancel);
     }
   }
@@ -502,7 +518,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     return isBusy && (!isWaitingForClient || transaction.hasPrefetched());
   }
 
-  private void terminate(SqlException reason) {
+  void terminate(SqlException reason) {
     if (!isClosed) {
       Errors.writeError(output.getBuffer(), "FATAL", reason);
       output.flush();
@@ -527,6 +543,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       timer.close();
       transaction.close();
       block.releaseMemory();
+if (replication != null) {
+ replication.close();
+}
       if (notifications != null) {
         notifications.close();
       }

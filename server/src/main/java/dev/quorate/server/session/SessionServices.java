@@ -1,5 +1,7 @@
 package dev.quorate.server.session;
 
+import dev.quorate.server.logical.LogicalReplication;
+import org.jspecify.annotations.Nullable;
 import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.ExecutionServices;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,5 +23,6 @@ record SessionServices(
     ConcurrentMap<EventLoop, FlushBatch> flushBatchesByLoop,
     DeferredLockPacer deferredLocks,
     NotificationDispatcher notifications,
+@Nullable LogicalReplication logicalReplication,
     Diagnostics diagnostics,
     MeterRegistry meters) {}

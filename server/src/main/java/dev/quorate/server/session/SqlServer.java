@@ -205,7 +205,8 @@ public final class SqlServer implements AutoCloseable {
         new ConcurrentHashMap<>(),
         new DeferredLockPacer(),
         notifications,
-        diagnostics,
+node.findLogicalReplication(),
+diagnostics,
         node.getMeterRegistry());
   }
 

@@ -20,19 +20,24 @@ final class StartupParameters {
     Map<String, String> settings = parseOptions(parameters.getOrDefault("options", ""));
     parameters.forEach((name, value) -> {
       switch (name) {
-        case "user", "database", "options" -> {}
-        case "replication" -> {
-          if (!value.matches("(?i)false|off|no|0")) {
-            throw SqlException.unsupported("the replication protocol");
-          }
-        }
+        case "user", "database", "options", "replication" -> {}
         default -> settings.put(name, value);
       }
     });
     return settings;
   }
 
-  /** Parses the forms {@code -c name=value}, {@code -cname=value} and {@code --name=value}. */
+  /** Returns whether the connection is for logical replication. */
+  static boolean isReplication(Map<String, String> parameters) {
+    String value = parameters.getOrDefault("replication", "off");
+    if (!value.matches("database|(?i)false|off|no|0")) {
+      throw SqlException.unsupported("physical replication")
+          .with(SqlException.Field.HINT, "For logical replication, use replication=database.");
+    }
+    return value.equals("database");
+  }
+
+/** Parses the forms {@code -c name=value}, {@code -cname=value} and {@code --name=value}. */
   private static Map<String, String> parseOptions(String options) {
     Map<String, String> settings = new LinkedHashMap<>();
     Iterator<String> words =

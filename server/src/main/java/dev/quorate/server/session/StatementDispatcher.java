@@ -306,7 +306,9 @@ final class StatementDispatcher {
       case TRANSACTION_CONTROL -> {
         session.block.startStatement(options.isInScript());
         writeDescription(portal, null, options.describeFlags());
-        yield session.block.execute((TransactionStatement) statement.getSyntaxTree());
+        yield statement.getSyntaxTree() instanceof TransactionStatement.SetSnapshot(String name)
+            ? ReplicationSession.importSnapshot(session, name).thenCompose(_ -> session.output.complete("SET"))
+            : session.block.execute((TransactionStatement) statement.getSyntaxTree());
       }
       case SETTING ->
           Steps.runAfter(

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.transaction.Transaction;
 import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
@@ -107,9 +108,34 @@ final class TransactionBlock {
         throw DeferredErrorPolicy.createFatalError(deferredError);
       }
     }
-    throw new SqlException(
-        SqlState.IN_FAILED_SQL_TRANSACTION,
-        "current transaction is aborted, commands ignored until end of transaction block");
+    checkNotFailed();
+  }
+
+  void checkNotFailed() {
+    if (state == State.FAILED) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Throws unless the transaction can take an exported snapshot. */
+  void checkSnapshotImport() {
+    if (state == State.NONE || !session.isSerializable()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
+    }
+    if (transaction.isStarted()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "a snapshot must be imported before any query");
+    }
+  }
+
+  /** Continues as {@code reader}, which cannot write. */
+  void adoptSnapshot(Transaction reader) {
+    session.setTransactionModes(isolationName, true, true);
+    transaction.adoptReader(reader);
   }
 
   private static boolean isAllowedAfterFailure(SqlStatement statement) {
@@ -368,7 +394,9 @@ final class TransactionBlock {
         }
         yield output.complete("SET");
       }
-      case TransactionStatement.Commit commit -> {
+      case TransactionStatement.SetSnapshot _ ->
+          throw new IllegalArgumentException("ReplicationSession imports snapshots");
+case TransactionStatement.Commit commit -> {
         SqlException keptError = errors.findCommitError(commit.chain());
         if (keptError != null) {
           state = State.IMPLICIT;

@@ -37,7 +37,7 @@ public final class EmbeddedSqlServer {
             "quorate",
             services.registry().allocateProcessId(),
             SessionSettings.create("quorate", startupSettings));
-    Session session = new Session(services, router, channel, state, 0, true);
+    Session session = new Session(services, router, channel, state, 0, true, false);
     channel.pipeline().addLast(session);
     return () -> {
       var _ = session.requestCancel();

@@ -27,7 +27,18 @@ public sealed interface AlterAction {
    */
   record Tune(@Nullable String column, boolean isExclusive) implements AlterAction {}
 
-  record DropExpression(String column, boolean ifExists) implements AlterAction {}
+  /** {@code REPLICA IDENTITY}; {@code index} is null unless the kind is INDEX. */
+  record SetReplicaIdentity(Kind kind, @Nullable String index) implements AlterAction {
+    /** The names are stored in the catalog. */
+    public enum Kind {
+      DEFAULT,
+      NOTHING,
+      FULL,
+      INDEX
+    }
+  }
+
+record DropExpression(String column, boolean ifExists) implements AlterAction {}
 
   record AlterConstraint(String name, TableConstraint.Deferral deferral) implements AlterAction {}
 

@@ -33,4 +33,6 @@ public sealed interface TransactionStatement extends Statement {
   record RollbackToSavepoint(String name) implements TransactionStatement {}
 
   record SetTransaction(Modes modes) implements TransactionStatement {}
+
+  record SetSnapshot(String name) implements TransactionStatement {}
 }

@@ -225,7 +225,11 @@ public final class Catalog {
     return findByName(InstalledExtension.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
-  public @Nullable Role findRole(String name) {
+  public @Nullable Publication findPublication(String name) {
+    return findByName(Publication.class, CatalogMaps.GLOBAL_SCOPE, name);
+  }
+
+public @Nullable Role findRole(String name) {
     return findByName(Role.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 

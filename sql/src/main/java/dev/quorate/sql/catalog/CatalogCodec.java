@@ -62,7 +62,10 @@ final class CatalogCodec {
           RoutineDefinition.class,
           InstalledExtension.class,
           RangeType.class,
-          Trigger.class);
+          Trigger.class,
+Publication.class,
+PublicationMember.class,
+ReplicaIdentity.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

@@ -25,7 +25,7 @@ public record Role(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Attribute> attributes)
     implements CatalogObject {
-  /** An attribute of cluster version 4. The first two permit only what does not exist here. */
+  /** An attribute of cluster version 4. The first permits only what does not exist here. */
   public enum Attribute {
     CREATEDB,
     REPLICATION,

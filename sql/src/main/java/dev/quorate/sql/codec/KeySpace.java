@@ -19,7 +19,9 @@ public enum KeySpace {
   /** The storage IDs of temporary objects, by the process ID of their session. */
   TEMPORARY_STORAGE(7),
   /** The recent schema changes, by their index in a ring. */
-  CATALOG_CHANGE(8);
+  CATALOG_CHANGE(8),
+  /** The catalog records that schema changes replaced, for the decoding of earlier log. */
+  CATALOG_HISTORY(13);
 
   public static final int PREFIX_LENGTH = 5;
 

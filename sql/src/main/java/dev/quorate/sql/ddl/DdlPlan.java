@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.RoutineStatement;
@@ -113,7 +114,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
-      case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
+      case PublicationStatement publication -> PublicationDdl.execute(context, publication);
+case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
       case DdlStatement.Extended extended ->
           RoutineDdl.execute(context, (RoutineStatement) extended);
       case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
@@ -152,6 +154,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     RowTypeChanges.checkUsers(context);
     requireUnusedTables(context, execution);
     TriggerDdl.reconcileTables(context);
+PublicationDdl.checkTables(context);
     DefinitionCheck.checkChanges(context);
     StandardBodies.checkChanges(context);
     TemporaryDependencies.checkRenames(context);

@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.PublicationMember;
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -84,6 +86,10 @@ final class Dependencies {
                 Trigger.class, catalog.get(CatalogObject.class, item.oid())),
             item)
         .forEach(trigger -> owned.add(Item.of(trigger)));
+if (item.part() == Part.WHOLE) {
+      PublicationMembers.findOwned(catalog, catalog.get(CatalogObject.class, item.oid()))
+          .forEach(object -> owned.add(Item.of(object)));
+    }
     if (!(catalog.get(CatalogObject.class, item.oid()) instanceof Table table)) {
       if (catalog.get(CatalogObject.class, item.oid()) instanceof InstalledExtension extension) {
         extension.memberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
@@ -164,6 +170,11 @@ final class Dependencies {
     List<Item> dependents = new ArrayList<>();
     TriggerDdl.findDependents(context, dependentIndex.listCandidates(Trigger.class, object), item)
         .forEach(trigger -> dependents.add(Item.of(trigger)));
+if (item.part() == Part.COLUMN) {
+      PublicationMembers.listMembers(catalog, item.oid()).stream()
+          .filter(member -> PublicationMembers.findColumns(member).contains(item.partId()))
+          .forEach(member -> dependents.add(Item.of(member)));
+    }
     if (object instanceof Schema) {
       for (CatalogObject member : dependentIndex.listCandidates(CatalogObject.class, object)) {
         if ((member instanceof Relation relation && relation.schemaOid() == item.oid())
@@ -266,7 +277,13 @@ final class Dependencies {
   /** Returns {@code item} as error messages name it. */
   String describe(Item item) {
     CatalogObject object = catalog.get(CatalogObject.class, item.oid());
-    if (object instanceof Trigger trigger) {
+    if (object instanceof PublicationMember member) {
+      return "publication of %s in publication %s"
+          .formatted(
+              describe(new Item(member.targetOid(), Part.WHOLE, 0)),
+              catalog.get(Publication.class, member.publicationOid()).name());
+    }
+if (object instanceof Trigger trigger) {
       return "trigger "
           + trigger.name()
           + " on "

@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.PublicationMember;
+import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.DomainType;
@@ -84,7 +86,10 @@ final class DependentIndex {
     }
     switch (user) {
       case InstalledExtension extension -> oids.add(extension.schemaOid());
-      case ViewDefinition view -> view.references().forEach(reference -> oids.add(reference.oid()));
+      case PublicationMember member ->
+          oids.addAll(List.of(member.publicationOid(), member.targetOid()));
+      case ReplicaIdentity identity -> oids.add(identity.tableOid());
+case ViewDefinition view -> view.references().forEach(reference -> oids.add(reference.oid()));
       case Trigger trigger ->
           oids.addAll(
               List.of(

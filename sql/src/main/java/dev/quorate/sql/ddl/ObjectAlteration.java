@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
@@ -88,7 +89,9 @@ final class ObjectAlteration {
                 context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.ENABLED, enabled));
         case AlterAction.ForceRowSecurity(boolean forced) when object instanceof Table ->
             changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
-        case AlterAction.EnableTrigger enable when object instanceof Table table ->
+        case AlterAction.SetReplicaIdentity set when object instanceof Table table ->
+ PublicationDdl.setReplicaIdentity(context, table, set);
+case AlterAction.EnableTrigger enable when object instanceof Table table ->
             TriggerDdl.setEnablement(context, table, enable, statement.name().isOnly());
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
@@ -311,6 +314,7 @@ final class ObjectAlteration {
     context.requireMember(owner);
     switch (object) {
       case Index _ -> {}
+case Publication publication -> PublicationDdl.setOwner(context, publication, owner);
       case UserType type ->
           context.editor.put(type.withIdentity(type.schemaOid(), type.name(), owner.oid()));
       case InstalledExtension extension ->

@@ -1,5 +1,8 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.PublishedTable;
+import dev.quorate.sql.dml.TableWriter;
+import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.PartitionClause;
@@ -116,7 +119,15 @@ final class TableCreation {
       context.editor.put(table);
       return withoutRows;
     }
-    BulkWriter output = BulkWriter.forTable(context, table);
+    if (!PublishedTable.listAll(context.getCatalog(), table).isEmpty()) {
+      // Decoding needs the table's definition ahead of its rows.
+      context.editor.put(table);
+      context.editor.publish();
+      ExecutionContext writing = context.createExecutionContext();
+      RowInserter inserter = TableWriter.forInsert(context.createExpressions(table));
+      return new CommandResult("SELECT", plan.run(execution, row -> inserter.insert(writing, row)));
+    }
+BulkWriter output = BulkWriter.forTable(context, table);
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     return new CommandResult("SELECT", rowCount);

@@ -1,5 +1,8 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.PublishedTable;
+import dev.quorate.sql.codec.Annotation;
+import java.nio.ByteBuffer;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TriggerStatement;
@@ -79,7 +82,8 @@ final class Truncation {
             .filter(candidate -> !candidate.isEmpty())
             .toList();
     fireTriggers(context, triggers, () -> triggers.forEach(each -> each.fireBefore(execution)));
-    for (Table table : tables) {
+    annotateTruncation(context, tables, statement);
+for (Table table : tables) {
       context.discardStorage(table);
       context.editor.put(StorageBuilder.assignNewStorage(context, table).withEstimatedRowCount(-1));
       if (statement.restartIdentity()) {
@@ -98,7 +102,21 @@ final class Truncation {
         });
   }
 
-  /** The triggers see the changes so far, and may write to the tables. */
+  private static void annotateTruncation(
+      DdlContext context, List<Table> tables, DdlStatement.Truncate statement) {
+    List<Table> published =
+        tables.stream()
+            .filter(table -> !PublishedTable.listAll(context.getCatalog(), table).isEmpty())
+            .toList();
+    if (!published.isEmpty()) {
+      ByteBuffer oids = ByteBuffer.allocate(Integer.BYTES * published.size());
+      published.forEach(table -> oids.putInt(table.oid()));
+      int options = (statement.cascade() ? 1 : 0) | (statement.restartIdentity() ? 2 : 0);
+      Annotation.write(context.transaction, Annotation.Kind.TRUNCATE, options, oids.array());
+    }
+  }
+
+/** The triggers see the changes so far, and may write to the tables. */
   private static void fireTriggers(
       DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
     if (!triggers.isEmpty()) {

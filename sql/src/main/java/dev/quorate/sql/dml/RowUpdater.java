@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.LockRows;
@@ -35,8 +36,7 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
     super(
         expressions,
         WriteFootprint.ofUpdate(expressions, rules.getChangedColumns()),
-        rules.getChangedColumns(),
-        triggers);
+        rules.getChangedColumns(), triggers, Publication.Action.UPDATE);
     Table table = expressions.getTable();
     this.rules = rules;
     assignedPositions = assignments.keySet().stream().mapToInt(Integer::intValue).toArray();

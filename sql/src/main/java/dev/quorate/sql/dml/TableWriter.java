@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>BEFORE ROW triggers, which can change the row or skip it.
  *   <li>{@link #prepareRow}: generated columns, NOT NULL, CHECK. It writes nothing, so the caller
  *       may still discard the row. A deletion has no such step.
- *   <li>{@link #writeRow}: the row under its key, the index entries, and then the events for the
+ *   <li>{@link #writeRow}: the row under its key, its annotation if it is published, the index entries, and then the events for the
  *       end of the statement.
  * </ol>
  *
@@ -46,12 +48,19 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   final int[] changedPositions;
   private final long changedMask;
 
+  /** Null unless a publication sends this kind of write. */
+  private final @Nullable RowPublisher publisher;
+
+  /** For the deletion of a row that an update moves to another partition. */
+  private final @Nullable RowPublisher movePublisher;
+
   TableWriter(
       TableExpressions expressions,
       WriteFootprint footprint,
       BitSet changedColumns,
-      @Nullable RowTriggers triggers) {
-    this.triggers = triggers;
+      @Nullable RowTriggers triggers,
+Publication.Action action) {
+ this.triggers = triggers;
     table = expressions.getTable();
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
@@ -60,6 +69,12 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     keys = new RowKeys(expressions, layout);
     changedPositions = changedColumns.stream().toArray();
     changedMask = ColumnMasks.of(changedColumns);
+Catalog catalog = expressions.getCatalog();
+    publisher = RowPublisher.create(catalog, table, action, changedColumns);
+    movePublisher =
+        table.partition() == null
+            ? null
+            : RowPublisher.create(catalog, table, Publication.Action.DELETE, changedColumns);
   }
 
   /** Creates a writer of whole rows. */
@@ -69,7 +84,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
         expressions,
         footprint,
         RowRules.getAllColumns(expressions.getTable()),
-        RowTriggers.compile(expressions, event, new BitSet()));
+        RowTriggers.compile(expressions, event, new BitSet()),
+Publication.Action.valueOf(event.name()));
   }
 
   public static RowInserter forInsert(TableExpressions expressions) {
@@ -166,8 +182,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    * rows and the indexes, and queues no event.
    */
   public boolean allowsBulkLoad() {
-    return triggers == null
-        && Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
+    return triggers == null && publisher == null && Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
         && footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
   }
 
@@ -232,7 +247,13 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       after =
           before == null ? storeNewRow(context, newRow) : storeUpdatedRow(context, before, newRow);
     }
-    if (footprint.indexes().length > 0) {
+    if (publisher != null) {
+      publisher.publishRow(
+          context.getTransaction(),
+          before == null ? null : before.value(),
+          after == null ? null : after.value());
+    }
+if (footprint.indexes().length > 0) {
       writeIndexEntries(context, before, after);
     }
     queueEvents(context, before, after, isRewrite);
@@ -256,6 +277,12 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     requireCurrent(context.getTransaction(), before);
     context.getTransaction().deleteForMove(before.key());
     StoredRow after = target.storeNewRow(context, targetRow);
+if (movePublisher != null) {
+      movePublisher.publishRow(context.getTransaction(), before.value(), null);
+    }
+    if (target.publisher != null) {
+      target.publisher.publishRow(context.getTransaction(), null, after.value());
+    }
     writeIndexEntries(context, before, null);
     target.writeIndexEntries(context, null, after);
     for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {

@@ -28,6 +28,7 @@ final class ComparisonOperators {
           "interval",
           "oid",
           "xid8",
+"pg_lsn",
           "inet",
           "anyenum",
           "anyarray");

@@ -43,6 +43,9 @@ final class AlterParser {
     if (tokens.accept("trigger")) {
       return TriggerParser.parseAlter(tokens);
     }
+if (tokens.accept("publication")) {
+ return PublicationParser.parseAlter(tokens);
+}
     if (tokens.accept("default", "privileges")) {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
@@ -162,7 +165,10 @@ final class AlterParser {
           ? new AlterAction.DropConstraint(name, ifExists, cascade)
           : new AlterAction.DropColumn(name, ifExists, cascade);
     }
-    AlterAction enablement = TriggerParser.acceptEnablement(tokens);
+    if (tokens.accept("replica", "identity")) {
+ return PublicationParser.parseReplicaIdentity(tokens);
+}
+AlterAction enablement = TriggerParser.acceptEnablement(tokens);
     if (enablement != null) {
       return enablement;
     }
@@ -196,12 +202,7 @@ final class AlterParser {
   private static boolean acceptTableTuning(TokenStream tokens) {
     if (tokens.accept("cluster", "on")) {
       tokens.parseName();
-    } else if (tokens.accept("replica", "identity")) {
-      if (tokens.accept("using", "index")) {
-        tokens.parseName();
-      } else if (!tokens.accept("default")) {
-        tokens.expectEither("full", "nothing");
-      }
+    
     } else if (tokens.accept("set", "without")) {
       tokens.expectEither("cluster", "oids");
     } else {

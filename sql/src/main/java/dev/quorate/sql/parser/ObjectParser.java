@@ -32,7 +32,7 @@ final class ObjectParser {
               "PARAMETER",
               "POLICY",
               "PROCEDURAL LANGUAGE",
-              "PUBLICATION",
+              
               "RECURSIVE VIEW",
               "RULE",
               "SERVER",
@@ -119,7 +119,10 @@ final class ObjectParser {
     if (tokens.accept("trigger")) {
       return TriggerParser.parseDrop(tokens);
     }
-    if (tokens.isAt("owned")) {
+    if (tokens.accept("publication")) {
+ return PublicationParser.parseDrop(tokens);
+}
+if (tokens.isAt("owned")) {
       return RoleParser.parseDropOwned(tokens);
     }
 
@@ -192,6 +195,9 @@ final class ObjectParser {
     if (tokens.accept("trigger")) {
       return TriggerParser.parseComment(tokens);
     }
+if (tokens.accept("publication")) {
+ return PublicationParser.parseComment(tokens);
+}
     ObjectKind kind;
     QualifiedName name;
     String member = null;

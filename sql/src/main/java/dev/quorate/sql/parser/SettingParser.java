@@ -117,7 +117,9 @@ final class SettingParser {
 
   private static @Nullable Statement parseSpecialSet(TokenStream tokens, boolean local) {
     if (tokens.accept("transaction")) {
-      tokens.refuse("snapshot", "SET TRANSACTION SNAPSHOT");
+      if (tokens.accept("snapshot")) {
+ return new TransactionStatement.SetSnapshot(tokens.parseString());
+}
       tokens.require(!tokens.isAtStatementEnd());
       return new TransactionStatement.SetTransaction(TransactionParser.parseModes(tokens));
     }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable value for every setting. Those that statements need are parsed once. */
 public final class Settings {
+  /** The value of {@code max_replication_slots}. */
+  public static final int MAX_SLOT_COUNT = 32;
+
   /** The limit on the total length of a session's names and values. */
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
 
@@ -194,7 +197,11 @@ public final class Settings {
     return localExecutionMode;
   }
 
-  public long getLockTimeoutMillis() {
+  public long getWalSenderTimeoutMillis() {
+ return getMillis("wal_sender_timeout");
+}
+
+public long getLockTimeoutMillis() {
     return lockTimeoutMillis;
   }
 

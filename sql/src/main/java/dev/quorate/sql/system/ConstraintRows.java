@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
@@ -37,6 +38,7 @@ final class ConstraintRows {
             .set("indimmediate", index.deferral() == null)
             .set("indnullsnotdistinct", index.kind() == Index.Kind.UNIQUE_NULLS_NOT_DISTINCT)
             .set("indisprimary", index.isPrimary())
+.set("indisreplident", ReplicaIdentity.get(catalog, table).indexOid() == index.oid())
             .set("indisvalid", isValid(catalog, index))
             .setIntegers("indkey", positions.map(position -> position + 1), 0)
             .setIntegers(

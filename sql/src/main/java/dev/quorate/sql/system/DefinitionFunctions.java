@@ -31,8 +31,7 @@ final class DefinitionFunctions {
   private static final List<String> ABSENT_OBJECT_PRINTERS =
       List.of(
           "pg_get_statisticsobjdef(oid) text",
-          "pg_get_statisticsobjdef_columns(oid) text",
-          "pg_get_replica_identity_index(regclass) regclass");
+          "pg_get_statisticsobjdef_columns(oid) text");
 
   private record TableAndConstraint(Table table, Constraint constraint) {}
 

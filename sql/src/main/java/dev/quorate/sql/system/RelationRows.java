@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.Acl;
@@ -80,7 +81,7 @@ final class RelationRows {
             .set("reltuples", (double) (float) table.estimatedRowCount())
             .set("relrowsecurity", acl.rowSecurity().contains(Acl.RowSecurity.ENABLED))
             .set("relforcerowsecurity", acl.rowSecurity().contains(Acl.RowSecurity.FORCED))
-            .set("relreplident", "d")
+            .setCode("relreplident", ReplicaIdentity.get(catalog, table).getCode())
             .set("relhasindex", !table.indexes().isEmpty())
             .set("relhastriggers", hasForeignKeys || !catalog.getTriggers(table.oid()).isEmpty())
             .set("relchecks", table.getConstraints(Constraint.Check.class).size());

@@ -73,23 +73,6 @@ CREATE TABLE pg_prepared_xacts (
   transaction xid, gid text, prepared timestamptz, owner name, database name
 ) WITH (oid = 12090);
 
-CREATE TABLE pg_publication (
-  oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool,
-  pubdelete bool, pubtruncate bool, pubviaroot bool
-) WITH (oid = 6104);
-
-CREATE TABLE pg_publication_namespace (
-  oid oid, pnpubid oid, pnnspid oid
-) WITH (oid = 6237);
-
-CREATE TABLE pg_publication_rel (
-  oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector
-) WITH (oid = 6106);
-
-CREATE TABLE pg_publication_tables (
-  pubname name, schemaname name, tablename name, attnames name[], rowfilter text
-) WITH (oid = 12068);
-
 CREATE TABLE pg_seclabel (
   objoid oid, classoid oid, objsubid int4, provider text, label text
 ) WITH (oid = 3596);

@@ -105,6 +105,11 @@ public final class SegmentedLog implements Closeable {
     return (long) segments.size() * segmentBytes;
   }
 
+  /** Returns the size of the segments from the one with {@code lsn}, or of all if it is trimmed. */
+  public synchronized long getSizeBytesFrom(long lsn) {
+    return (long) Math.min(segments.size(), segments.tailMap(lsn, false).size() + 1) * segmentBytes;
+  }
+
   /**
    * Describes the segment that holds {@code lsn}, from there to its end, if {@link #open} did not
    * read it. A caller that indexes the log can skip it too.

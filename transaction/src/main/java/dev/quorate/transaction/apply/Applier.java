@@ -261,6 +261,9 @@ public final class Applier {
   }
 
   private void writeChange(Change change) {
+if (ReservedKeys.isAnnotation(change.key())) {
+      return;
+    }
     if (ReservedKeys.isMessage(change.key())) {
       commitMessages.putIfAbsent(new Key(change.key()), Objects.requireNonNull(change.value()));
       return;

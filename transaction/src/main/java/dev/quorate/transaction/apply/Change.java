@@ -1,5 +1,6 @@
 package dev.quorate.transaction.apply;
 
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.storage.rows.RowBatch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,14 @@ public interface Change {
 
   default void addTo(RowBatch batch) {
     switch (kind()) {
-      case PUT -> batch.put(key(), Objects.requireNonNull(value()));
+      case PUT -> {
+        // An annotation is never stored. The deletion keeps one batch entry for each change.
+        if (ReservedKeys.isAnnotation(key())) {
+          batch.delete(key());
+        } else {
+          batch.put(key(), Objects.requireNonNull(value()));
+        }
+      }
       case DELETE -> batch.delete(key());
       case DELETE_RANGE -> batch.deleteRange(key(), Objects.requireNonNull(value()));
     }

@@ -1,5 +1,7 @@
 package dev.quorate.transaction.apply;
 
+import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.EventStatus;
 import dev.quorate.storage.rows.ByteStringCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.zip.CRC32C;
  * ROLLBACK  type, number of changes to keep (4)
  * COMMIT    type, count (4) and checksum (8) of the changes logged before, changes
  * CHECKSUM  as COMMIT; each replica also takes a checksum of its rows at this LSN
+ * SNAPSHOT  as COMMIT; each replica also offers a snapshot at this LSN (cluster version 4)
  * change    kind (1), key, value unless the kind is DELETE
  * </pre>
  *
@@ -28,6 +31,7 @@ public final class Payload {
   static final byte ROLLBACK = 2;
   public static final byte COMMIT = 3;
   public static final byte CHECKSUM = 4;
+  public static final byte SNAPSHOT = 5;
 
   public static final byte[] EMPTY = {};
 
@@ -64,7 +68,12 @@ public final class Payload {
     return (byte) (payload.get(0) & ~(TIMED | COMPRESSED));
   }
 
-  /** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
+  public static boolean requestsSnapshot(LogEvent event) {
+    return event.getStatus() == EventStatus.COMMITTED
+        && (event.getEncodedBytes()[LogEvent.HEADER_BYTES] & ~TIMED) == SNAPSHOT;
+  }
+
+/** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
   public static long getCommitMicros(ByteBuffer payload) {
     return isTimed(payload) ? payload.getLong(COMMIT_HEADER_BYTES) : NO_TIME;
   }

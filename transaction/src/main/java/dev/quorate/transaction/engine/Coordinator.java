@@ -256,7 +256,20 @@ public final class Coordinator implements AutoCloseable {
     return commitInternal(Payload.COMMIT, List.of(change)).durability;
   }
 
-  /** Returns up to 100,000 held and awaited locks. */
+  /** Commits {@code changes} to keys that no transaction reads or locks. */
+  public CompletableFuture<?> commitUnversionedChanges(List<Change> changes) {
+    return commitInternal(Payload.COMMIT, changes).durability;
+  }
+
+  /**
+   * Commits {@code change} to a reserved key, in an event at which every replica calls its {@link
+   * Database.SnapshotListener}.
+   */
+  public CompletableFuture<?> requestSnapshot(Change change) {
+    return commitInternal(Payload.SNAPSHOT, List.of(change)).durability;
+  }
+
+/** Returns up to 100,000 held and awaited locks. */
   public List<LockInfo> listLocks() {
     return rows.listLocks(MAX_LISTED_LOCKS);
   }

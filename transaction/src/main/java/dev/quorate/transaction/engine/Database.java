@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.apply.Payload;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -51,7 +52,14 @@ public final class Database implements AutoCloseable {
     void onChecksumRequested(long lsn, RowSnapshot rows);
   }
 
-  /** The clock of the waits for this replica, which a simulator replaces. */
+  /** Receives the rows at the LSN of a snapshot request, on the apply thread. */
+  @FunctionalInterface
+  public interface SnapshotListener {
+    /** The listener owns a reference to the rows of {@code snapshot}, and must close it. */
+    void onSnapshotRequested(LogEvent event, AppliedSnapshot snapshot);
+  }
+
+/** The clock of the waits for this replica, which a simulator replaces. */
   @FunctionalInterface
   public interface Timer {
     Timer SYSTEM =
@@ -102,7 +110,8 @@ public final class Database implements AutoCloseable {
   private volatile RowStore store;
   private volatile AppliedSnapshot snapshot;
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
-  private volatile boolean writesSeparatorRows;
+  private volatile SnapshotListener snapshotListener = (_, applied) -> applied.rows().close();
+private volatile boolean writesSeparatorRows;
   private volatile boolean closed;
   private final List<MessageListener> messageListeners = new CopyOnWriteArrayList<>();
 
@@ -158,7 +167,16 @@ public final class Database implements AutoCloseable {
     return new ReadOnlyTransaction(this, isolation, this::awaitReadIndex);
   }
 
-  /** Begins a read-write transaction on this replica; its first statement fails if that lags. */
+  /** Begins a transaction that reads {@code applied}, and adds a reference to its rows. */
+  public Transaction beginReadOnlyAt(AppliedSnapshot applied) {
+    ReadOnlyTransaction transaction =
+        new ReadOnlyTransaction(this, Isolation.SERIALIZABLE, () -> BaseTransaction.COMPLETED);
+    applied.rows().retain();
+    transaction.setSnapshot(applied);
+    return transaction;
+  }
+
+/** Begins a read-write transaction on this replica; its first statement fails if that lags. */
   public LocalTransaction beginLocal() {
     return new BufferingTransaction(this, this::awaitLocalReadIndex, null);
   }
@@ -204,6 +222,12 @@ public final class Database implements AutoCloseable {
       if (applier.add(event)) {
         writeBatch();
         checksumListener.onChecksumRequested(event.getLsn(), acquireSnapshot().rows());
+      } else if (Payload.requestsSnapshot(event)) {
+        writeBatch();
+        // After a restart, the rows can be past the events that are replayed.
+        if (snapshot.state().appliedLsn() == event.getLsn()) {
+          snapshotListener.onSnapshotRequested(event, acquireSnapshot());
+        }
       } else if (applier.isBatchFull()) {
         writeBatch();
       }
@@ -330,6 +354,7 @@ public final class Database implements AutoCloseable {
       // These name positions in the original log.
       batch.delete(ReservedKeys.LAST_BACKUP);
       batch.delete(ReservedKeys.LOG_ARCHIVE);
+batch.delete(ReservedKeys.REPLICATION_SLOTS);
       rows.write(batch);
       rows.flush();
     }
@@ -363,7 +388,11 @@ public final class Database implements AutoCloseable {
     messageListeners.add(listener);
   }
 
-  public void setChecksumListener(ChecksumListener listener) {
+  public void setSnapshotListener(SnapshotListener listener) {
+    snapshotListener = listener;
+  }
+
+public void setChecksumListener(ChecksumListener listener) {
     checksumListener = listener;
   }
 
@@ -379,7 +408,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Returns the newest snapshot; the caller must close its rows. */
-  AppliedSnapshot acquireSnapshot() {
+  public AppliedSnapshot acquireSnapshot() {
     while (true) {
       checkOpen();
       AppliedSnapshot current = snapshot;
@@ -390,7 +419,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Completes when this replica holds every commit acknowledged before the call. */
-  private CompletableFuture<?> awaitReadIndex() {
+  public CompletableFuture<?> awaitReadIndex() {
     return readWaiters.awaitApplied(readIndex.requestReadLsn());
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
@@ -252,6 +253,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   @Override
   public void put(byte[] key, byte[] value, long changedMask) {
     getStatements().startOperation();
+    if (ReservedKeys.isAnnotation(key)) {
+      writes.add(Change.put(key, value));
+      return;
+    }
     writes.write(
         coordinator.rows.acquire(locks, new Key(key), LockModes.UPDATE), changedMask, value);
   }

@@ -82,8 +82,13 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   final void takeAppliedSnapshot() {
+    setSnapshot(database.acquireSnapshot());
+  }
+
+  /** Takes over the caller's reference to the rows of {@code applied}. */
+  final void setSnapshot(AppliedSnapshot applied) {
     releaseSnapshot();
-    snapshot = database.acquireSnapshot();
+    snapshot = applied;
     needsSnapshot = false;
   }
 

@@ -1,0 +1,23 @@
+package dev.quorate.server.admin;
+
+import java.util.List;
+import dev.quorate.server.logical.SlotTransport;
+import dev.quorate.server.logical.SlotRequest;
+
+/** Carries the requests of replication slots on the administration channel. */
+record SlotRouter(AdminRouter router, DiagnosticRouter members) implements SlotTransport {
+  @Override
+  public <T> T sendToCoordinator(SlotRequest request, Class<T> resultType) {
+    return router.sendToCoordinator(new AdminRequest.ServeSlot(request), resultType);
+  }
+
+  @Override
+  public <T> T sendToNode(int nodeId, SlotRequest request, Class<T> resultType) {
+    return router.sendToNode(nodeId, new AdminRequest.ServeSlot(request), resultType);
+  }
+
+  @Override
+  public List<Integer> listNodeIds() {
+    return members.listNodeIds();
+  }
+}

@@ -1,0 +1,8 @@
+package dev.quorate.server.logical;
+
+/**
+ * The session for which an operation on a slot runs.
+ *
+ * @param interruptCheck throws if the operation is to stop waiting
+ */
+public record Caller(int processId, Runnable interruptCheck) {}

@@ -1,0 +1,234 @@
+package dev.quorate.server.logical;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import dev.quorate.transaction.engine.Database;
+import dev.quorate.pgwire.BackendEncoder;
+import java.util.function.Function;
+import java.util.concurrent.locks.LockSupport;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DateTimes;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import dev.quorate.sql.error.SqlException;
+import io.netty.channel.Channel;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+
+/**
+ * Streams the changes of a slot to one connection, on a thread of its own. It reads the log only as
+ * fast as the consumer reads the connection.
+ */
+public final class ChangeSender {
+  private static final int FLUSH_BYTES = 64 << 10;
+  private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(4);
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** How soon the consumer learns of a position that no commit message has reported. */
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final byte DATA = 'w';
+  private static final byte KEEP_ALIVE = 'k';
+  private static final byte STATUS_UPDATE = 'r';
+  private static final byte STANDBY_FEEDBACK = 'h';
+  private static final int STATUS_UPDATE_BYTES = 2 + 4 * Long.BYTES;
+
+  private final SlotLease lease;
+  private final Database database;
+  private final Channel channel;
+  private final LogDecoder decoder;
+  private final long startPosition;
+  private final long timeoutNanos;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private int lengthIndex;
+  private long bufferTimestamp;
+  private @Nullable ChannelFuture lastWrite;
+  private long reportedPosition;
+  private long keepAliveNanos = System.nanoTime();
+
+  private volatile boolean isStopped;
+  private volatile boolean isReplyRequested;
+  private volatile boolean isCaughtUp;
+  private volatile long sentPosition;
+  private volatile long writtenPosition;
+  private volatile long appliedPosition;
+  private volatile long replyTimestamp;
+  private volatile long replyNanos = System.nanoTime();
+
+  ChangeSender(
+      SlotLease lease,
+      Database database,
+      Channel channel,
+      Function<PgOutputEncoder.Sink, LogDecoder> decoderFactory,
+      long startPosition,
+      long timeoutMillis) {
+    this.lease = lease;
+    this.database = database;
+    this.channel = channel;
+    this.startPosition = startPosition;
+    timeoutNanos = timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    sentPosition = startPosition;
+    decoder = decoderFactory.apply(new Sink());
+  }
+
+  /**
+   * Starts to write CopyData messages. The result completes when the last has been passed to the
+   * channel and the slot is released, or fails with the reason for the stream's end.
+   */
+  public CompletableFuture<?> start() {
+    Thread.ofPlatform().name("slot-" + lease.slot.name()).daemon().start(this::run);
+    return completion;
+  }
+
+  /** Ends the stream after a whole message. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  /** Handles a CopyData message of the consumer. It does not block. */
+  public void handleFeedback(byte[] message) {
+    replyNanos = System.nanoTime();
+    if (message.length >= STATUS_UPDATE_BYTES && message[0] == STATUS_UPDATE) {
+      ByteBuffer input = ByteBuffer.wrap(message).position(1);
+      writtenPosition = Math.max(0, input.getLong());
+      // A position past the end of the log would skip transactions that have not happened yet.
+      lease.confirmPosition(
+          Math.min(input.getLong(), Positions.afterEvent(database.getAppliedState().appliedLsn())));
+      appliedPosition = Math.max(0, input.getLong());
+      replyTimestamp = DateTimes.readClock();
+      if (message[STATUS_UPDATE_BYTES - 1] != 0) {
+        isReplyRequested = true;
+      }
+    } else if (message.length == 0 || message[0] != STANDBY_FEEDBACK) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION, "a replication consumer sent an invalid status message");
+    }
+  }
+
+  SlotRequest.ClaimStatus getStatus(SlotRequest.Consumer consumer) {
+    return new SlotRequest.ClaimStatus(
+        lease.claim.token(), consumer,
+        isCaughtUp,
+        sentPosition,
+        writtenPosition,
+        lease.findDurablePosition(),
+        appliedPosition,
+        replyTimestamp);
+  }
+
+  private void run() {
+    try {
+      try {
+        sendChanges();
+      } catch (CancellationException _) {
+        // The stream was stopped.
+      } finally {
+        buffer.release();
+      }
+      lease.close();
+      completion.complete(null);
+    } catch (RuntimeException | Error e) {
+      completion.completeExceptionally(e);
+      lease.closeQuietly();
+    }
+  }
+
+  private void sendChanges() {
+    long progressNanos = System.nanoTime();
+    while (true) {
+      checkRunning();
+      boolean hasProgress = decoder.decodeEvents(_ -> true);
+      Slot.Checkpoint checkpoint = decoder.getCheckpoint();
+      lease.addCheckpoint(checkpoint, decoder.getSignificantLsn());
+      sentPosition = Math.max(startPosition, Positions.afterEvent(checkpoint.lsn()));
+      addKeepAliveIfDue();
+      flush();
+      long now = System.nanoTime();
+      progressNanos = hasProgress ? now : progressNanos;
+      // Under load, the pause makes each read and each write cover many transactions.
+      if (!hasProgress || checkpoint.lsn() >= database.getAppliedState().appliedLsn()) {
+        isCaughtUp = true;
+        boolean isIdle = now - progressNanos > KEEP_ALIVE_INTERVAL_NANOS;
+        LockSupport.parkNanos((isIdle ? IDLE_POLL_INTERVAL : BUSY_POLL_INTERVAL).toNanos());
+      }
+    }
+  }
+
+  private void addKeepAliveIfDue() {
+    long now = System.nanoTime();
+    long intervalNanos =
+        sentPosition > reportedPosition ? PROGRESS_INTERVAL_NANOS : KEEP_ALIVE_INTERVAL_NANOS;
+    if (isReplyRequested || now - keepAliveNanos >= Math.min(intervalNanos, timeoutNanos / 4)) {
+      isReplyRequested = false;
+      keepAliveNanos = now;
+      reportedPosition = sentPosition;
+      startCopyData(KEEP_ALIVE)
+          .writeLong(sentPosition)
+          .writeLong(bufferTimestamp)
+          .writeBoolean(now - replyNanos > timeoutNanos / 2);
+      BackendEncoder.endMessage(buffer, lengthIndex);
+    }
+  }
+
+  private ByteBuf startCopyData(byte type) {
+    if (!buffer.isReadable()) {
+      buffer = Unpooled.buffer(FLUSH_BYTES / 16);
+      bufferTimestamp = DateTimes.readClock();
+    }
+    lengthIndex = BackendEncoder.beginMessage(buffer, BackendEncoder.COPY_DATA);
+    return buffer.writeByte(type);
+  }
+
+  /** One buffer is filled while the previous one is sent. */
+  private void flush() {
+    if (!buffer.isReadable()) {
+      return;
+    }
+    do {
+      checkRunning();
+    } while (lastWrite != null && !lastWrite.awaitUninterruptibly(IDLE_POLL_INTERVAL.toMillis()));
+    while (!lease.isValid()) {
+      Waits.sleep(IDLE_POLL_INTERVAL);
+      checkRunning();
+    }
+    lastWrite = channel.writeAndFlush(buffer);
+    buffer = Unpooled.EMPTY_BUFFER;
+  }
+
+  private void checkRunning() {
+    if (isStopped) {
+      throw new CancellationException();
+    }
+    lease.checkNotEnded();
+ if (System.nanoTime() - replyNanos > timeoutNanos) {
+      throw new SqlException(
+          SqlState.ADMIN_SHUTDOWN,
+          "terminating connection because the consumer of replication slot \"%s\" sent nothing within wal_sender_timeout"
+              .formatted(lease.slot.name()));
+    }
+  }
+
+  private final class Sink implements PgOutputEncoder.Sink {
+    @Override
+    public ByteBuf startMessage(long position, int transactionId) {
+      reportedPosition = Math.max(reportedPosition, position);
+      return startCopyData(DATA).writeLong(position).writeLong(position).writeLong(bufferTimestamp);
+    }
+
+    @Override
+    public void finishMessage() {
+      BackendEncoder.endMessage(buffer, lengthIndex);
+      if (buffer.readableBytes() >= FLUSH_BYTES) {
+        addKeepAliveIfDue();
+        flush();
+      }
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.quorate.server.logical;
+
+import java.util.List;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.TransactionAssembler;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import dev.quorate.sql.codec.Annotation;
+import dev.quorate.transaction.apply.Payload;
+import dev.quorate.sql.catalog.CatalogHistory;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import dev.quorate.replication.LogEvent;
+import java.util.Iterator;
+
+/**
+ * Passes the {@link Annotation}s of committed transactions to a {@link PgOutputEncoder}, in commit
+ * order. Past a limit, it keeps only the LSNs of an undecided transaction's events, and reads them
+ * again at its commit.
+ */
+final class LogDecoder {
+  private static final long MAX_CACHED_BYTES = 8 << 20;
+  private static final int ANNOTATION_OVERHEAD_BYTES = 32;
+
+  /**
+   * One event of an undecided transaction.
+   *
+   * @param changeCount of the transaction, up to and including this event
+   * @param annotations null if they must be read again
+   */
+  private record Part(long lsn, int changeCount, @Nullable List<byte[]> annotations, long cachedBytes) {}
+
+  private record Buffer(long firstLsn, List<Part> parts) {
+    int getChangeCount() {
+      return parts.isEmpty() ? 0 : parts.getLast().changeCount();
+    }
+  }
+
+  private final LogReader reader;
+  private final PgOutputEncoder encoder;
+  private final Slot.Checkpoint start;
+  private final long startPosition;
+  private final TransactionAssembler<Buffer> assembler = new TransactionAssembler<>(new Handler());
+  private final Map<Integer, byte[]> pendingRecords = new TreeMap<>();
+  private long lastLsn;
+  private long significantLsn;
+  private int catalogNumber;
+  private long cachedBytes;
+  private boolean writesSlots;
+
+  /** {@code encoder} has the catalog of {@code start}, and gets the commits from {@code startPosition}. */
+  LogDecoder(LogReader reader, PgOutputEncoder encoder, Slot.Checkpoint start, long startPosition) {
+    this.reader = reader;
+    this.encoder = encoder;
+    this.start = start;
+    this.startPosition = startPosition;
+    lastLsn = start.restartLsn() - 1;
+    catalogNumber = start.catalogNumber();
+  }
+
+  /** Decodes some events, while {@code continues} holds. Returns false if there were none. */
+  boolean decodeEvents(LongPredicate continues) {
+    boolean hasProgress = false;
+    for (LogEvent event : reader.readEvents(lastLsn + 1)) {
+      if (!continues.test(event.getLsn())) {
+        break;
+      }
+      lastLsn = event.getLsn();
+      writesSlots = false;
+      assembler.addEvent(event);
+      significantLsn = writesSlots ? significantLsn : lastLsn;
+      hasProgress = true;
+    }
+    return hasProgress;
+  }
+
+  Slot.Checkpoint getCheckpoint() {
+    if (lastLsn <= start.lsn()) {
+      return start;
+    }
+    Iterator<Buffer> undecided = assembler.getBuffers().iterator();
+    return new Slot.Checkpoint(
+        lastLsn, undecided.hasNext() ? undecided.next().firstLsn() : lastLsn + 1, catalogNumber);
+  }
+
+  /** Returns the LSN of the last event that does not write the slots. */
+  long getSignificantLsn() {
+    return significantLsn;
+  }
+
+  private List<byte[]> extractAnnotations(ByteBuffer payload) {
+    List<byte[]> annotations = new ArrayList<>();
+    Payload.decodeChanges(
+        payload,
+        change -> {
+          if (ReservedKeys.isAnnotation(change.key())) {
+            annotations.add(Objects.requireNonNull(change.value()));
+          } else if (ReservedKeys.isReserved(change.key())) {
+            writesSlots |= Arrays.equals(change.key(), ReservedKeys.REPLICATION_SLOTS);
+          }
+        });
+    return annotations;
+  }
+
+  private void decodeTransaction(Buffer buffer, LogEvent commit) {
+    ByteBuffer payload = commit.getPayload();
+    if (Payload.getCount(payload) != buffer.getChangeCount()) {
+      throw new IllegalStateException(
+          "%s follows %d changes, but %d were read"
+              .formatted(commit, Payload.getCount(payload), buffer.getChangeCount()));
+    }
+    boolean isSent = Positions.ofCommit(commit.getLsn()) >= startPosition;
+    encoder.startTransaction(commit);
+    List<LogEvent> events = List.of();
+    for (Part part : buffer.parts()) {
+      List<byte[]> annotations = part.annotations();
+      if (annotations == null) {
+        if (events.isEmpty() || events.getLast().getLsn() < part.lsn()) {
+          events = reader.readEvents(part.lsn());
+        }
+        annotations =
+            extractAnnotations(events.get((int) (part.lsn() - events.getFirst().getLsn())).getPayload());
+      }
+      decodeAnnotations(part.lsn(), annotations, isSent);
+    }
+    decodeAnnotations(commit.getLsn(), extractAnnotations(payload), isSent);
+    applyPendingRecords();
+    encoder.finishTransaction();
+  }
+
+  private void decodeAnnotations(long lsn, List<byte[]> annotations, boolean isSent) {
+    for (int index = 0; index < annotations.size(); index++) {
+      Annotation annotation = Annotation.decode(annotations.get(index));
+      switch (annotation.kind()) {
+        case CATALOG_RECORD -> pendingRecords.put(annotation.number(), annotation.content());
+        case CATALOG_NUMBER -> catalogNumber = annotation.number();
+        default -> {
+          if (isSent) {
+            applyPendingRecords();
+            encoder.encodeChange(Positions.ofChange(lsn, index), annotation);
+          }
+        }
+      }
+    }
+  }
+
+  private void applyPendingRecords() {
+    if (!pendingRecords.isEmpty()) {
+      encoder.setCatalog(CatalogHistory.applyRecords(encoder.getCatalog(), pendingRecords));
+      pendingRecords.clear();
+    }
+  }
+
+  private final class Handler implements TransactionAssembler.Handler<Buffer> {
+    @Override
+    public Buffer createBuffer(LogEvent firstEvent) {
+      return new Buffer(firstEvent.getLsn(), new ArrayList<>());
+    }
+
+    @Override
+    public void addChanges(Buffer buffer, ByteBuffer payload) {
+      List<byte[]> annotations = extractAnnotations(payload);
+      long sizeBytes = 0;
+      for (byte[] annotation : annotations) {
+        sizeBytes += ANNOTATION_OVERHEAD_BYTES + annotation.length;
+      }
+      int changeCount = buffer.getChangeCount() + Payload.getCount(payload);
+      if (cachedBytes + sizeBytes <= MAX_CACHED_BYTES) {
+        cachedBytes += sizeBytes;
+        buffer.parts().add(new Part(lastLsn, changeCount, annotations, sizeBytes));
+      } else {
+        buffer.parts().add(new Part(lastLsn, changeCount, null, 0));
+      }
+    }
+
+    @Override
+    public void truncateChanges(Buffer buffer, int keptCount) {
+      while (buffer.getChangeCount() > keptCount) {
+        cachedBytes -= buffer.parts().removeLast().cachedBytes();
+      }
+    }
+
+    @Override
+    public void commitBuffer(Buffer buffer, LogEvent commit) {
+      // An earlier transaction may have begun before the events that were read.
+      if (commit.getLsn() > start.lsn()) {
+        decodeTransaction(buffer, commit);
+      }
+      discardBuffer(buffer);
+    }
+
+    @Override
+    public void discardBuffer(Buffer buffer) {
+      truncateChanges(buffer, 0);
+    }
+  }
+}

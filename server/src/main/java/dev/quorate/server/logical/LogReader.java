@@ -1,0 +1,97 @@
+package dev.quorate.server.logical;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Comparator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import dev.quorate.sql.error.SqlException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.replication.LogEvent;
+import java.io.ByteArrayOutputStream;
+import dev.quorate.server.replica.LogHold;
+
+/** Reads committed events from this node's log, or from a peer's if a rebuild has discarded them. */
+final class LogReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
+  private static final int LOCAL_CHUNK_BYTES = 256 << 10;
+
+  /** Each remote read opens a connection. */
+  private static final int REMOTE_CHUNK_BYTES = 4 << 20;
+
+  private final SlotRegistry registry;
+  private final Slot slot;
+  private int sourceId;
+
+  LogReader(SlotRegistry registry, Slot slot) {
+    this.registry = registry;
+    this.slot = slot;
+  }
+
+  /** Answers a peer's {@link SlotRequest.ReadLog}. */
+  static SlotRequest.Events serveEvents(LogHold log, long fromLsn) {
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    try {
+      log.readEvents(fromLsn, REMOTE_CHUNK_BYTES)
+          .forEach(event -> encoded.writeBytes(event.getEncodedBytes()));
+    } catch (IOException e) {
+      LOGGER.debug("cannot serve the log from LSN {}", fromLsn, e);
+    }
+    return new SlotRequest.Events(encoded.toByteArray(), log.isTrimmed(fromLsn));
+  }
+
+  /** Returns some events from {@code fromLsn}, or none if this node has not applied that event. */
+  List<LogEvent> readEvents(long fromLsn) {
+    if (fromLsn > registry.database.getAppliedState().appliedLsn()) {
+      return List.of();
+    }
+    try {
+      List<LogEvent> events = registry.replica.getLogHold().readEvents(fromLsn, LOCAL_CHUNK_BYTES);
+      if (!events.isEmpty()) {
+        return events;
+      }
+    } catch (IOException e) {
+      LOGGER.debug("cannot read the local log from LSN {}", fromLsn, e);
+    }
+    return fetchEvents(fromLsn);
+  }
+
+  private List<LogEvent> fetchEvents(long fromLsn) {
+    List<Integer> nodeIds = new ArrayList<>(registry.transport.listNodeIds());
+    nodeIds.sort(Comparator.comparing(nodeId -> nodeId != sourceId));
+    boolean isTrimmedEverywhere = true;
+    for (int nodeId : nodeIds) {
+      SlotRequest.Events answer = requestEvents(nodeId, fromLsn);
+      if (answer != null && answer.encoded().length > 0) {
+        sourceId = nodeId;
+        List<LogEvent> events = new ArrayList<>();
+        for (ByteBuffer input = ByteBuffer.wrap(answer.encoded()); input.hasRemaining(); ) {
+          events.add(LogEvent.readFrom(input));
+        }
+        return events;
+      }
+      isTrimmedEverywhere &= answer != null && answer.trimmed();
+    }
+    if (isTrimmedEverywhere) {
+      registry.updateIfPresent(slot, Slot::asLost);
+      slot.asLost().requireNotLost();
+    }
+    throw new SqlException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "no reachable node has the log from LSN %d, which replication slot \"%s\" needs"
+            .formatted(fromLsn, slot.name()));
+  }
+
+  private SlotRequest.@Nullable Events requestEvents(int nodeId, long fromLsn) {
+    try {
+      return registry.transport.sendToNode(
+          nodeId, new SlotRequest.ReadLog(fromLsn), SlotRequest.Events.class);
+    } catch (RuntimeException e) {
+      LOGGER.debug("node {} did not send the log from LSN {}", nodeId, fromLsn, e);
+      return null;
+    }
+  }
+}

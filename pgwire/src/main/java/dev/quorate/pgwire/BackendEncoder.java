@@ -46,7 +46,7 @@ public final class BackendEncoder {
   public static final char COPY_DATA = 'd';
   public static final char COPY_IN_RESPONSE = 'G';
   public static final char COPY_OUT_RESPONSE = 'H';
-public static final char COPY_BOTH_RESPONSE = 'W';
+  public static final char COPY_BOTH_RESPONSE = 'W';
 
   private BackendEncoder() {}
 

@@ -171,7 +171,7 @@ public final class SqlEngine {
     return new ExecutionContext(environment, catalog, session, transaction, NO_PARAMETERS);
   }
 
-/** The caller may fill {@code parameters} until it executes a statement in the result. */
+  /** The caller may fill {@code parameters} until it executes a statement in the result. */
   public ExecutionContext createContext(
       SessionState session, Transaction transaction, Object[] parameters) {
     return new ExecutionContext(

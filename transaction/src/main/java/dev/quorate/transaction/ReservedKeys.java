@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 @SuppressWarnings("MutablePublicArray") // Like every key, these are shared and never modified.
 public final class ReservedKeys {
   public static final byte[] APPLIED_STATE = {0, 'A'};
-  
+
   /**
    * A value that is written under this key is an annotation: it is logged in order among its
    * transaction's writes, for readers of the log. It takes no lock and is never stored. It needs
@@ -14,7 +14,7 @@ public final class ReservedKeys {
    */
   public static final byte[] ANNOTATION = {0, 'C'};
 
-public static final byte[] LAST_BACKUP = {0, 'B'};
+  public static final byte[] LAST_BACKUP = {0, 'B'};
   public static final byte[] LOG_ARCHIVE = {0, 'L'};
   public static final byte[] LOST_TERMS = {0, 'X'};
   public static final byte[] OUTCOME_RETENTION = {0, 'R'};
@@ -54,7 +54,7 @@ public static final byte[] LAST_BACKUP = {0, 'B'};
     return isReserved(key) && key[1] == 'C';
   }
 
-public static byte[] forSequence(long sequenceId) {
+  public static byte[] forSequence(long sequenceId) {
     return encode('S', sequenceId);
   }
 

@@ -45,6 +45,18 @@ final class AdminCommands {
     }
   }
 
+  static List<List<String>> readRows(ResultSet result) throws SQLException {
+    List<List<String>> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> row = new ArrayList<>();
+      for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+        row.add(result.getString(column));
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
   static List<Integer> listFollowerIds(LocalCluster cluster)
       throws IOException, InterruptedException {
     int coordinatorId = cluster.waitForCoordinator();

@@ -11,6 +11,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A temporary PostgreSQL server on a free loopback port, with trust authentication for the user
@@ -28,8 +30,11 @@ public final class PostgresServer implements AutoCloseable {
     this.ports = ports;
   }
 
-  /** Creates a database cluster with the C.UTF-8 locale and UTC, and waits until it is ready. */
-  public static PostgresServer start() throws IOException, InterruptedException {
+  /**
+   * Creates a database cluster with the C.UTF-8 locale and UTC, and waits until it is ready. Each
+   * of {@code settings} is {@code name=value}.
+   */
+  public static PostgresServer start(String... settings) throws IOException, InterruptedException {
     // PostgreSQL refuses to run as root, and its own user cannot enter JUnit's directories.
     Path directory = Files.createTempDirectory("postgres");
     if (IS_ROOT) {
@@ -55,7 +60,8 @@ public final class PostgresServer implements AutoCloseable {
         "--log=server.log",
         "--options=-p "
             + server.getPort()
-            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off -c timezone=UTC");
+            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off -c timezone=UTC"
+            + Stream.of(settings).map(" -c "::concat).collect(Collectors.joining()));
     return server;
   }
 

@@ -394,8 +394,8 @@ public final class ReplicaStateMachine implements Replica {
 
   @Override
   public long getLogLimitBytes() {
- return node.retention.getLimitBytes();
- }
+    return node.retention.getLimitBytes();
+  }
 
   @Override
   public boolean holdLogForSnapshot(int followerId, long replayLsn) {

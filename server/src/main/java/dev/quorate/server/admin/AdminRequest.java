@@ -1,9 +1,9 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.server.logical.SlotRequest;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
+import dev.quorate.server.logical.SlotRequest;
 
 /** Work that one node asks of another. Its JSON form is part of the peer format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -22,7 +22,7 @@ import dev.quorate.server.diagnostics.DiagnosticRequest;
   @JsonSubTypes.Type(AdminRequest.RecordArchive.class),
   @JsonSubTypes.Type(AdminRequest.ReleaseArchive.class),
   @JsonSubTypes.Type(AdminRequest.Diagnose.class),
-@JsonSubTypes.Type(AdminRequest.ServeSlot.class),
+  @JsonSubTypes.Type(AdminRequest.ServeSlot.class),
   @JsonSubTypes.Type(AdminRequest.ListLocks.class)
 })
 sealed interface AdminRequest {
@@ -50,8 +50,8 @@ sealed interface AdminRequest {
 
   record Diagnose(DiagnosticRequest request) implements AdminRequest {}
 
-/** From cluster version 4. */
-record ServeSlot(SlotRequest request) implements AdminRequest {}
+  /** From cluster version 4. */
+  record ServeSlot(SlotRequest request) implements AdminRequest {}
 
   /** Tells a node that a majority has other rows at {@code lsn}. */
   record RebuildRows(long lsn) implements AdminRequest {}

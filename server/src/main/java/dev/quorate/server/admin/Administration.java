@@ -1,7 +1,5 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.server.logical.LogicalReplication;
-import dev.quorate.server.logical.SlotRequest;
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.Member;
@@ -11,6 +9,8 @@ import dev.quorate.server.NodeStatus;
 import dev.quorate.server.PlacementRules;
 import dev.quorate.server.diagnostics.DiagnosticRequest;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
+import dev.quorate.server.logical.LogicalReplication;
+import dev.quorate.server.logical.SlotRequest;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
@@ -37,7 +37,7 @@ public final class Administration implements AutoCloseable {
   private final Verifier verifier;
   private final BackupStreams backups;
   private final BackupRegistry backupRegistry;
-private final LogicalReplication logicalReplication;
+  private final LogicalReplication logicalReplication;
 
   public Administration(
       int nodeId, DataDirectory directory, LocalReplica replica, MeterRegistry registry) {
@@ -46,7 +46,8 @@ private final LogicalReplication logicalReplication;
     backupRegistry = new BackupRegistry(replica, registry);
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     diagnostics = new DiagnosticRouter(replica, router);
-logicalReplication = new LogicalReplication(nodeId, replica, new SlotRouter(router, diagnostics), registry);
+    logicalReplication =
+        new LogicalReplication(nodeId, replica, new SlotRouter(router, diagnostics), registry);
     switchover = new Switchover(nodeId, replica, registry);
     replica.setSwitchoverHandler(switchover::startAutomaticSwitchover);
     checksums = new RowChecksums(nodeId, directory, replica, CHECKSUM_STALL_TIMEOUT);
@@ -63,10 +64,10 @@ logicalReplication = new LogicalReplication(nodeId, replica, new SlotRouter(rout
   }
 
   public LogicalReplication getLogicalReplication() {
- return logicalReplication;
-}
+    return logicalReplication;
+  }
 
-public DiagnosticTransport getDiagnosticTransport() {
+  public DiagnosticTransport getDiagnosticTransport() {
     return diagnostics;
   }
 
@@ -95,7 +96,7 @@ public DiagnosticTransport getDiagnosticTransport() {
       case AdminRequest.GetChecksum(long lsn, boolean urgent) -> checksums.getChecksum(lsn, urgent);
       case AdminRequest.Diagnose(DiagnosticRequest inner) -> diagnostics.handleRequest(inner);
       case AdminRequest.ServeSlot(SlotRequest inner) -> logicalReplication.handleRequest(inner);
-case AdminRequest.RebuildRows(long lsn) -> {
+      case AdminRequest.RebuildRows(long lsn) -> {
         replica.reportFailure(
             new DamagedRowsException(
                 "the checksum of the rows at LSN " + lsn + " differs from the majority's"));
@@ -167,7 +168,7 @@ case AdminRequest.RebuildRows(long lsn) -> {
   @Override
   public void close() {
     backupRegistry.close();
-logicalReplication.close();
+    logicalReplication.close();
     verifier.close();
     checksums.close();
   }

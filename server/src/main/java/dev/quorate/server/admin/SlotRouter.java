@@ -1,8 +1,8 @@
 package dev.quorate.server.admin;
 
-import java.util.List;
-import dev.quorate.server.logical.SlotTransport;
 import dev.quorate.server.logical.SlotRequest;
+import dev.quorate.server.logical.SlotTransport;
+import java.util.List;
 
 /** Carries the requests of replication slots on the administration channel. */
 record SlotRouter(AdminRouter router, DiagnosticRouter members) implements SlotTransport {

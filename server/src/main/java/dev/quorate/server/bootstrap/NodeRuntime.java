@@ -1,8 +1,5 @@
 package dev.quorate.server.bootstrap;
 
-import dev.quorate.sql.runtime.Extension;
-import dev.quorate.server.logical.LogicalReplication;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.server.CloseStack;
@@ -10,6 +7,7 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.admin.Administration;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
+import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.server.loops.LoopCounts;
 import dev.quorate.server.loops.SharedLoopGroup;
 import dev.quorate.server.peer.ChannelKind;
@@ -20,6 +18,7 @@ import dev.quorate.server.session.SqlServer;
 import dev.quorate.server.upgrade.ClusterUpgrader;
 import dev.quorate.server.upgrade.DataMigrator;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -28,6 +27,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -117,11 +117,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
-public LogicalReplication findLogicalReplication() {
- return administration.getLogicalReplication();
-}
+  public LogicalReplication findLogicalReplication() {
+    return administration.getLogicalReplication();
+  }
 
-@Override
+  @Override
   public MeterRegistry getMeterRegistry() {
     return registry;
   }

@@ -114,7 +114,7 @@ public final class LocalBackend implements Backend {
     transaction = reader;
   }
 
-@Override
+  @Override
   public CompletableFuture<Reply> submit(Request request) {
     interruptReason = null;
     requestStartNanos = System.nanoTime() - (isBeginPending ? waitedNanos : 0);

@@ -1,22 +1,22 @@
 package dev.quorate.server.logical;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.TimeUnit;
-import dev.quorate.transaction.engine.Database;
 import dev.quorate.pgwire.BackendEncoder;
-import java.util.function.Function;
-import java.util.concurrent.locks.LockSupport;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DateTimes;
+import dev.quorate.transaction.engine.Database;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.sql.error.SqlException;
-import io.netty.channel.Channel;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the changes of a slot to one connection, on a thread of its own. It reads the log only as
@@ -73,7 +73,8 @@ public final class ChangeSender {
     this.database = database;
     this.channel = channel;
     this.startPosition = startPosition;
-    timeoutNanos = timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    timeoutNanos =
+        timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     sentPosition = startPosition;
     decoder = decoderFactory.apply(new Sink());
   }
@@ -114,7 +115,8 @@ public final class ChangeSender {
 
   SlotRequest.ClaimStatus getStatus(SlotRequest.Consumer consumer) {
     return new SlotRequest.ClaimStatus(
-        lease.claim.token(), consumer,
+        lease.claim.token(),
+        consumer,
         isCaughtUp,
         sentPosition,
         writtenPosition,
@@ -207,7 +209,7 @@ public final class ChangeSender {
       throw new CancellationException();
     }
     lease.checkNotEnded();
- if (System.nanoTime() - replyNanos > timeoutNanos) {
+    if (System.nanoTime() - replyNanos > timeoutNanos) {
       throw new SqlException(
           SqlState.ADMIN_SHUTDOWN,
           "terminating connection because the consumer of replication slot \"%s\" sent nothing within wal_sender_timeout"

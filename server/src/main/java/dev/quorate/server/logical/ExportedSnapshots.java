@@ -1,17 +1,17 @@
 package dev.quorate.server.logical;
 
-import java.util.Set;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.transaction.apply.Payload;
-import dev.quorate.transaction.Transaction;
-import java.util.HashSet;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.transaction.engine.Database;
+import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.apply.AppliedSnapshot;
+import dev.quorate.transaction.apply.Payload;
+import dev.quorate.transaction.engine.Database;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * This node's copies of the snapshots that slots export. Every node takes its own at the event that
@@ -34,7 +34,8 @@ final class ExportedSnapshots implements Database.SnapshotListener {
   public void onSnapshotRequested(LogEvent event, AppliedSnapshot snapshot) {
     Payload.decodeChanges(
         event.getPayload(),
-        change -> addSnapshot(getName(SlotTable.decode(change.value()).slots().getLast()), snapshot));
+        change ->
+            addSnapshot(getName(SlotTable.decode(change.value()).slots().getLast()), snapshot));
   }
 
   private synchronized void addSnapshot(String name, AppliedSnapshot snapshot) {

@@ -1,21 +1,21 @@
 package dev.quorate.server.logical;
 
-import java.util.List;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.sql.catalog.CatalogHistory;
+import dev.quorate.sql.codec.Annotation;
 import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.apply.Payload;
 import dev.quorate.transaction.apply.TransactionAssembler;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.function.LongPredicate;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.codec.Annotation;
-import dev.quorate.transaction.apply.Payload;
-import dev.quorate.sql.catalog.CatalogHistory;
-import java.util.TreeMap;
 import java.util.ArrayList;
-import dev.quorate.replication.LogEvent;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the {@link Annotation}s of committed transactions to a {@link PgOutputEncoder}, in commit
@@ -32,7 +32,8 @@ final class LogDecoder {
    * @param changeCount of the transaction, up to and including this event
    * @param annotations null if they must be read again
    */
-  private record Part(long lsn, int changeCount, @Nullable List<byte[]> annotations, long cachedBytes) {}
+  private record Part(
+      long lsn, int changeCount, @Nullable List<byte[]> annotations, long cachedBytes) {}
 
   private record Buffer(long firstLsn, List<Part> parts) {
     int getChangeCount() {
@@ -52,7 +53,10 @@ final class LogDecoder {
   private long cachedBytes;
   private boolean writesSlots;
 
-  /** {@code encoder} has the catalog of {@code start}, and gets the commits from {@code startPosition}. */
+  /**
+   * {@code encoder} has the catalog of {@code start}, and gets the commits from {@code
+   * startPosition}.
+   */
   LogDecoder(LogReader reader, PgOutputEncoder encoder, Slot.Checkpoint start, long startPosition) {
     this.reader = reader;
     this.encoder = encoder;
@@ -123,7 +127,8 @@ final class LogDecoder {
           events = reader.readEvents(part.lsn());
         }
         annotations =
-            extractAnnotations(events.get((int) (part.lsn() - events.getFirst().getLsn())).getPayload());
+            extractAnnotations(
+                events.get((int) (part.lsn() - events.getFirst().getLsn())).getPayload());
       }
       decodeAnnotations(part.lsn(), annotations, isSent);
     }

@@ -1,20 +1,22 @@
 package dev.quorate.server.logical;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Comparator;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import dev.quorate.sql.error.SqlException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.quorate.sql.error.SqlState;
 import dev.quorate.replication.LogEvent;
-import java.io.ByteArrayOutputStream;
 import dev.quorate.server.replica.LogHold;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads committed events from this node's log, or from a peer's if a rebuild has discarded them. */
+/**
+ * Reads committed events from this node's log, or from a peer's if a rebuild has discarded them.
+ */
 final class LogReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
   private static final int LOCAL_CHUNK_BYTES = 256 << 10;

@@ -1,36 +1,36 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.pgwire.PgOutput;
-import java.util.List;
-import java.time.temporal.ChronoUnit;
-import dev.quorate.transaction.ReservedKeys;
-import dev.quorate.sql.settings.Settings;
-import dev.quorate.transaction.engine.Database;
-import dev.quorate.sql.catalog.Publication;
-import dev.quorate.sql.type.LsnFormat;
-import java.util.function.BiFunction;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.Executors;
+import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.SqlEngine;
-import dev.quorate.sql.error.SqlState;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Objects;
-import dev.quorate.sql.catalog.Role;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.transaction.Transaction;
-import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.runtime.Extension;
-import dev.quorate.sql.catalog.CatalogHistory;
-import io.netty.channel.Channel;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Catalog;
-import java.util.concurrent.Executor;
+import dev.quorate.sql.catalog.CatalogHistory;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.LsnFormat;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.apply.AppliedSnapshot;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.engine.Coordinator;
-import dev.quorate.transaction.apply.AppliedSnapshot;
-import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.transaction.engine.Database;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One node's service of logical replication slots. Its operations block. Thread-safe. */
 public final class LogicalReplication implements AutoCloseable {
@@ -49,7 +49,8 @@ public final class LogicalReplication implements AutoCloseable {
   private volatile @Nullable SqlEngine engine;
 
   /** Call this before {@code replica} starts. */
-  public LogicalReplication(int nodeId, LocalReplica replica, SlotTransport transport, MeterRegistry meters) {
+  public LogicalReplication(
+      int nodeId, LocalReplica replica, SlotTransport transport, MeterRegistry meters) {
     database = replica.getDatabase();
     registry = new SlotRegistry(nodeId, replica, transport);
     writer = new SlotWriter(database);
@@ -76,11 +77,13 @@ public final class LogicalReplication implements AutoCloseable {
   public Object handleRequest(SlotRequest request) {
     Coordinator coordinator = registry.replica.getTracker().getView().localCoordinator();
     return switch (request) {
-      case SlotRequest.ReplaceSlot replace -> coordinator != null && writer.tryReplaceSlot(coordinator, replace);
+      case SlotRequest.ReplaceSlot replace ->
+          coordinator != null && writer.tryReplaceSlot(coordinator, replace);
       case SlotRequest.AwaitWriters(int number) ->
           coordinator != null && writerBarrier.tryAwaitWriters(coordinator, getEngine(), number);
       case SlotRequest.ListClaims() -> registry.listLocalClaims();
-      case SlotRequest.ReadLog(long fromLsn) -> LogReader.serveEvents(registry.replica.getLogHold(), fromLsn);
+      case SlotRequest.ReadLog(long fromLsn) ->
+          LogReader.serveEvents(registry.replica.getLogHold(), fromLsn);
     };
   }
 
@@ -88,7 +91,8 @@ public final class LogicalReplication implements AutoCloseable {
   public static void requirePrivilege(Role role) {
     if (!role.superuser() && !role.hasAttribute(Role.Attribute.REPLICATION)) {
       throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "must be superuser or replication role to use replication slots");
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "must be superuser or replication role to use replication slots");
     }
   }
 
@@ -128,7 +132,8 @@ public final class LogicalReplication implements AutoCloseable {
     }
 
     long id = ThreadLocalRandom.current().nextLong();
-    Slot.Claim creator = isTemporary || exportsSnapshot ? registry.startClaim(caller.processId()) : null;
+    Slot.Claim creator =
+        isTemporary || exportsSnapshot ? registry.startClaim(caller.processId()) : null;
     try {
       Slot slot =
           Objects.requireNonNull(
@@ -141,7 +146,15 @@ public final class LogicalReplication implements AutoCloseable {
                     requireCapacity(name, current);
                     Slot.Checkpoint start = readApplied(LogicalReplication::createCheckpoint);
                     return new Slot(
-                        name, id, isTemporary, Positions.afterEvent(start.lsn()), start, null, creator, exportsSnapshot, false);
+                        name,
+                        id,
+                        isTemporary,
+                        Positions.afterEvent(start.lsn()),
+                        start,
+                        null,
+                        creator,
+                        exportsSnapshot,
+                        false);
                   }));
       return exportsSnapshot ? advanceToSnapshot(slot) : slot;
     } catch (RuntimeException e) {
@@ -174,15 +187,20 @@ public final class LogicalReplication implements AutoCloseable {
   }
 
   private static Slot.Checkpoint createCheckpoint(Transaction reader, AppliedState state) {
-    return new Slot.Checkpoint(state.appliedLsn(), state.replayLsn(), CatalogHistory.readNumber(reader));
+    return new Slot.Checkpoint(
+        state.appliedLsn(), state.replayLsn(), CatalogHistory.readNumber(reader));
   }
 
   /** The snapshot is at the event that stored {@code slot}, whose LSN was not known before. */
   private Slot advanceToSnapshot(Slot slot) {
     registry.awaitCurrent();
-    long position = Positions.afterEvent(snapshots.getSnapshot(getSnapshotName(slot)).state().appliedLsn());
+    long position =
+        Positions.afterEvent(snapshots.getSnapshot(getSnapshotName(slot)).state().appliedLsn());
     registry.updateIfPresent(
-        slot, current -> current.withProgress(Math.max(position, current.confirmedPosition()), current.checkpoint()));
+        slot,
+        current ->
+            current.withProgress(
+                Math.max(position, current.confirmedPosition()), current.checkpoint()));
     return slot.withProgress(position, slot.checkpoint());
   }
 
@@ -233,14 +251,21 @@ public final class LogicalReplication implements AutoCloseable {
    * @param session a copy that no other thread uses; its settings format the values
    */
   public ChangeSender openStream(
-      Caller caller, SessionState session, String name, long requestedPosition, PgOutputOptions options, Channel channel) {
+      Caller caller,
+      SessionState session,
+      String name,
+      long requestedPosition,
+      PgOutputOptions options,
+      Channel channel) {
     SlotLease lease = SlotLease.acquire(registry, name, caller);
     try {
       if (requestedPosition > getAppliedPosition()) {
         throw new SqlException(
             SqlState.INVALID_PARAMETER_VALUE,
             "requested starting point %s is ahead of this cluster's position %s"
-                .formatted(LsnFormat.formatLsn(requestedPosition), LsnFormat.formatLsn(getAppliedPosition())));
+                .formatted(
+                    LsnFormat.formatLsn(requestedPosition),
+                    LsnFormat.formatLsn(getAppliedPosition())));
       }
       long position = Math.max(requestedPosition, lease.slot.confirmedPosition());
       ChangeSender sender =
@@ -265,7 +290,11 @@ public final class LogicalReplication implements AutoCloseable {
 
   /** The caller holds the lease of {@code slot}. */
   LogDecoder createDecoder(
-      Slot slot, SessionState session, long position, PgOutputOptions options, PgOutputEncoder.Sink sink) {
+      Slot slot,
+      SessionState session,
+      long position,
+      PgOutputOptions options,
+      PgOutputEncoder.Sink sink) {
     Catalog catalog =
         readApplied((reader, _) -> {
           Catalog current = getEngine().getCatalog(reader);
@@ -276,7 +305,8 @@ public final class LogicalReplication implements AutoCloseable {
           }
           // The history of a lost slot is deleted.
           SlotRegistry.requireSlot(
-                  SlotTable.decode(reader.getWithoutValidation(ReservedKeys.REPLICATION_SLOTS)).findSlot(slot.name()),
+                  SlotTable.decode(reader.getWithoutValidation(ReservedKeys.REPLICATION_SLOTS))
+                      .findSlot(slot.name()),
                   slot.name())
               .requireNotLost();
           return CatalogHistory.restoreCatalog(reader, current, slot.checkpoint().catalogNumber());
@@ -285,7 +315,10 @@ public final class LogicalReplication implements AutoCloseable {
     Transaction unused = database.beginStaleRead();
     PgOutputEncoder encoder =
         new PgOutputEncoder(
-            options, catalog, version -> getEngine().createDecodingContext(session, unused, version), sink);
+            options,
+            catalog,
+            version -> getEngine().createDecodingContext(session, unused, version),
+            sink);
     return new LogDecoder(new LogReader(registry, slot), encoder, slot.checkpoint(), position);
   }
 

@@ -1,32 +1,32 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.pgwire.PgOutput;
-import java.util.List;
-import dev.quorate.sql.type.Types;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Map;
-import dev.quorate.sql.catalog.Publication;
-import dev.quorate.sql.type.DataType;
-import java.util.function.Function;
-import dev.quorate.sql.catalog.SchemaObject;
-import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.type.DateTimes;
-import java.util.Optional;
-import dev.quorate.sql.catalog.Column;
-import java.nio.charset.StandardCharsets;
-import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.codec.Annotation;
-import dev.quorate.transaction.apply.Payload;
-import java.util.HashMap;
-import java.util.ArrayList;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.replication.LogEvent;
 import dev.quorate.pgwire.WireStrings;
+import dev.quorate.replication.LogEvent;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.SchemaObject;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.Annotation;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.apply.Payload;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the annotations of committed transactions into the messages of {@code pgoutput}. */
 final class PgOutputEncoder {
@@ -98,8 +98,10 @@ final class PgOutputEncoder {
 
   void encodeChange(long position, Annotation annotation) {
     switch (annotation.kind()) {
-      case INSERT -> encodeRow(position, Publication.Action.INSERT, annotation, null, annotation.content());
-      case DELETE -> encodeRow(position, Publication.Action.DELETE, annotation, annotation.content(), null);
+      case INSERT ->
+          encodeRow(position, Publication.Action.INSERT, annotation, null, annotation.content());
+      case DELETE ->
+          encodeRow(position, Publication.Action.DELETE, annotation, annotation.content(), null);
       case OLD_ROW -> oldValue = annotation.content();
       case UPDATE -> {
         encodeRow(position, Publication.Action.UPDATE, annotation, oldValue, annotation.content());
@@ -148,7 +150,9 @@ final class PgOutputEncoder {
     beginIfNeeded(position);
     describeIfNeeded(mapping);
     ByteBuf output =
-        startMessage(position, newRow == null ? PgOutput.DELETE : isInsert ? PgOutput.INSERT : PgOutput.UPDATE);
+        startMessage(
+            position,
+            newRow == null ? PgOutput.DELETE : isInsert ? PgOutput.INSERT : PgOutput.UPDATE);
     output.writeInt(mapping.relation.oid());
     if (oldRow != null) {
       output.writeByte(mapping.identity.isFull() ? PgOutput.OLD_TUPLE : PgOutput.KEY_TUPLE);

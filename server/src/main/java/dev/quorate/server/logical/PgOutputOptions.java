@@ -1,16 +1,17 @@
 package dev.quorate.server.logical;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.HashMap;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.ast.Option;
-import java.util.Map;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The options that a consumer gives the plugin {@code pgoutput}. */
-public record PgOutputOptions(List<String> publicationNames, boolean isBinary, boolean sendsMessages) {
+public record PgOutputOptions(
+    List<String> publicationNames, boolean isBinary, boolean sendsMessages) {
   private static final int MAX_PROTOCOL_VERSION = 3;
 
   /**
@@ -32,7 +33,8 @@ public record PgOutputOptions(List<String> publicationNames, boolean isBinary, b
     Option version = optionsByName.get("proto_version");
     if (version == null || !version.getText().matches("[1-" + MAX_PROTOCOL_VERSION + "]")) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "proto_version must be from 1 to " + MAX_PROTOCOL_VERSION);
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "proto_version must be from 1 to " + MAX_PROTOCOL_VERSION);
     }
     Option publications = optionsByName.get("publication_names");
     List<String> names =

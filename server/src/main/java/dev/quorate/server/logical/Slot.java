@@ -1,8 +1,8 @@
 package dev.quorate.server.logical;
 
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.error.SqlException;
 
 /**
  * The replicated state of one logical replication slot. Its JSON is part of the disk format.
@@ -47,12 +47,28 @@ public record Slot(
 
   Slot withoutSnapshot() {
     return new Slot(
-        name, id, temporary, confirmedPosition, checkpoint, consumer, temporary ? creator : null, false, lost);
+        name,
+        id,
+        temporary,
+        confirmedPosition,
+        checkpoint,
+        consumer,
+        temporary ? creator : null,
+        false,
+        lost);
   }
 
   Slot asLost() {
     return new Slot(
-        name, id, temporary, confirmedPosition, checkpoint, consumer, creator, exportsSnapshot, true);
+        name,
+        id,
+        temporary,
+        confirmedPosition,
+        checkpoint,
+        consumer,
+        creator,
+        exportsSnapshot,
+        true);
   }
 
   /** Returns what remains after the end of its creator's session. */

@@ -1,36 +1,37 @@
 package dev.quorate.server.logical;
 
-import java.util.List;
-import java.util.Arrays;
+import dev.quorate.sql.ast.Option;
+import dev.quorate.sql.ast.Position;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.codec.Annotation;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.FunctionDeclaration;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.SideTransactions;
-import java.util.function.BiFunction;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.LsnFormat;
-import io.netty.buffer.ByteBufUtil;
 import dev.quorate.sql.type.RecordValue;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.error.SqlState;
-import java.nio.charset.StandardCharsets;
-import io.netty.buffer.ByteBuf;
-import dev.quorate.sql.effect.Effect;
-import dev.quorate.sql.codec.Annotation;
-import dev.quorate.sql.error.SqlException;
 import dev.quorate.transaction.StatementMemory;
-import dev.quorate.sql.function.FunctionContext;
-import dev.quorate.sql.runtime.Extension;
-import dev.quorate.sql.function.Signature;
-import dev.quorate.sql.ast.Position;
-import java.util.ArrayList;
-import dev.quorate.sql.ast.Option;
-import dev.quorate.sql.catalog.ClusterVersion;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import dev.quorate.sql.table.TableLayout;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
 
 /** The SQL functions of slots, positions and logical messages. */
 final class SlotFunctions implements Extension {
-  private static final String CHANGES_PARAMETERS = "(name, pg_lsn, int4, text...) (lsn pg_lsn, xid xid, data bytea)";
+  private static final String CHANGES_PARAMETERS =
+      "(name, pg_lsn, int4, text...) (lsn pg_lsn, xid xid, data bytea)";
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int ROW_OVERHEAD_BYTES = 128;
 
@@ -87,15 +88,19 @@ final class SlotFunctions implements Extension {
     }
   }
 
-  private static FunctionDeclaration declareOperation(FunctionRegistry.Builder builder, String declaration) {
+  private static FunctionDeclaration declareOperation(
+      FunctionRegistry.Builder builder, String declaration) {
     return builder.define(declaration).markVolatile().addEffects(Effect.ADMINISTERS_CLUSTER);
   }
 
   private static void defineRecordOperation(
-      FunctionRegistry.Builder builder, String declaration, BiFunction<ExecutionContext, Object[], Object[]> body) {
+      FunctionRegistry.Builder builder,
+      String declaration,
+      BiFunction<ExecutionContext, Object[], Object[]> body) {
     DataType rowType = Signature.parse(declaration).resultType();
     declareOperation(builder, declaration)
-        .asNary((context, arguments) -> new RecordValue(rowType, body.apply(ExecutionContext.from(context), arguments)));
+        .asNary((context, arguments) ->
+            new RecordValue(rowType, body.apply(ExecutionContext.from(context), arguments)));
   }
 
   private static Caller startOperation(FunctionContext functionContext) {
@@ -110,10 +115,14 @@ final class SlotFunctions implements Extension {
     context.getCatalog().requireClusterVersion(ClusterVersion.V4, "pg_logical_emit_message");
     context.requireWritable("pg_logical_emit_message()");
     byte[] prefix = ((String) arguments[1]).getBytes(StandardCharsets.UTF_8);
-    byte[] message = arguments[2] instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : (byte[]) arguments[2];
+    byte[] message =
+        arguments[2] instanceof String text
+            ? text.getBytes(StandardCharsets.UTF_8)
+            : (byte[]) arguments[2];
     if ((long) prefix.length + message.length > MAX_MESSAGE_BYTES) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a logical message cannot exceed " + MAX_MESSAGE_BYTES + " bytes");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a logical message cannot exceed " + MAX_MESSAGE_BYTES + " bytes");
     }
     byte[] content = TableLayout.concatenate(prefix, message);
     long position = replication.getAppliedPosition();
@@ -124,7 +133,8 @@ final class SlotFunctions implements Extension {
       SideTransactions.run(
           context,
           side -> {
-            Annotation.write(side, Annotation.Kind.NON_TRANSACTIONAL_MESSAGE, prefix.length, content);
+            Annotation.write(
+                side, Annotation.Kind.NON_TRANSACTIONAL_MESSAGE, prefix.length, content);
             return true;
           });
     }
@@ -142,7 +152,8 @@ final class SlotFunctions implements Extension {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "cannot create logical replication slot in transaction that has performed writes");
     }
-    Slot slot = replication.createSlot(caller, (String) arguments[0], (String) arguments[1], false, false);
+    Slot slot =
+        replication.createSlot(caller, (String) arguments[0], (String) arguments[1], false, false);
     return new Object[] {slot.name(), slot.confirmedPosition()};
   }
 
@@ -154,7 +165,9 @@ final class SlotFunctions implements Extension {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "cannot advance replication slot to %s, minimum is %s"
-                .formatted(LsnFormat.formatLsn(position), LsnFormat.formatLsn(lease.slot.confirmedPosition())));
+                .formatted(
+                    LsnFormat.formatLsn(position),
+                    LsnFormat.formatLsn(lease.slot.confirmedPosition())));
       }
       PgOutputOptions noOutput = new PgOutputOptions(List.of(), false, false);
       decodeChanges(context, lease, noOutput, position, Long.MAX_VALUE, true);
@@ -163,16 +176,20 @@ final class SlotFunctions implements Extension {
     }
   }
 
-  private List<Object[]> readChanges(ExecutionContext context, Object[] arguments, boolean consumes) {
+  private List<Object[]> readChanges(
+      ExecutionContext context, Object[] arguments, boolean consumes) {
     Caller caller = startOperation(context);
     List<Object> words = Arrays.asList(arguments).subList(3, arguments.length);
     if (arguments[0] == null || words.contains(null) || words.size() % 2 != 0) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "a slot name and pairs of option names and values are required");
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a slot name and pairs of option names and values are required");
     }
     List<Option> options = new ArrayList<>();
     for (int index = 0; index < words.size(); index += 2) {
-      options.add(new Option((String) words.get(index), (String) words.get(index + 1), List.of(), Position.NONE));
+      options.add(
+          new Option(
+              (String) words.get(index), (String) words.get(index + 1), List.of(), Position.NONE));
     }
     PgOutputOptions output = PgOutputOptions.parse(options);
     try (SlotLease lease = SlotLease.acquire(replication.registry, (String) arguments[0], caller)) {
@@ -180,19 +197,31 @@ final class SlotFunctions implements Extension {
           context,
           lease,
           output,
-          Math.min(arguments[1] instanceof Long limit ? limit : Long.MAX_VALUE, replication.getAppliedPosition()),
+          Math.min(
+              arguments[1] instanceof Long limit ? limit : Long.MAX_VALUE,
+              replication.getAppliedPosition()),
           arguments[2] instanceof Long count && count > 0 ? count : Long.MAX_VALUE,
           consumes);
     }
   }
 
-  /** Decodes whole transactions that commit before {@code endPosition}, until it has {@code maxRowCount} rows. */
+  /**
+   * Decodes whole transactions that commit before {@code endPosition}, until it has {@code
+   * maxRowCount} rows.
+   */
   private List<Object[]> decodeChanges(
-      ExecutionContext context, SlotLease lease, PgOutputOptions options, long endPosition, long maxRowCount, boolean consumes) {
+      ExecutionContext context,
+      SlotLease lease,
+      PgOutputOptions options,
+      long endPosition,
+      long maxRowCount,
+      boolean consumes) {
     RowCollector collector = new RowCollector();
     LogDecoder decoder =
-        replication.createDecoder(lease.slot, context.getSession(), lease.slot.confirmedPosition(), options, collector);
-    while (decoder.decodeEvents(lsn -> Positions.ofCommit(lsn) < endPosition && collector.rows.size() < maxRowCount)) {
+        replication.createDecoder(
+            lease.slot, context.getSession(), lease.slot.confirmedPosition(), options, collector);
+    while (decoder.decodeEvents(
+        lsn -> Positions.ofCommit(lsn) < endPosition && collector.rows.size() < maxRowCount)) {
       context.chargeWork(1);
     }
     lease.checkNotEnded();

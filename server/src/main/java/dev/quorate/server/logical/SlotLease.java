@@ -1,15 +1,15 @@
 package dev.quorate.server.logical;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import dev.quorate.sql.error.SqlException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.quorate.sql.error.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A consumer's exclusive use of a slot. The consumer may send only while a quorum has recently
@@ -43,7 +43,7 @@ final class SlotLease implements AutoCloseable {
   private final List<Slot.Checkpoint> checkpoints = new ArrayList<>();
 
   private long confirmedPosition;
-private long storedPosition;
+  private long storedPosition;
 
   /**
    * The end of the last event that is no write of the slots. Storing a position is such a write,
@@ -183,7 +183,10 @@ private long storedPosition;
     try {
       registry.updateIfPresent(
           slot,
-          current -> claim.equals(current.consumer()) ? applyProgress(current).withConsumer(null) : current);
+          current ->
+              claim.equals(current.consumer())
+                  ? applyProgress(current).withConsumer(null)
+                  : current);
     } finally {
       registry.endClaim(claim);
     }
@@ -194,7 +197,8 @@ private long storedPosition;
     try {
       close();
     } catch (RuntimeException e) {
-      LOGGER.warn("cannot store the last position of replication slot {}: {}", slot.name(), e.getMessage());
+      LOGGER.warn(
+          "cannot store the last position of replication slot {}: {}", slot.name(), e.getMessage());
     }
   }
 }

@@ -1,20 +1,20 @@
 package dev.quorate.server.logical;
 
-import java.util.HashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
+import dev.quorate.server.replica.LogHold;
+import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import org.slf4j.Logger;
-import dev.quorate.transaction.engine.Coordinator;
-import dev.quorate.server.replica.LogHold;
-import java.util.function.ToLongFunction;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds this node's log for the slots, and reports them. On the coordinator, it also invalidates
@@ -35,12 +35,14 @@ final class SlotMonitor implements AutoCloseable {
   private final MultiGauge retainedGauge;
   private final MultiGauge lostGauge;
   private final ScheduledExecutorService executor =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("slot-monitor").daemon().factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("slot-monitor").daemon().factory());
   private final Map<Slot.Claim, Long> unreachableSinceNanos = new HashMap<>();
   private volatile long limitBytes = Long.MAX_VALUE;
 
   /** Call this before the replica starts, which would otherwise trim its log. */
-  SlotMonitor(SlotRegistry registry, SlotWriter writer, ExportedSnapshots snapshots, MeterRegistry meters) {
+  SlotMonitor(
+      SlotRegistry registry, SlotWriter writer, ExportedSnapshots snapshots, MeterRegistry meters) {
     this.registry = registry;
     this.writer = writer;
     this.snapshots = snapshots;
@@ -91,7 +93,10 @@ final class SlotMonitor implements AutoCloseable {
 
   private void holdLog(SlotTable table) {
     log.holdForSlots(
-        table.streamNeededCheckpoints().mapToLong(Slot.Checkpoint::restartLsn).reduce(Long.MAX_VALUE, Math::min));
+        table
+            .streamNeededCheckpoints()
+            .mapToLong(Slot.Checkpoint::restartLsn)
+            .reduce(Long.MAX_VALUE, Math::min));
   }
 
   private void refreshState() {
@@ -120,8 +125,11 @@ final class SlotMonitor implements AutoCloseable {
     for (Slot slot : SlotTable.readApplied(registry.database).slots()) {
       if (isPastLimit(slot)) {
         LOGGER.warn(
-            "invalidating replication slot {}: its log exceeds the limit of {} bytes", slot.name(), limitBytes);
-        registry.updateIfPresent(slot, current -> isPastLimit(current) ? current.asLost() : current);
+            "invalidating replication slot {}: its log exceeds the limit of {} bytes",
+            slot.name(),
+            limitBytes);
+        registry.updateIfPresent(
+            slot, current -> isPastLimit(current) ? current.asLost() : current);
       }
       Slot.Claim creator = slot.creator();
       if (creator != null && hasEnded(creator)) {
@@ -141,7 +149,8 @@ final class SlotMonitor implements AutoCloseable {
     SlotRegistry.Liveness liveness = registry.probeClaim(claim);
     long now = System.nanoTime();
     if (liveness == SlotRegistry.Liveness.UNKNOWN
-        && now - unreachableSinceNanos.computeIfAbsent(claim, _ -> now) < CREATOR_TIMEOUT.toNanos()) {
+        && now - unreachableSinceNanos.computeIfAbsent(claim, _ -> now)
+            < CREATOR_TIMEOUT.toNanos()) {
       return false;
     }
     unreachableSinceNanos.remove(claim);

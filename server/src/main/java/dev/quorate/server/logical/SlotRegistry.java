@@ -1,22 +1,22 @@
 package dev.quorate.server.logical;
 
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import dev.quorate.transaction.engine.Database;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.util.concurrent.ThreadLocalRandom;
+import dev.quorate.transaction.engine.Database;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import dev.quorate.sql.error.SqlException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.quorate.server.replica.LocalReplica;
-import java.time.Duration;
+import org.slf4j.LoggerFactory;
 
 /** One node's access to the cluster's slots, and its own claims on them. Thread-safe. */
 final class SlotRegistry {
@@ -35,7 +35,8 @@ final class SlotRegistry {
   final LocalReplica replica;
   final Database database;
   final SlotTransport transport;
-  private final Map<Long, Supplier<SlotRequest.ClaimStatus>> statusesByToken = new ConcurrentHashMap<>();
+  private final Map<Long, Supplier<SlotRequest.ClaimStatus>> statusesByToken =
+      new ConcurrentHashMap<>();
 
   SlotRegistry(int nodeId, LocalReplica replica, SlotTransport transport) {
     this.nodeId = nodeId;
@@ -61,9 +62,9 @@ final class SlotRegistry {
   }
 
   /**
-   * Replaces the slot {@code name} by what {@code change} derives from it, and returns that. Null is
-   * an absent slot. The outcome of an attempt can be unknown, so {@code change} must return its own
-   * earlier result unchanged.
+   * Replaces the slot {@code name} by what {@code change} derives from it, and returns that. Null
+   * is an absent slot. The outcome of an attempt can be unknown, so {@code change} must return its
+   * own earlier result unchanged.
    */
   @Nullable Slot updateSlot(String name, UnaryOperator<@Nullable Slot> change) {
     long deadline = System.nanoTime() + Waits.TIMEOUT.toNanos();
@@ -128,7 +129,9 @@ final class SlotRegistry {
   @Nullable Map<Long, SlotRequest.ClaimStatus> fetchClaims(int ownerId) {
     CompletableFuture<SlotRequest.Claims> answer =
         CompletableFuture.supplyAsync(
-            () -> transport.sendToNode(ownerId, new SlotRequest.ListClaims(), SlotRequest.Claims.class),
+            () ->
+                transport.sendToNode(
+                    ownerId, new SlotRequest.ListClaims(), SlotRequest.Claims.class),
             LogicalReplication.EXECUTOR);
     return Waits.tryAwait(answer, PROBE_TIMEOUT)
         ? answer.join().claims().stream()

@@ -1,9 +1,9 @@
 package dev.quorate.server.logical;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Work for slots that one node asks of another. Its JSON is part of the peer format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -32,7 +32,7 @@ public sealed interface SlotRequest {
    * What the node of a claim knows of it. The positions are 0 until they are known.
    *
    * @param consumer null unless the claim is that of a stream
- * @param confirmedPosition differs from the slot's only by events that have nothing to send
+   * @param confirmedPosition differs from the slot's only by events that have nothing to send
    * @param replyTimestamp when the consumer last reported its position
    */
   record ClaimStatus(
@@ -47,7 +47,7 @@ public sealed interface SlotRequest {
 
   record Consumer(int roleOid, String applicationName) {}
 
-/** The answer to {@link ReadLog}: encoded events, or none if the node lacks the first. */
+  /** The answer to {@link ReadLog}: encoded events, or none if the node lacks the first. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Events(byte[] encoded, boolean trimmed) {}
 }

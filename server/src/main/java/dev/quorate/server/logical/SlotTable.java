@@ -1,15 +1,15 @@
 package dev.quorate.server.logical;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.server.Json;
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.engine.Database;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All slots of the cluster, as stored under {@link ReservedKeys#REPLICATION_SLOTS}.
@@ -26,14 +26,17 @@ record SlotTable(List<Slot> slots, int minCatalogNumber) {
 
   static SlotTable decode(byte @Nullable [] value) {
     try {
-      return value == null ? EMPTY : Json.parse(new String(value, StandardCharsets.UTF_8), SlotTable.class);
+      return value == null
+          ? EMPTY
+          : Json.parse(new String(value, StandardCharsets.UTF_8), SlotTable.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   Change toChange() {
-    return Change.put(ReservedKeys.REPLICATION_SLOTS, Json.format(this).getBytes(StandardCharsets.UTF_8));
+    return Change.put(
+        ReservedKeys.REPLICATION_SLOTS, Json.format(this).getBytes(StandardCharsets.UTF_8));
   }
 
   @Nullable Slot findSlot(String name) {

@@ -1,23 +1,23 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.pgwire.PgOutput;
-import java.util.List;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.function.BiFunction;
-import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.catalog.Column;
-import java.util.Objects;
-import dev.quorate.sql.catalog.Role;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.runtime.VirtualTable;
-import dev.quorate.sql.runtime.Extension;
-import dev.quorate.sql.function.Signature;
-import java.util.HashMap;
-import java.util.ArrayList;
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.function.Signature;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.VirtualTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The views of slots and their consumers. They show the whole cluster on every node. */
 final class SlotViews implements Extension {
@@ -37,7 +37,8 @@ final class SlotViews implements Extension {
           + " sync_state text, reply_time timestamptz";
 
   /** A slot, and the session that uses it, if that is known to be alive. */
-  private record Entry(Slot slot, Slot.@Nullable Claim user, SlotRequest.@Nullable ClaimStatus status) {
+  private record Entry(
+      Slot slot, Slot.@Nullable Claim user, SlotRequest.@Nullable ClaimStatus status) {
     long getConfirmedPosition() {
       return Math.max(slot.confirmedPosition(), status == null ? 0 : status.confirmedPosition());
     }
@@ -57,7 +58,10 @@ final class SlotViews implements Extension {
   }
 
   private VirtualTable createView(
-      int oid, String name, String columns, BiFunction<ExecutionContext, Entry, Object @Nullable []> describer) {
+      int oid,
+      String name,
+      String columns,
+      BiFunction<ExecutionContext, Entry, Object @Nullable []> describer) {
     return new VirtualTable(
         oid,
         Catalog.PG_CATALOG_OID,
@@ -80,14 +84,17 @@ final class SlotViews implements Extension {
     Map<Integer, Map<Long, SlotRequest.ClaimStatus>> claimsByNode = new HashMap<>();
     List<Entry> entries = new ArrayList<>();
     for (Slot slot : replication.registry.readCurrentTable().slots()) {
-      Slot.Claim user = slot.consumer() == null && slot.temporary() ? slot.creator() : slot.consumer();
+      Slot.Claim user =
+          slot.consumer() == null && slot.temporary() ? slot.creator() : slot.consumer();
       SlotRequest.ClaimStatus status =
           user == null
               ? null
               : claimsByNode
                   .computeIfAbsent(
                       user.nodeId(),
-                      nodeId -> Objects.requireNonNullElse(replication.registry.fetchClaims(nodeId), Map.of()))
+                      nodeId ->
+                          Objects.requireNonNullElse(
+                              replication.registry.fetchClaims(nodeId), Map.of()))
                   .get(user.token());
       entries.add(new Entry(slot, status == null ? null : user, status));
     }

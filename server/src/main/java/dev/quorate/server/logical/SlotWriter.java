@@ -1,16 +1,16 @@
 package dev.quorate.server.logical;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.transaction.apply.Change;
-import dev.quorate.sql.settings.Settings;
-import dev.quorate.transaction.engine.Coordinator;
-import dev.quorate.transaction.Transaction;
-import dev.quorate.transaction.engine.Database;
 import dev.quorate.sql.catalog.CatalogHistory;
+import dev.quorate.sql.settings.Settings;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.engine.Coordinator;
+import dev.quorate.transaction.engine.Database;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's writes of the {@link SlotTable}. Thread-safe. */
 final class SlotWriter {
@@ -36,13 +36,15 @@ final class SlotWriter {
   private synchronized @Nullable CompletableFuture<?> appendReplacement(
       Coordinator coordinator, SlotRequest.ReplaceSlot request) {
     Slot replacement = request.replacement();
-    if (!enterTerm(coordinator) || !Objects.equals(table.findSlot(request.name()), request.expected())) {
+    if (!enterTerm(coordinator)
+        || !Objects.equals(table.findSlot(request.name()), request.expected())) {
       return null;
     }
     boolean isCreation = request.expected() == null && replacement != null;
     if (isCreation
         && (table.slots().size() >= Settings.MAX_SLOT_COUNT
-            || Objects.requireNonNull(replacement).checkpoint().catalogNumber() < table.minCatalogNumber())) {
+            || Objects.requireNonNull(replacement).checkpoint().catalogNumber()
+                < table.minCatalogNumber())) {
       return null;
     }
     table = table.withSlot(request.name(), replacement);
@@ -65,7 +67,8 @@ final class SlotWriter {
               .reduce(reader.runStatement(() -> CatalogHistory.readNumber(reader)), Math::min);
       List<Change> changes = new ArrayList<>();
       reader
-          .runStatement(() -> CatalogHistory.listObsoleteKeys(reader, number, MAX_DELETED_KEY_COUNT))
+          .runStatement(
+              () -> CatalogHistory.listObsoleteKeys(reader, number, MAX_DELETED_KEY_COUNT))
           .forEach(key -> changes.add(new Change.Unversioned(Change.Kind.DELETE, key, null)));
       if (!changes.isEmpty()) {
         table = new SlotTable(table.slots(), number);

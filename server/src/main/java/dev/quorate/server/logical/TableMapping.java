@@ -1,27 +1,27 @@
 package dev.quorate.server.logical;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.Arrays;
-import dev.quorate.sql.dml.RowFilters;
-import java.util.Map;
-import dev.quorate.sql.catalog.ReplicaIdentity;
-import dev.quorate.sql.catalog.Publication;
-import dev.quorate.sql.codec.RowCodec;
-import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.catalog.Table;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.expression.Scalar;
-import java.util.EnumMap;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.catalog.PublishedTable;
-import java.util.ArrayList;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.PublishedTable;
+import dev.quorate.sql.catalog.ReplicaIdentity;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.dml.RowFilters;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** How the publications of one stream send the changes of one version of a table. */
 final class TableMapping {
@@ -53,7 +53,9 @@ final class TableMapping {
             .min(Comparator.comparingInt(candidate -> catalog.listAncestry(candidate).size()))
             .orElseThrow();
     List<PublishedTable> topmost =
-        publications.stream().filter(published -> published.relation().oid() == relation.oid()).toList();
+        publications.stream()
+            .filter(published -> published.relation().oid() == relation.oid())
+            .toList();
     if (topmost.stream().map(PublishedTable::listColumns).distinct().count() > 1) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,

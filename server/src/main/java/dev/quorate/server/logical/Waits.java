@@ -1,10 +1,10 @@
 package dev.quorate.server.logical;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The blocking waits of this package. Each failure is a {@link SqlException}. */
 final class Waits {

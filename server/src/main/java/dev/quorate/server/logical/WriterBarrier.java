@@ -1,16 +1,16 @@
 package dev.quorate.server.logical;
 
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogHistory;
 import dev.quorate.sql.catalog.PublishedTable;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.engine.Coordinator;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.SqlEngine;
-import dev.quorate.transaction.Transaction;
-import dev.quorate.sql.catalog.Table;
-import dev.quorate.transaction.engine.Coordinator;
-import dev.quorate.sql.catalog.CatalogHistory;
-import dev.quorate.transaction.Isolation;
-import java.time.Duration;
 
 /**
  * Waits on the coordinator for the transactions that may have written a table before it was

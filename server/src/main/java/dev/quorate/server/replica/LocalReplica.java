@@ -300,7 +300,7 @@ public final class LocalReplica {
     return protocolThread.submitCall(Replica::getLogLimitBytes);
   }
 
-public CompletableFuture<ReplicaStatus> requestReplicaStatus() {
+  public CompletableFuture<ReplicaStatus> requestReplicaStatus() {
     return protocolThread.submitCall(Replica::getStatus);
   }
 

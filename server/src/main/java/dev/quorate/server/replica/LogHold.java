@@ -13,7 +13,7 @@ import java.util.List;
 public final class LogHold {
   private final ReplicaStorage storage;
   private volatile long firstLsn = Long.MAX_VALUE;
-private volatile long slotLsn = Long.MAX_VALUE;
+  private volatile long slotLsn = Long.MAX_VALUE;
 
   LogHold(ReplicaStorage storage) {
     this.storage = storage;

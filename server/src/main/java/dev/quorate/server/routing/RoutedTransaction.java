@@ -1,6 +1,5 @@
 package dev.quorate.server.routing;
 
-import dev.quorate.transaction.Transaction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -27,6 +26,7 @@ import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -240,7 +240,7 @@ public final class RoutedTransaction {
     }
   }
 
-/** Ends the statement that sent the last intermediate reply, and returns its final reply. */
+  /** Ends the statement that sent the last intermediate reply, and returns its final reply. */
   public CompletableFuture<Reply> stopStatement() {
     return submit(Step.STOP)
         .thenCompose(reply -> reply.isIntermediate() ? stopStatement() : completedFuture(reply));

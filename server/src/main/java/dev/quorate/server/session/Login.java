@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.HandshakeListener;
 import dev.quorate.pgwire.ProtocolException;
@@ -9,6 +8,7 @@ import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.forward.Router;
+import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
@@ -189,10 +189,10 @@ final class Login implements HandshakeListener {
               + "\"");
     }
     boolean isReplication = StartupParameters.isReplication(parameters);
-if (isReplication) {
- LogicalReplication.requirePrivilege(role);
-}
-policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
+    if (isReplication) {
+      LogicalReplication.requirePrivilege(role);
+    }
+    policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
         LoginSettings.create(
             roles,
@@ -206,7 +206,8 @@ policy.connectionLimit().checkSessionCount(services.registry().getSessions().siz
     if (LoginSettings.avoidsCoordinator(startupValues)) {
       services.registry().countAvoidingSession(channel);
     }
-    return new Session(services, router, channel, state, RANDOM.nextInt(), role.superuser(), isReplication);
+    return new Session(
+        services, router, channel, state, RANDOM.nextInt(), role.superuser(), isReplication);
   }
 
   private void sendWarning(SqlException warning) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** The simple and extended query protocols: turns a session's input into steps, one at a time. */
 final class MessageHandler {
   /**
-   * The position in a cycle, which lasts from a message to the next ReadyForQuery. COPY FROM reads its data within one step. A replication stream postpones the end of its cycle.
+   * The position in a cycle, which lasts from a message to the next ReadyForQuery. COPY FROM reads
+   * its data within one step. A replication stream postpones the end of its cycle.
    */
   private enum State {
     /** The ReadyForQuery that completes the login is due. */
@@ -91,7 +92,7 @@ final class MessageHandler {
 
   /** Starts the next step, or returns null if that needs more input. */
   @Nullable CompletableFuture<?> startNextStep() {
-ReplicationSession replication = session.replication;
+    ReplicationSession replication = session.replication;
     if (replication != null && replication.isStreaming()) {
       FrontendMessage message = input.poll();
       return message == null ? null : replication.handleStreamMessage(message);
@@ -203,7 +204,7 @@ ReplicationSession replication = session.replication;
   private CompletableFuture<?> startScript(String sql) {
     state = State.ENDING_CYCLE;
     session.statements.remove("");
-if (session.replication != null) {
+    if (session.replication != null) {
       session.replication.startQuery();
       ReplicationCommand command = ReplicationParser.parse(sql);
       if (command != null) {

@@ -1,8 +1,8 @@
 package dev.quorate.server.session;
 
-import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.diagnostics.DiagnosticContext;
+import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.transaction.engine.Database;
 import io.netty.channel.Channel;
 import java.util.concurrent.CompletableFuture;

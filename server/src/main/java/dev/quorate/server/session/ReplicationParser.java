@@ -1,18 +1,18 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.type.LsnFormat;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.quorate.sql.ast.Position;
-import java.util.ArrayList;
-import java.util.Locale;
-import java.util.ArrayDeque;
 import dev.quorate.sql.ast.Option;
+import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.LsnFormat;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.regex.Pattern;
+import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses {@link ReplicationCommand}s. */
 final class ReplicationParser {
@@ -52,7 +52,8 @@ final class ReplicationParser {
       case "START_REPLICATION" -> {
         String name = accept("slot") ? parseName() : "";
         expectLogical();
-        yield new ReplicationCommand.StartReplication(name, LsnFormat.parseLsn(parseName()), parseOptions());
+        yield new ReplicationCommand.StartReplication(
+            name, LsnFormat.parseLsn(parseName()), parseOptions());
       }
       default -> throw SqlException.unsupported(keyword);
     };
@@ -77,9 +78,11 @@ final class ReplicationParser {
           switch (word) {
             case "export_snapshot", "snapshot export" -> ReplicationCommand.SnapshotAction.EXPORT;
             case "use_snapshot", "snapshot use" -> ReplicationCommand.SnapshotAction.USE;
-            case "noexport_snapshot", "snapshot nothing" -> ReplicationCommand.SnapshotAction.NOTHING;
+            case "noexport_snapshot", "snapshot nothing" ->
+                ReplicationCommand.SnapshotAction.NOTHING;
             case "two_phase" -> action;
-            default -> throw new SqlException(SqlState.SYNTAX_ERROR, "unrecognized option: " + word);
+            default ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, "unrecognized option: " + word);
           };
     }
     return new ReplicationCommand.CreateSlot(name, isTemporary, plugin, action);
@@ -101,7 +104,9 @@ final class ReplicationParser {
         String value =
             ",".equals(next) || ")".equals(next)
                 ? null
-                : Objects.requireNonNull(next).startsWith("'") ? removeQuotes(tokens.remove()) : parseName();
+                : Objects.requireNonNull(next).startsWith("'")
+                    ? removeQuotes(tokens.remove())
+                    : parseName();
         options.add(new Option(name, value, List.of(), Position.NONE));
       } while (accept(","));
       require(accept(")"));
@@ -133,7 +138,9 @@ final class ReplicationParser {
     if (!condition) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
-          tokens.isEmpty() ? "syntax error at end of input" : "syntax error at or near \"" + tokens.peek() + "\"");
+          tokens.isEmpty()
+              ? "syntax error at end of input"
+              : "syntax error at or near \"" + tokens.peek() + "\"");
     }
   }
 }

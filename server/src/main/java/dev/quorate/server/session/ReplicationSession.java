@@ -1,35 +1,38 @@
 package dev.quorate.server.session;
 
-import java.util.List;
-import dev.quorate.pgwire.Formats;
-import dev.quorate.sql.type.Types;
-import dev.quorate.server.logical.LogicalReplication;
-import java.util.Arrays;
-import java.util.Map;
-import dev.quorate.pgwire.FrontendMessage;
-import org.slf4j.LoggerFactory;
 import dev.quorate.pgwire.BackendEncoder;
-import dev.quorate.sql.type.LsnFormat;
-import dev.quorate.sql.type.DataType;
-import dev.quorate.server.logical.PgOutputOptions;
+import dev.quorate.pgwire.Formats;
+import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.server.execution.Errors;
-import dev.quorate.sql.error.SqlState;
+import dev.quorate.server.logical.Caller;
+import dev.quorate.server.logical.ChangeSender;
+import dev.quorate.server.logical.LogicalReplication;
+import dev.quorate.server.logical.PgOutputOptions;
 import dev.quorate.server.logical.Slot;
-import java.nio.charset.StandardCharsets;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.LsnFormat;
+import dev.quorate.sql.type.Types;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.server.logical.Caller;
-import io.netty.channel.Channel;
-import dev.quorate.server.logical.ChangeSender;
-import java.util.HashMap;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The part of a session that runs the replication protocol and imports snapshots. It is confined to the event loop. */
+/**
+ * The part of a session that runs the replication protocol and imports snapshots. It is confined to
+ * the event loop.
+ */
 final class ReplicationSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSession.class);
 
@@ -59,7 +62,10 @@ final class ReplicationSession {
     return replication;
   }
 
-  /** Makes the open transaction of {@code session} a read-only one at the exported snapshot {@code name}. */
+  /**
+   * Makes the open transaction of {@code session} a read-only one at the exported snapshot {@code
+   * name}.
+   */
   static CompletableFuture<?> importSnapshot(Session session, String name) {
     session.block.checkSnapshotImport();
     LogicalReplication replication = getService(session);
@@ -91,7 +97,9 @@ final class ReplicationSession {
     Caller caller = new Caller(session.state.getProcessId(), this::checkNotInterrupted);
     return switch (command) {
       case ReplicationCommand.IdentifySystem() ->
-          runBlocking(session, () -> List.of(replication.readCurrentPosition(), replication.getClusterId()))
+          runBlocking(
+                  session,
+                  () -> List.of(replication.readCurrentPosition(), replication.getClusterId()))
               .thenAccept(values -> writeSystem(values.getFirst(), values.getLast()));
       case ReplicationCommand.CreateSlot create -> createSlot(caller, create);
       case ReplicationCommand.DropSlot(String name, boolean waits) ->
@@ -131,14 +139,18 @@ final class ReplicationSession {
     if (action == ReplicationCommand.SnapshotAction.USE) {
       session.block.checkSnapshotImport();
     } else if (session.block.isOpen()
-        && (action == ReplicationCommand.SnapshotAction.EXPORT || session.transaction.mayHaveWritten())) {
+        && (action == ReplicationCommand.SnapshotAction.EXPORT
+            || session.transaction.mayHaveWritten())) {
       throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, "this CREATE_REPLICATION_SLOT must not be called inside a transaction");
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "this CREATE_REPLICATION_SLOT must not be called inside a transaction");
     }
     boolean hasSnapshot = action != ReplicationCommand.SnapshotAction.NOTHING;
     return runBlocking(
             session,
-            () -> replication.createSlot(caller, command.name(), command.plugin(), command.isTemporary(), hasSnapshot))
+            () ->
+                replication.createSlot(
+                    caller, command.name(), command.plugin(), command.isTemporary(), hasSnapshot))
         .thenCompose(slot -> {
           exportingSlot = hasSnapshot ? slot : null;
           if (slot.temporary()) {
@@ -148,7 +160,9 @@ final class ReplicationSession {
             close();
           }
           String snapshotName = LogicalReplication.getSnapshotName(slot);
-          return (action == ReplicationCommand.SnapshotAction.USE ? importSnapshot(session, snapshotName) : Steps.DONE)
+          return (action == ReplicationCommand.SnapshotAction.USE
+                  ? importSnapshot(session, snapshotName)
+                  : Steps.DONE)
               .thenRun(() ->
                   writeRow(
                       "CREATE_REPLICATION_SLOT",
@@ -167,7 +181,8 @@ final class ReplicationSession {
         names.stream()
             .map(name -> {
               DataType type = name.equals("timeline") ? Types.INT4 : Types.TEXT;
-              return new BackendEncoder.Column(name, 0, 0, type.getOid(), type.getLength(), DataType.NO_TYPMOD);
+              return new BackendEncoder.Column(
+                  name, 0, 0, type.getOid(), type.getLength(), DataType.NO_TYPMOD);
             })
             .toList(),
         Formats.TEXT);
@@ -181,14 +196,19 @@ final class ReplicationSession {
     BackendEncoder.writeCommandComplete(output, tag);
   }
 
-  private CompletableFuture<?> startStream(Caller caller, ReplicationCommand.StartReplication command) {
+  private CompletableFuture<?> startStream(
+      Caller caller, ReplicationCommand.StartReplication command) {
     if (session.block.isOpen()) {
       throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, "START_REPLICATION cannot run inside a transaction block");
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "START_REPLICATION cannot run inside a transaction block");
     }
     PgOutputOptions options = PgOutputOptions.parse(command.options());
     SessionState copy =
-        new SessionState(session.state.getDatabaseName(), caller.processId(), session.state.getSessionSettings());
+        new SessionState(
+            session.state.getDatabaseName(),
+            caller.processId(),
+            session.state.getSessionSettings());
     // The sender writes to the channel itself, so no earlier output may be pending.
     return session
         .output
@@ -196,9 +216,12 @@ final class ReplicationSession {
         .thenCompose(_ ->
             runBlocking(
                 session,
-                () -> replication.openStream(caller, copy, command.name(), command.position(), options, channel)))
+                () ->
+                    replication.openStream(
+                        caller, copy, command.name(), command.position(), options, channel)))
         .thenAccept(opened -> {
-          BackendEncoder.writeCopyResponse(session.output.getBuffer(), BackendEncoder.COPY_BOTH_RESPONSE, false, 0);
+          BackendEncoder.writeCopyResponse(
+              session.output.getBuffer(), BackendEncoder.COPY_BOTH_RESPONSE, false, 0);
           session.output.flush();
           sender = opened;
           if (isClosed) {
@@ -235,7 +258,8 @@ final class ReplicationSession {
         }
         case FrontendMessage.Signal _ -> {}
         default ->
-            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected message during replication");
+            throw new SqlException(
+                SqlState.PROTOCOL_VIOLATION, "unexpected message during replication");
       }
     } catch (SqlException error) {
       session.terminate(error);

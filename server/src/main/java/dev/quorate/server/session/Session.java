@@ -56,9 +56,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   final StatementMeter meter;
 
   /** Null unless this is a replication connection. */
-final @Nullable ReplicationSession replication;
+  final @Nullable ReplicationSession replication;
 
-private final Router router;
+  private final Router router;
   private final Channel channel;
   private final FlushBatch flushBatch;
   private final SessionTimer timer;
@@ -103,7 +103,7 @@ private final Router router;
       SessionState state,
       int secretKey,
       boolean isSuperuser,
-boolean isReplication) {
+      boolean isReplication) {
     this.services = services;
     this.router = router;
     this.channel = channel;
@@ -127,7 +127,7 @@ boolean isReplication) {
     block = new TransactionBlock(state, transaction, portals, output);
     meter = new StatementMeter(this);
     replication = isReplication ? new ReplicationSession(this, channel) : null;
-messages = new MessageHandler(this, isSuperuser);
+    messages = new MessageHandler(this, isSuperuser);
     storageCheck = new TemporaryStorageCheck(this, router);
   }
 
@@ -280,10 +280,10 @@ messages = new MessageHandler(this, isSuperuser);
   /** The timeout applies whenever the session holds something for its client. */
   @Override
   public long chooseClientTimeoutMillis() {
-if (isStreaming()) {
- // wal_sender_timeout applies instead.
- return 0;
-}
+    if (isStreaming()) {
+      // wal_sender_timeout applies instead.
+      return 0;
+    }
     boolean isStalled = output.isStalled() || memory.holdsInput() || (isBusy && block.isOpen());
     return isStalled || block.isOpen() ? clientTimeouts.chooseTimeoutMillis(isStalled) : 0;
   }
@@ -320,16 +320,16 @@ if (isStreaming()) {
     boolean isAvailable =
         router.getOutageNanos() < MAX_KEEP_ALIVE_OUTAGE_NANOS && !router.isNodeFaulty();
     if (isAvailable && !isStreaming()) {
- output.sendKeepAlive();
+      output.sendKeepAlive();
     }
     return isAvailable;
   }
 
   boolean isStreaming() {
- return replication != null && replication.isStreaming();
-}
+    return replication != null && replication.isStreaming();
+  }
 
-void sendNotificationsIfIdle() {
+  void sendNotificationsIfIdle() {
     if (notifications != null
         && !isBusy
         && !isClosed
@@ -478,9 +478,9 @@ void sendNotificationsIfIdle() {
       pendingCancel =
           new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
       messages.recordCancel();
-if (replication != null) {
- replication.interrupt(pendingCancel);
-}
+      if (replication != null) {
+        replication.interrupt(pendingCancel);
+      }
       transaction.interrupt(pendingCancel);
     }
   }
@@ -543,9 +543,9 @@ if (replication != null) {
       timer.close();
       transaction.close();
       block.releaseMemory();
-if (replication != null) {
- replication.close();
-}
+      if (replication != null) {
+        replication.close();
+      }
       if (notifications != null) {
         notifications.close();
       }

@@ -1,13 +1,13 @@
 package dev.quorate.server.session;
 
-import dev.quorate.server.logical.LogicalReplication;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.server.diagnostics.Diagnostics;
 import dev.quorate.server.execution.ExecutionServices;
+import dev.quorate.server.logical.LogicalReplication;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sessions of one node share.
@@ -23,6 +23,6 @@ record SessionServices(
     ConcurrentMap<EventLoop, FlushBatch> flushBatchesByLoop,
     DeferredLockPacer deferredLocks,
     NotificationDispatcher notifications,
-@Nullable LogicalReplication logicalReplication,
+    @Nullable LogicalReplication logicalReplication,
     Diagnostics diagnostics,
     MeterRegistry meters) {}

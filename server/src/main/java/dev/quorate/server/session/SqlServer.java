@@ -205,8 +205,8 @@ public final class SqlServer implements AutoCloseable {
         new ConcurrentHashMap<>(),
         new DeferredLockPacer(),
         notifications,
-node.findLogicalReplication(),
-diagnostics,
+        node.findLogicalReplication(),
+        diagnostics,
         node.getMeterRegistry());
   }
 

@@ -37,7 +37,7 @@ final class StartupParameters {
     return value.equals("database");
   }
 
-/** Parses the forms {@code -c name=value}, {@code -cname=value} and {@code --name=value}. */
+  /** Parses the forms {@code -c name=value}, {@code -cname=value} and {@code --name=value}. */
   private static Map<String, String> parseOptions(String options) {
     Map<String, String> settings = new LinkedHashMap<>();
     Iterator<String> words =

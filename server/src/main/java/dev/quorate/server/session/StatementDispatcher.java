@@ -307,7 +307,8 @@ final class StatementDispatcher {
         session.block.startStatement(options.isInScript());
         writeDescription(portal, null, options.describeFlags());
         yield statement.getSyntaxTree() instanceof TransactionStatement.SetSnapshot(String name)
-            ? ReplicationSession.importSnapshot(session, name).thenCompose(_ -> session.output.complete("SET"))
+            ? ReplicationSession.importSnapshot(session, name)
+                .thenCompose(_ -> session.output.complete("SET"))
             : session.block.execute((TransactionStatement) statement.getSyntaxTree());
       }
       case SETTING ->

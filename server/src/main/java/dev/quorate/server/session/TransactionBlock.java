@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import dev.quorate.transaction.Transaction;
 import dev.quorate.pgwire.BackendEncoder.TransactionStatus;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.execution.Reply;
@@ -17,6 +16,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
+import dev.quorate.transaction.Transaction;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -396,7 +396,7 @@ final class TransactionBlock {
       }
       case TransactionStatement.SetSnapshot _ ->
           throw new IllegalArgumentException("ReplicationSession imports snapshots");
-case TransactionStatement.Commit commit -> {
+      case TransactionStatement.Commit commit -> {
         SqlException keptError = errors.findCommitError(commit.chain());
         if (keptError != null) {
           state = State.IMPLICIT;

@@ -38,7 +38,7 @@ public sealed interface AlterAction {
     }
   }
 
-record DropExpression(String column, boolean ifExists) implements AlterAction {}
+  record DropExpression(String column, boolean ifExists) implements AlterAction {}
 
   record AlterConstraint(String name, TableConstraint.Deferral deferral) implements AlterAction {}
 

@@ -54,7 +54,7 @@ public record Acl(
       case DefaultPrivileges defaults -> defaults.acl();
       case InstalledExtension extension -> ownedBy(extension.ownerOid());
       case UserType type -> ownedBy(type.ownerOid());
-case Publication publication -> ownedBy(publication.ownerOid());
+      case Publication publication -> ownedBy(publication.ownerOid());
       default -> null;
     };
   }

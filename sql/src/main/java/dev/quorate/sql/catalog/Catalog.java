@@ -229,7 +229,7 @@ public final class Catalog {
     return findByName(Publication.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
-public @Nullable Role findRole(String name) {
+  public @Nullable Role findRole(String name) {
     return findByName(Role.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 

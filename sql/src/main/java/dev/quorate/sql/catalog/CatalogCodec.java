@@ -63,9 +63,9 @@ final class CatalogCodec {
           InstalledExtension.class,
           RangeType.class,
           Trigger.class,
-Publication.class,
-PublicationMember.class,
-ReplicaIdentity.class);
+          Publication.class,
+          PublicationMember.class,
+          ReplicaIdentity.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

@@ -224,8 +224,8 @@ public final class CatalogEditor {
     }
     if (hasPermanentChanges) {
       CatalogReads.markChanges(transaction, published, permanent, changedOids);
-CatalogHistory.annotate(transaction, permanent, changedOids);
-CatalogHistory.append(transaction, published, permanent, changedOids);
+      CatalogHistory.annotate(transaction, permanent, changedOids);
+      CatalogHistory.append(transaction, published, permanent, changedOids);
       changedOids.addAll(commentedOids);
       stamp = CatalogChangeLog.append(transaction, stamp, changedOids);
       changedOids.clear();

@@ -1,19 +1,17 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.codec.Annotation;
-import java.util.Set;
+import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
-import dev.quorate.transaction.ColumnMasks;
-import java.util.TreeMap;
-import dev.quorate.transaction.KeyCursor;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.Map;
-import java.util.Arrays;
-import dev.quorate.sql.codec.KeySpace;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Lets a reader of the log follow the catalog from an earlier position. From the first publication
@@ -42,20 +40,24 @@ public final class CatalogHistory {
     Annotation.write(transaction, Annotation.Kind.CATALOG_NUMBER, lastNumber + 1, ABSENT_RECORD);
     byte[] prefix = KeySpace.CATALOG_HISTORY.getPrefix(lastNumber + 1);
     for (int oid : changedOids) {
-      
+
       transaction.put(
           ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(oid).array(),
           encodeRecord(before, oid),
           ColumnMasks.ALL);
     }
-    transaction.put(COUNTER_KEY, ByteBuffer.allocate(Integer.BYTES).putInt(lastNumber + 1).array(), ColumnMasks.ALL);
+    transaction.put(
+        COUNTER_KEY,
+        ByteBuffer.allocate(Integer.BYTES).putInt(lastNumber + 1).array(),
+        ColumnMasks.ALL);
   }
 
   /** Logs the new records of {@code changedOids}, ahead of the rows that are written under them. */
   static void annotate(Transaction transaction, Catalog after, Set<Integer> changedOids) {
     if (isEnabled(transaction, after)) {
       for (int oid : changedOids) {
-        Annotation.write(transaction, Annotation.Kind.CATALOG_RECORD, oid, encodeRecord(after, oid));
+        Annotation.write(
+            transaction, Annotation.Kind.CATALOG_RECORD, oid, encodeRecord(after, oid));
       }
     }
   }
@@ -69,13 +71,11 @@ public final class CatalogHistory {
     return object == null ? ABSENT_RECORD : CatalogCodec.encode(object);
   }
 
-/** Returns the history number of the catalog that {@code transaction} sees. */
+  /** Returns the history number of the catalog that {@code transaction} sees. */
   public static int readNumber(Transaction transaction) {
     byte[] value = CatalogStore.readValue(transaction, KeySpace.CATALOG_HISTORY, 0);
     return value == null ? 0 : ByteBuffer.wrap(value).getInt();
   }
-
-  
 
   /** Returns the catalog with history {@code number}; {@code transaction} sees {@code current}. */
   public static Catalog restoreCatalog(Transaction transaction, Catalog current, int number) {
@@ -93,7 +93,9 @@ public final class CatalogHistory {
     return applyRecords(current, recordsByOid);
   }
 
-  /** Returns {@code base} with the stored {@code recordsByOid}, in which an empty one is a deletion. */
+  /**
+   * Returns {@code base} with the stored {@code recordsByOid}, in which an empty one is a deletion.
+   */
   public static Catalog applyRecords(Catalog base, Map<Integer, byte[]> recordsByOid) {
     CatalogDifference difference =
         new CatalogDifference(
@@ -111,7 +113,10 @@ public final class CatalogHistory {
     return ByteBuffer.wrap(KeySpace.CATALOG.getPrefix(oid));
   }
 
-  /** Returns up to {@code maxCount} keys of the entries that only catalogs before {@code number} need. */
+  /**
+   * Returns up to {@code maxCount} keys of the entries that only catalogs before {@code number}
+   * need.
+   */
   public static List<byte[]> listObsoleteKeys(Transaction transaction, int number, int maxCount) {
     List<byte[]> keys = new ArrayList<>();
     try (KeyCursor cursor =

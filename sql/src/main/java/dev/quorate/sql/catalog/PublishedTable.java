@@ -1,9 +1,9 @@
 package dev.quorate.sql.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 
 /**
  * How one publication covers one table.
@@ -83,7 +83,9 @@ public record PublishedTable(
     List<Integer> positions = new ArrayList<>();
     for (int position : relation.getLivePositions()) {
       if (relation.columns().get(position).generation() != Column.Generation.STORED
-          && (member == null || member.columns().isEmpty() || member.columns().contains(position))) {
+          && (member == null
+              || member.columns().isEmpty()
+              || member.columns().contains(position))) {
         positions.add(position);
       }
     }

@@ -1,8 +1,8 @@
 package dev.quorate.sql.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import dev.quorate.sql.ast.AlterAction.SetReplicaIdentity;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns by which a consumer finds a changed row of a table. A table without a stored record

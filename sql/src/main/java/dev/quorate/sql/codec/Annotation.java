@@ -1,10 +1,10 @@
 package dev.quorate.sql.codec;
 
-import java.util.Arrays;
-import dev.quorate.transaction.KeyWriter;
-import java.nio.ByteBuffer;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyWriter;
 import dev.quorate.transaction.ReservedKeys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * What a transaction logs for replication slots, under {@link ReservedKeys#ANNOTATION}. Decoding

@@ -1,8 +1,8 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
@@ -115,7 +115,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
       case PublicationStatement publication -> PublicationDdl.execute(context, publication);
-case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
+      case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
       case DdlStatement.Extended extended ->
           RoutineDdl.execute(context, (RoutineStatement) extended);
       case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
@@ -154,7 +154,7 @@ case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
     RowTypeChanges.checkUsers(context);
     requireUnusedTables(context, execution);
     TriggerDdl.reconcileTables(context);
-PublicationDdl.checkTables(context);
+    PublicationDdl.checkTables(context);
     DefinitionCheck.checkChanges(context);
     StandardBodies.checkChanges(context);
     TemporaryDependencies.checkRenames(context);

@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.PublicationMember;
-import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -14,6 +12,8 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.PublicationMember;
 import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -86,7 +86,7 @@ final class Dependencies {
                 Trigger.class, catalog.get(CatalogObject.class, item.oid())),
             item)
         .forEach(trigger -> owned.add(Item.of(trigger)));
-if (item.part() == Part.WHOLE) {
+    if (item.part() == Part.WHOLE) {
       PublicationMembers.findOwned(catalog, catalog.get(CatalogObject.class, item.oid()))
           .forEach(object -> owned.add(Item.of(object)));
     }
@@ -170,7 +170,7 @@ if (item.part() == Part.WHOLE) {
     List<Item> dependents = new ArrayList<>();
     TriggerDdl.findDependents(context, dependentIndex.listCandidates(Trigger.class, object), item)
         .forEach(trigger -> dependents.add(Item.of(trigger)));
-if (item.part() == Part.COLUMN) {
+    if (item.part() == Part.COLUMN) {
       PublicationMembers.listMembers(catalog, item.oid()).stream()
           .filter(member -> PublicationMembers.findColumns(member).contains(item.partId()))
           .forEach(member -> dependents.add(Item.of(member)));
@@ -283,7 +283,7 @@ if (item.part() == Part.COLUMN) {
               describe(new Item(member.targetOid(), Part.WHOLE, 0)),
               catalog.get(Publication.class, member.publicationOid()).name());
     }
-if (object instanceof Trigger trigger) {
+    if (object instanceof Trigger trigger) {
       return "trigger "
           + trigger.name()
           + " on "

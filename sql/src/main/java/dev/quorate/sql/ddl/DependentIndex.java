@@ -1,12 +1,12 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.PublicationMember;
-import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.InstalledExtension;
+import dev.quorate.sql.catalog.PublicationMember;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -89,7 +89,7 @@ final class DependentIndex {
       case PublicationMember member ->
           oids.addAll(List.of(member.publicationOid(), member.targetOid()));
       case ReplicaIdentity identity -> oids.add(identity.tableOid());
-case ViewDefinition view -> view.references().forEach(reference -> oids.add(reference.oid()));
+      case ViewDefinition view -> view.references().forEach(reference -> oids.add(reference.oid()));
       case Trigger trigger ->
           oids.addAll(
               List.of(

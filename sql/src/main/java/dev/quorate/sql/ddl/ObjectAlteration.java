@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
@@ -16,6 +15,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -90,8 +90,8 @@ final class ObjectAlteration {
         case AlterAction.ForceRowSecurity(boolean forced) when object instanceof Table ->
             changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
         case AlterAction.SetReplicaIdentity set when object instanceof Table table ->
- PublicationDdl.setReplicaIdentity(context, table, set);
-case AlterAction.EnableTrigger enable when object instanceof Table table ->
+            PublicationDdl.setReplicaIdentity(context, table, set);
+        case AlterAction.EnableTrigger enable when object instanceof Table table ->
             TriggerDdl.setEnablement(context, table, enable, statement.name().isOnly());
         case AlterAction.SetStorageOptions _
             when object instanceof Table || object instanceof Index -> {}
@@ -314,7 +314,7 @@ case AlterAction.EnableTrigger enable when object instanceof Table table ->
     context.requireMember(owner);
     switch (object) {
       case Index _ -> {}
-case Publication publication -> PublicationDdl.setOwner(context, publication, owner);
+      case Publication publication -> PublicationDdl.setOwner(context, publication, owner);
       case UserType type ->
           context.editor.put(type.withIdentity(type.schemaOid(), type.name(), owner.oid()));
       case InstalledExtension extension ->

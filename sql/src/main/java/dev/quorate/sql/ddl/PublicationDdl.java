@@ -1,32 +1,31 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.parser.Identifiers;
-import java.util.Objects;
 import dev.quorate.sql.ast.AlterAction;
-import dev.quorate.sql.error.SqlState;
-import java.util.Locale;
-import java.util.Set;
-import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Column;
-import dev.quorate.sql.catalog.Table;
-import java.util.stream.Collectors;
-import dev.quorate.sql.catalog.PublishedTable;
-import dev.quorate.sql.catalog.ClusterVersion;
-import java.util.Arrays;
-import dev.quorate.sql.catalog.Publication;
-import dev.quorate.sql.catalog.Index;
-
-import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.Option;
-import dev.quorate.sql.catalog.ReplicaIdentity;
-import java.util.EnumSet;
-import java.util.List;
-import dev.quorate.sql.catalog.Catalog;
-import java.util.HashSet;
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.catalog.PublicationMember;
-import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.PublicationStatement.TargetChange;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.PublicationMember;
+import dev.quorate.sql.catalog.PublishedTable;
+import dev.quorate.sql.catalog.ReplicaIdentity;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Executes the statements about publications, and {@code REPLICA IDENTITY}. */
 final class PublicationDdl {
@@ -55,7 +54,8 @@ final class PublicationDdl {
           if (context.getCatalog().findPublication(name) == null) {
             context.skipOrThrow(ifExists, Publication.createMissingError(name));
           } else {
-            Dropper.drop(context, List.of(Dependencies.Item.of(resolveOwned(context, name))), false);
+            Dropper.drop(
+                context, List.of(Dependencies.Item.of(resolveOwned(context, name))), false);
           }
         }
       }
@@ -131,7 +131,8 @@ final class PublicationDdl {
 
   private static List<Publication.Action> parseActions(String text) {
     Set<Publication.Action> actions = EnumSet.noneOf(Publication.Action.class);
-    for (String name : Objects.requireNonNullElse(Identifiers.splitIdentifiers(text, ','), List.of(text))) {
+    for (String name :
+        Objects.requireNonNullElse(Identifiers.splitIdentifiers(text, ','), List.of(text))) {
       actions.add(
           Arrays.stream(Publication.Action.values())
               .filter(action -> action.name().toLowerCase(Locale.ROOT).equals(name))
@@ -150,7 +151,8 @@ final class PublicationDdl {
     if (!context.getCurrentRole().superuser()
         && (!catalog.hasPrivilege(owner, catalog.getDatabase().acl(), Privilege.CREATE)
             || (!owner.superuser()
-                && (publication.allTables() || PublicationMembers.hasSchema(catalog, publication))))) {
+                && (publication.allTables()
+                    || PublicationMembers.hasSchema(catalog, publication))))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied to change owner of publication \"" + publication.name() + "\"");
@@ -237,7 +239,8 @@ final class PublicationDdl {
       }
       for (Publication publication : catalog.list(Publication.class)) {
         PublicationMember member = PublicationMember.find(catalog, publication, oid);
-        for (int position : member == null ? List.<Integer>of() : PublicationMembers.findColumns(member)) {
+        for (int position :
+            member == null ? List.<Integer>of() : PublicationMembers.findColumns(member)) {
           if (!old.columns().get(position).type().equals(table.columns().get(position).type())) {
             throw SqlException.unsupported(
                 "altering the type of a column used by a publication's column list or WHERE clause");

@@ -1,38 +1,38 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.dml.TableExpressions;
-import dev.quorate.sql.error.SqlState;
-import java.util.Set;
-import dev.quorate.sql.catalog.Column;
-import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.NameResolver;
-import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Expr;
-import java.util.ArrayList;
-import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.expression.Scalars;
-import dev.quorate.sql.dml.RowFilters;
-import dev.quorate.sql.catalog.Publication;
-import dev.quorate.transaction.TableLockMode;
-import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.ReplicaIdentity;
-import java.util.Map;
-import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.type.Types;
-import dev.quorate.sql.binder.NameTranslator;
-import java.util.List;
-import java.util.TreeSet;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.CatalogObject;
-import java.util.Objects;
-import dev.quorate.sql.error.SqlException;
-import java.util.HashMap;
-import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.catalog.PublicationMember;
 import dev.quorate.sql.ast.PublicationStatement.SchemaTarget;
 import dev.quorate.sql.ast.PublicationStatement.TableTarget;
 import dev.quorate.sql.ast.PublicationStatement.Target;
 import dev.quorate.sql.ast.PublicationStatement.TargetChange;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.NameTranslator;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.PublicationMember;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.ReplicaIdentity;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.RowFilters;
+import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The tables and schemas of publications, and their dependencies. */
 final class PublicationMembers {
@@ -92,7 +92,8 @@ final class PublicationMembers {
           SqlState.SYNTAX_ERROR,
           "cannot use a WHERE clause or a column list when removing a table from a publication");
     }
-    PublicationMember member = PublicationMember.find(context.getCatalog(), publication, object.oid());
+    PublicationMember member =
+        PublicationMember.find(context.getCatalog(), publication, object.oid());
     if (member == null) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, describeTarget(object) + " is not part of the publication");
@@ -120,10 +121,13 @@ final class PublicationMembers {
       context.lockTable(table.oid(), TableLockMode.SHARE_UPDATE_EXCLUSIVE);
       columns = resolveColumns(table, tableTarget.columns());
       filter =
-          tableTarget.filter() == null ? null : toStoredFilter(context, table, tableTarget.filter());
+          tableTarget.filter() == null
+              ? null
+              : toStoredFilter(context, table, tableTarget.filter());
     } else if (!(object instanceof Schema schema) || schema.isSystem() || schema.isTemporary()) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "cannot add " + describeTarget(object) + " to publication");
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot add " + describeTarget(object) + " to publication");
     }
     context.editor.put(
         new PublicationMember(
@@ -145,7 +149,8 @@ final class PublicationMembers {
       }
       if (!positions.add(position)) {
         throw new SqlException(
-            SqlState.DUPLICATE_OBJECT, "duplicate column \"" + name + "\" in publication column list");
+            SqlState.DUPLICATE_OBJECT,
+            "duplicate column \"" + name + "\" in publication column list");
       }
     }
     return List.copyOf(positions);
@@ -208,7 +213,10 @@ final class PublicationMembers {
         .anyMatch(member -> catalog.find(Schema.class, member.targetOid()) != null);
   }
 
-  /** Returns the positions of the columns that the column list and the filter of {@code member} name. */
+  /**
+   * Returns the positions of the columns that the column list and the filter of {@code member}
+   * name.
+   */
   static List<Integer> findColumns(PublicationMember member) {
     List<Integer> positions = new ArrayList<>(member.columns());
     positions.addAll(RowFilters.findColumns(member.filter()));

@@ -1,8 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.PublishedTable;
-import dev.quorate.sql.dml.TableWriter;
-import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.PartitionClause;
@@ -13,10 +10,13 @@ import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.PublishedTable;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.dml.RowInserter;
+import dev.quorate.sql.dml.TableWriter;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
@@ -127,7 +127,7 @@ final class TableCreation {
       RowInserter inserter = TableWriter.forInsert(context.createExpressions(table));
       return new CommandResult("SELECT", plan.run(execution, row -> inserter.insert(writing, row)));
     }
-BulkWriter output = BulkWriter.forTable(context, table);
+    BulkWriter output = BulkWriter.forTable(context, table);
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     return new CommandResult("SELECT", rowCount);

@@ -1,21 +1,21 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.PublishedTable;
-import dev.quorate.sql.codec.Annotation;
-import java.nio.ByteBuffer;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.PublishedTable;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.Annotation;
 import dev.quorate.sql.dml.StatementTriggers;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.TableLockMode;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -83,7 +83,7 @@ final class Truncation {
             .toList();
     fireTriggers(context, triggers, () -> triggers.forEach(each -> each.fireBefore(execution)));
     annotateTruncation(context, tables, statement);
-for (Table table : tables) {
+    for (Table table : tables) {
       context.discardStorage(table);
       context.editor.put(StorageBuilder.assignNewStorage(context, table).withEstimatedRowCount(-1));
       if (statement.restartIdentity()) {
@@ -116,7 +116,7 @@ for (Table table : tables) {
     }
   }
 
-/** The triggers see the changes so far, and may write to the tables. */
+  /** The triggers see the changes so far, and may write to the tables. */
   private static void fireTriggers(
       DdlContext context, List<StatementTriggers> triggers, Runnable firing) {
     if (!triggers.isEmpty()) {

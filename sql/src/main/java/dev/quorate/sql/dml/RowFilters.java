@@ -1,15 +1,15 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.catalog.Table;
-import java.util.List;
-import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.ast.Expr;
-import java.util.function.UnaryOperator;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.parser.Parser;
-import org.jspecify.annotations.Nullable;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row filters of publications. Their stored text names each column by its position, so that it

@@ -1,21 +1,21 @@
 package dev.quorate.sql.dml;
 
-import java.util.Arrays;
-import dev.quorate.sql.catalog.Table;
-import java.util.List;
-import dev.quorate.sql.codec.Annotation;
-import dev.quorate.transaction.Transaction;
-import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.PublishedTable;
+import dev.quorate.sql.catalog.ReplicaIdentity;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.Annotation;
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.table.ColumnMap;
-import dev.quorate.sql.codec.RowCodec;
-import dev.quorate.sql.catalog.ReplicaIdentity;
-import dev.quorate.sql.error.SqlException;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Logs the {@link Annotation}s of one kind of write to a published table. */
 final class RowPublisher {
@@ -114,7 +114,7 @@ final class RowPublisher {
     return codec.encode(row);
   }
 
-    private void requireIdentity() {
+  private void requireIdentity() {
     if (restriction == null && (hasFullIdentity || identityPositions.length > 0)) {
       return;
     }

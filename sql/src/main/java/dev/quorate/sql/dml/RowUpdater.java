@@ -1,7 +1,7 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
@@ -36,7 +36,9 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
     super(
         expressions,
         WriteFootprint.ofUpdate(expressions, rules.getChangedColumns()),
-        rules.getChangedColumns(), triggers, Publication.Action.UPDATE);
+        rules.getChangedColumns(),
+        triggers,
+        Publication.Action.UPDATE);
     Table table = expressions.getTable();
     this.rules = rules;
     assignedPositions = assignments.keySet().stream().mapToInt(Integer::intValue).toArray();

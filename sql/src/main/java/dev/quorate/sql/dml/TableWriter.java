@@ -1,8 +1,8 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Publication;
-import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.executor.LockRows;
@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>BEFORE ROW triggers, which can change the row or skip it.
  *   <li>{@link #prepareRow}: generated columns, NOT NULL, CHECK. It writes nothing, so the caller
  *       may still discard the row. A deletion has no such step.
- *   <li>{@link #writeRow}: the row under its key, its annotation if it is published, the index entries, and then the events for the
- *       end of the statement.
+ *   <li>{@link #writeRow}: the row under its key, its annotation if it is published, the index
+ *       entries, and then the events for the end of the statement.
  * </ol>
  *
  * <p>The subclasses only supply the old and the new row, and the locks and dependencies of the old
@@ -59,8 +59,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       WriteFootprint footprint,
       BitSet changedColumns,
       @Nullable RowTriggers triggers,
-Publication.Action action) {
- this.triggers = triggers;
+      Publication.Action action) {
+    this.triggers = triggers;
     table = expressions.getTable();
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
@@ -69,7 +69,7 @@ Publication.Action action) {
     keys = new RowKeys(expressions, layout);
     changedPositions = changedColumns.stream().toArray();
     changedMask = ColumnMasks.of(changedColumns);
-Catalog catalog = expressions.getCatalog();
+    Catalog catalog = expressions.getCatalog();
     publisher = RowPublisher.create(catalog, table, action, changedColumns);
     movePublisher =
         table.partition() == null
@@ -85,7 +85,7 @@ Catalog catalog = expressions.getCatalog();
         footprint,
         RowRules.getAllColumns(expressions.getTable()),
         RowTriggers.compile(expressions, event, new BitSet()),
-Publication.Action.valueOf(event.name()));
+        Publication.Action.valueOf(event.name()));
   }
 
   public static RowInserter forInsert(TableExpressions expressions) {
@@ -182,7 +182,9 @@ Publication.Action.valueOf(event.name()));
    * rows and the indexes, and queues no event.
    */
   public boolean allowsBulkLoad() {
-    return triggers == null && publisher == null && Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
+    return triggers == null
+        && publisher == null
+        && Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
         && footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
   }
 
@@ -253,7 +255,7 @@ Publication.Action.valueOf(event.name()));
           before == null ? null : before.value(),
           after == null ? null : after.value());
     }
-if (footprint.indexes().length > 0) {
+    if (footprint.indexes().length > 0) {
       writeIndexEntries(context, before, after);
     }
     queueEvents(context, before, after, isRewrite);
@@ -277,7 +279,7 @@ if (footprint.indexes().length > 0) {
     requireCurrent(context.getTransaction(), before);
     context.getTransaction().deleteForMove(before.key());
     StoredRow after = target.storeNewRow(context, targetRow);
-if (movePublisher != null) {
+    if (movePublisher != null) {
       movePublisher.publishRow(context.getTransaction(), before.value(), null);
     }
     if (target.publisher != null) {

@@ -16,7 +16,7 @@ final class BuiltinFunctions {
     LikeFunctions.register(registry);
     BinaryFunctions.register(registry);
     NetworkFunctions.register(registry);
-LsnFunctions.register(registry);
+    LsnFunctions.register(registry);
     BitFunctions.register(registry);
     RangeFunctions.register(registry);
     DateTimeFunctions.register(registry);

@@ -28,7 +28,7 @@ final class ComparisonOperators {
           "interval",
           "oid",
           "xid8",
-"pg_lsn",
+          "pg_lsn",
           "inet",
           "anyenum",
           "anyarray");

@@ -1,11 +1,11 @@
 package dev.quorate.sql.function;
 
-import java.math.BigInteger;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import dev.quorate.sql.type.LsnFormat;
-import java.util.List;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.type.LsnFormat;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
 
 /** The arithmetic of {@code pg_lsn}. */
 final class LsnFunctions {
@@ -17,9 +17,15 @@ final class LsnFunctions {
           .define(name + "(pg_lsn, pg_lsn) numeric")
           .as((Long left, Long right) -> BigDecimal.valueOf(left - right));
     }
-    registry.define("+(pg_lsn, numeric) pg_lsn").as((Long lsn, Object offset) -> addOffset(lsn, offset, 1));
-    registry.define("+(numeric, pg_lsn) pg_lsn").as((Object offset, Long lsn) -> addOffset(lsn, offset, 1));
-    registry.define("-(pg_lsn, numeric) pg_lsn").as((Long lsn, Object offset) -> addOffset(lsn, offset, -1));
+    registry
+        .define("+(pg_lsn, numeric) pg_lsn")
+        .as((Long lsn, Object offset) -> addOffset(lsn, offset, 1));
+    registry
+        .define("+(numeric, pg_lsn) pg_lsn")
+        .as((Object offset, Long lsn) -> addOffset(lsn, offset, 1));
+    registry
+        .define("-(pg_lsn, numeric) pg_lsn")
+        .as((Long lsn, Object offset) -> addOffset(lsn, offset, -1));
   }
 
   private static long addOffset(long lsn, Object offset, int sign) {

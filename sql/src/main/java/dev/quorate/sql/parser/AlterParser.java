@@ -43,9 +43,9 @@ final class AlterParser {
     if (tokens.accept("trigger")) {
       return TriggerParser.parseAlter(tokens);
     }
-if (tokens.accept("publication")) {
- return PublicationParser.parseAlter(tokens);
-}
+    if (tokens.accept("publication")) {
+      return PublicationParser.parseAlter(tokens);
+    }
     if (tokens.accept("default", "privileges")) {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
@@ -166,9 +166,9 @@ if (tokens.accept("publication")) {
           : new AlterAction.DropColumn(name, ifExists, cascade);
     }
     if (tokens.accept("replica", "identity")) {
- return PublicationParser.parseReplicaIdentity(tokens);
-}
-AlterAction enablement = TriggerParser.acceptEnablement(tokens);
+      return PublicationParser.parseReplicaIdentity(tokens);
+    }
+    AlterAction enablement = TriggerParser.acceptEnablement(tokens);
     if (enablement != null) {
       return enablement;
     }
@@ -202,7 +202,7 @@ AlterAction enablement = TriggerParser.acceptEnablement(tokens);
   private static boolean acceptTableTuning(TokenStream tokens) {
     if (tokens.accept("cluster", "on")) {
       tokens.parseName();
-    
+
     } else if (tokens.accept("set", "without")) {
       tokens.expectEither("cluster", "oids");
     } else {

@@ -50,9 +50,9 @@ final class CreateParser {
     if (tokens.isAt("trigger") || tokens.isAt("constraint", "trigger")) {
       return TriggerParser.parseCreate(tokens, orReplace);
     }
-if (!orReplace && tokens.accept("publication")) {
- return PublicationParser.parseCreate(tokens);
-}
+    if (!orReplace && tokens.accept("publication")) {
+      return PublicationParser.parseCreate(tokens);
+    }
     Persistence persistence = parsePersistence(tokens);
     if (tokens.accept("unique")) {
       tokens.expect("index");

@@ -32,7 +32,6 @@ final class ObjectParser {
               "PARAMETER",
               "POLICY",
               "PROCEDURAL LANGUAGE",
-              
               "RECURSIVE VIEW",
               "RULE",
               "SERVER",
@@ -120,9 +119,9 @@ final class ObjectParser {
       return TriggerParser.parseDrop(tokens);
     }
     if (tokens.accept("publication")) {
- return PublicationParser.parseDrop(tokens);
-}
-if (tokens.isAt("owned")) {
+      return PublicationParser.parseDrop(tokens);
+    }
+    if (tokens.isAt("owned")) {
       return RoleParser.parseDropOwned(tokens);
     }
 
@@ -195,9 +194,9 @@ if (tokens.isAt("owned")) {
     if (tokens.accept("trigger")) {
       return TriggerParser.parseComment(tokens);
     }
-if (tokens.accept("publication")) {
- return PublicationParser.parseComment(tokens);
-}
+    if (tokens.accept("publication")) {
+      return PublicationParser.parseComment(tokens);
+    }
     ObjectKind kind;
     QualifiedName name;
     String member = null;

@@ -1,9 +1,9 @@
 package dev.quorate.sql.parser;
 
-import java.util.List;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.PublicationStatement;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Parses what follows the keyword {@code PUBLICATION} in each statement about publications. */
 final class PublicationParser {

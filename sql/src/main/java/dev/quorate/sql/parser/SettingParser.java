@@ -118,8 +118,8 @@ final class SettingParser {
   private static @Nullable Statement parseSpecialSet(TokenStream tokens, boolean local) {
     if (tokens.accept("transaction")) {
       if (tokens.accept("snapshot")) {
- return new TransactionStatement.SetSnapshot(tokens.parseString());
-}
+        return new TransactionStatement.SetSnapshot(tokens.parseString());
+      }
       tokens.require(!tokens.isAtStatementEnd());
       return new TransactionStatement.SetTransaction(TransactionParser.parseModes(tokens));
     }

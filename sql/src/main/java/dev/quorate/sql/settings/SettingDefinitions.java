@@ -90,10 +90,10 @@ public final class SettingDefinitions {
     define("integer_datetimes", "on", "bool", null);
     define("in_hot_standby", "off", "bool", null);
     define("fsync", "on", "bool", null);
-define("wal_level", "logical", "enum", null);
-define("data_directory_mode", "0700", "integer", null);
-define("max_replication_slots", Integer.toString(Settings.MAX_SLOT_COUNT), "integer", null);
-define("max_wal_senders", Integer.toString(Settings.MAX_SLOT_COUNT), "integer", null);
+    define("wal_level", "logical", "enum", null);
+    define("data_directory_mode", "0700", "integer", null);
+    define("max_replication_slots", Integer.toString(Settings.MAX_SLOT_COUNT), "integer", null);
+    define("max_wal_senders", Integer.toString(Settings.MAX_SLOT_COUNT), "integer", null);
     // A client session gets its node's value from LoginSettings.create.
     define("max_connections", "0", "integer", null);
     define("max_identifier_length", "63", "integer", null);
@@ -141,8 +141,9 @@ define("max_wal_senders", Integer.toString(Settings.MAX_SLOT_COUNT), "integer", 
     defineBoolean(LoginSettings.AVOID_COORDINATOR, "off");
     defineQuantity(
         "statement_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
-    defineQuantity("wal_sender_timeout", "1min", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
-defineQuantity("lock_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
+    defineQuantity(
+        "wal_sender_timeout", "1min", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
+    defineQuantity("lock_timeout", "0", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
     defineQuantity(
         "log_min_duration_statement",
         "-1",

@@ -198,10 +198,10 @@ public final class Settings {
   }
 
   public long getWalSenderTimeoutMillis() {
- return getMillis("wal_sender_timeout");
-}
+    return getMillis("wal_sender_timeout");
+  }
 
-public long getLockTimeoutMillis() {
+  public long getLockTimeoutMillis() {
     return lockTimeoutMillis;
   }
 

@@ -1,11 +1,11 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
+import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.Table;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +38,7 @@ final class ConstraintRows {
             .set("indimmediate", index.deferral() == null)
             .set("indnullsnotdistinct", index.kind() == Index.Kind.UNIQUE_NULLS_NOT_DISTINCT)
             .set("indisprimary", index.isPrimary())
-.set("indisreplident", ReplicaIdentity.get(catalog, table).indexOid() == index.oid())
+            .set("indisreplident", ReplicaIdentity.get(catalog, table).indexOid() == index.oid())
             .set("indisvalid", isValid(catalog, index))
             .setIntegers("indkey", positions.map(position -> position + 1), 0)
             .setIntegers(

@@ -29,9 +29,7 @@ final class DefinitionFunctions {
    * The printers of kinds of object that do not exist here, so that every OID is unknown to them.
    */
   private static final List<String> ABSENT_OBJECT_PRINTERS =
-      List.of(
-          "pg_get_statisticsobjdef(oid) text",
-          "pg_get_statisticsobjdef_columns(oid) text");
+      List.of("pg_get_statisticsobjdef(oid) text", "pg_get_statisticsobjdef_columns(oid) text");
 
   private record TableAndConstraint(Table table, Constraint constraint) {}
 

@@ -75,9 +75,6 @@ final class InformationFunctions {
                 : "");
     functions.define("pg_char_to_encoding(name) int4", call -> findEncoding(call.getText(0)));
     functions.define("getdatabaseencoding() name", _ -> "UTF8");
-    functions.define(
-        "pg_relation_is_publishable(regclass) bool",
-        call -> call.findObject(Relation.class) == null ? null : false);
     functions.define("pg_tablespace_location(oid) text", _ -> "");
     functions.define(
         "pg_my_temp_schema() oid",

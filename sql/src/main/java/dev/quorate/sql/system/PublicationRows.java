@@ -1,22 +1,22 @@
 package dev.quorate.sql.system;
 
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.parser.SqlPrinter;
-import dev.quorate.sql.catalog.PublishedTable;
-import dev.quorate.sql.dml.RowFilters;
-import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.PublicationMember;
+import dev.quorate.sql.catalog.PublishedTable;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ReplicaIdentity;
+import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.RowFilters;
+import dev.quorate.sql.parser.SqlPrinter;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.ArrayValue;
 import java.util.List;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.runtime.ExecutionContext;
-import dev.quorate.sql.catalog.CatalogReads;
-import dev.quorate.sql.catalog.Schema;
-import dev.quorate.sql.catalog.PublicationMember;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Publications as rows of the system catalogs. */
 final class PublicationRows {
@@ -117,7 +117,9 @@ final class PublicationRows {
             .set("attnames", ArrayValue.of(names, 1))
             .set(
                 "rowfilter",
-                filter == null ? null : new DefinitionPrinter(context, false).printExpression(filter));
+                filter == null
+                    ? null
+                    : new DefinitionPrinter(context, false).printExpression(filter));
       }
     }
   }

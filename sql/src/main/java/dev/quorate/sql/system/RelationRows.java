@@ -1,6 +1,5 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.ColumnNames;
 import dev.quorate.sql.catalog.Acl;
@@ -12,6 +11,7 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.ReplicaIdentity;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;

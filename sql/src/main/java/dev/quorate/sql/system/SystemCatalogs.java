@@ -54,9 +54,9 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_available_extensions", ExtensionRows::writeAvailable),
           Map.entry("pg_range", TypeRows::writeRanges),
           Map.entry("pg_trigger", TriggerRows::writeTriggers),
-Map.entry("pg_publication", PublicationRows::writePublications),
-Map.entry("pg_publication_rel", PublicationRows::writeTableMembers),
-Map.entry("pg_publication_namespace", PublicationRows::writeSchemaMembers),
+          Map.entry("pg_publication", PublicationRows::writePublications),
+          Map.entry("pg_publication_rel", PublicationRows::writeTableMembers),
+          Map.entry("pg_publication_namespace", PublicationRows::writeSchemaMembers),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
   /** The tables whose rows depend on the session or on the node. */
@@ -67,8 +67,8 @@ Map.entry("pg_publication_namespace", PublicationRows::writeSchemaMembers),
           "pg_matviews",
           RelationRows::writeMaterializedViews,
           "pg_publication_tables",
-PublicationRows::writePublishedTables,
-"pg_settings",
+          PublicationRows::writePublishedTables,
+          "pg_settings",
           DatabaseRows::writeSettings,
           "pg_timezone_names",
           DatabaseRows::writeTimeZones);
@@ -87,7 +87,7 @@ PublicationRows::writePublishedTables,
     Descriptions.defineFunctions(functions);
     RoutinePrinter.defineFunctions(functions);
     TriggerRows.defineFunctions(functions);
-PublicationRows.defineFunctions(functions);
+    PublicationRows.defineFunctions(functions);
     SystemObjectNames.defineFunctions(functions);
   }
 

@@ -1,11 +1,11 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.InstalledExtension;
+import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -27,7 +27,7 @@ final class SystemOids {
   static final int PG_REWRITE = 2618;
   static final int PG_TRIGGER = 2620;
   static final int PG_EXTENSION = 3079;
-static final int PG_PUBLICATION = 6104;
+  static final int PG_PUBLICATION = 6104;
 
   static final int HEAP_ACCESS_METHOD = 2;
   static final int BTREE_ACCESS_METHOD = 403;
@@ -46,7 +46,7 @@ static final int PG_PUBLICATION = 6104;
       case Relation _ -> PG_CLASS;
       case Schema _ -> PG_NAMESPACE;
       case Trigger _ -> PG_TRIGGER;
-case Publication _ -> PG_PUBLICATION;
+      case Publication _ -> PG_PUBLICATION;
       case RoutineDefinition _ -> PG_PROC;
       case UserType _ -> PG_TYPE;
 

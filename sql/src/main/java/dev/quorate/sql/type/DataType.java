@@ -194,7 +194,8 @@ public final class DataType {
   public boolean needsVersion4() {
     return contains(part ->
         part.isDomain()
-            || part.is(Types.PG_LSN) || part.isComposite()
+            || part.is(Types.PG_LSN)
+            || part.isComposite()
             || part.getCategory() == TypeCategory.RANGE
             || part.getCategory() == TypeCategory.BIT_STRING);
   }

@@ -1,10 +1,10 @@
 package dev.quorate.sql.type;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.ByteBuffer;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The type {@code pg_lsn}. Its values are limited to 63 bits, so that they order as a long. */
 public enum LsnFormat implements TypeFormat {
@@ -18,7 +18,8 @@ public enum LsnFormat implements TypeFormat {
       throw Texts.createSyntaxError("pg_lsn", text);
     }
     return checkRange(
-        Long.parseLong(matcher.group(1), 16) << Integer.SIZE | Long.parseLong(matcher.group(2), 16));
+        Long.parseLong(matcher.group(1), 16) << Integer.SIZE
+            | Long.parseLong(matcher.group(2), 16));
   }
 
   public static String formatLsn(long lsn) {

@@ -265,8 +265,17 @@ public final class Types {
   public static final DataType XID8 =
       define(
           5069, 271, "xid8", "xid8", TypeCategory.USER, 8, Representation.LONG, IntegerFormat.XID8);
-  public static final DataType PG_LSN = define(3220, 3221, "pg_lsn", "pg_lsn", TypeCategory.USER, 8, Representation.LONG, LsnFormat.INSTANCE);
-public static final DataType REGPROC = defineOidAlias(24, 1008, "regproc");
+  public static final DataType PG_LSN =
+      define(
+          3220,
+          3221,
+          "pg_lsn",
+          "pg_lsn",
+          TypeCategory.USER,
+          8,
+          Representation.LONG,
+          LsnFormat.INSTANCE);
+  public static final DataType REGPROC = defineOidAlias(24, 1008, "regproc");
   public static final DataType REGPROCEDURE = defineOidAlias(2202, 2207, "regprocedure");
   public static final DataType REGOPER = defineOidAlias(2203, 2208, "regoper");
   public static final DataType REGOPERATOR = defineOidAlias(2204, 2209, "regoperator");
@@ -347,7 +356,6 @@ public static final DataType REGPROC = defineOidAlias(24, 1008, "regproc");
           "path",
           "polygon",
           "circle",
-          
           "tid",
           "pg_snapshot",
           "txid_snapshot");

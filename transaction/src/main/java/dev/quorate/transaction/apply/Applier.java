@@ -261,7 +261,7 @@ public final class Applier {
   }
 
   private void writeChange(Change change) {
-if (ReservedKeys.isAnnotation(change.key())) {
+    if (ReservedKeys.isAnnotation(change.key())) {
       return;
     }
     if (ReservedKeys.isMessage(change.key())) {

@@ -1,7 +1,7 @@
 package dev.quorate.transaction.apply;
 
-import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.storage.rows.RowBatch;
+import dev.quorate.transaction.ReservedKeys;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

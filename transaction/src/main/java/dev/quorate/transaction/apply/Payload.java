@@ -1,7 +1,7 @@
 package dev.quorate.transaction.apply;
 
-import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.rows.ByteStringCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -73,7 +73,7 @@ public final class Payload {
         && (event.getEncodedBytes()[LogEvent.HEADER_BYTES] & ~TIMED) == SNAPSHOT;
   }
 
-/** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
+  /** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
   public static long getCommitMicros(ByteBuffer payload) {
     return isTimed(payload) ? payload.getLong(COMMIT_HEADER_BYTES) : NO_TIME;
   }

@@ -269,7 +269,7 @@ public final class Coordinator implements AutoCloseable {
     return commitInternal(Payload.SNAPSHOT, List.of(change)).durability;
   }
 
-/** Returns up to 100,000 held and awaited locks. */
+  /** Returns up to 100,000 held and awaited locks. */
   public List<LockInfo> listLocks() {
     return rows.listLocks(MAX_LISTED_LOCKS);
   }

@@ -1,6 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.apply.Payload;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -24,6 +23,7 @@ import dev.quorate.transaction.apply.AppliedSnapshot;
 import dev.quorate.transaction.apply.AppliedState;
 import dev.quorate.transaction.apply.Applier;
 import dev.quorate.transaction.apply.LostTerms;
+import dev.quorate.transaction.apply.Payload;
 import dev.quorate.transaction.control.MemoryLimits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,7 +59,7 @@ public final class Database implements AutoCloseable {
     void onSnapshotRequested(LogEvent event, AppliedSnapshot snapshot);
   }
 
-/** The clock of the waits for this replica, which a simulator replaces. */
+  /** The clock of the waits for this replica, which a simulator replaces. */
   @FunctionalInterface
   public interface Timer {
     Timer SYSTEM =
@@ -111,7 +111,7 @@ public final class Database implements AutoCloseable {
   private volatile AppliedSnapshot snapshot;
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
   private volatile SnapshotListener snapshotListener = (_, applied) -> applied.rows().close();
-private volatile boolean writesSeparatorRows;
+  private volatile boolean writesSeparatorRows;
   private volatile boolean closed;
   private final List<MessageListener> messageListeners = new CopyOnWriteArrayList<>();
 
@@ -176,7 +176,7 @@ private volatile boolean writesSeparatorRows;
     return transaction;
   }
 
-/** Begins a read-write transaction on this replica; its first statement fails if that lags. */
+  /** Begins a read-write transaction on this replica; its first statement fails if that lags. */
   public LocalTransaction beginLocal() {
     return new BufferingTransaction(this, this::awaitLocalReadIndex, null);
   }
@@ -354,7 +354,7 @@ private volatile boolean writesSeparatorRows;
       // These name positions in the original log.
       batch.delete(ReservedKeys.LAST_BACKUP);
       batch.delete(ReservedKeys.LOG_ARCHIVE);
-batch.delete(ReservedKeys.REPLICATION_SLOTS);
+      batch.delete(ReservedKeys.REPLICATION_SLOTS);
       rows.write(batch);
       rows.flush();
     }
@@ -392,7 +392,7 @@ batch.delete(ReservedKeys.REPLICATION_SLOTS);
     snapshotListener = listener;
   }
 
-public void setChecksumListener(ChecksumListener listener) {
+  public void setChecksumListener(ChecksumListener listener) {
     checksumListener = listener;
   }
 

@@ -1,12 +1,12 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.control.MemoryAccount;

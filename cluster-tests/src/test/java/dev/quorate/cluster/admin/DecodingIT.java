@@ -3,8 +3,8 @@ package dev.quorate.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
-import dev.quorate.cluster.differential.PostgresServer;
 import dev.quorate.cluster.CommandResult;
+import dev.quorate.cluster.differential.PostgresServer;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -40,6 +40,7 @@ final class SampleArguments {
           Map.entry(Types.OID, "0;23;16384"),
           Map.entry(Types.findByName("xid"), "0;23"),
           Map.entry(Types.XID8, "0;23"),
+          Map.entry(Types.PG_LSN, "0/0;16/B374D848"),
           Map.entry(Types.CHAR, "a;B"),
           Map.entry(Types.FLOAT4, DECIMALS),
           Map.entry(Types.FLOAT8, DECIMALS + ";0.30000000000000004;-0"),
@@ -80,6 +81,8 @@ final class SampleArguments {
 
   static List<DataType> listCastTargets() {
     List<DataType> targets = new ArrayList<>(listTypes());
+    // No sample text is a pg_lsn, and a new one would change the checksums of all text functions.
+    targets.remove(Types.PG_LSN);
     targets.add(Types.NUMERIC.withModifiers(List.of(6, 2)));
     for (DataType type : List.of(Types.VARCHAR, Types.BPCHAR, Types.TIMESTAMP, Types.TIME)) {
       targets.add(type.withModifiers(List.of(2)));

@@ -69,7 +69,7 @@ final class EngineStatements implements NestedStatements {
 
   @Override
   public void finishTransaction(ExecutionContext context) {
-    if (engine.hasDeferredWork(context.getSession())) {
+    if (engine.hasDeferredWork(context.getSession(), context.getTransaction())) {
       engine.finishTransaction(context.getSession(), context.getTransaction());
     }
   }

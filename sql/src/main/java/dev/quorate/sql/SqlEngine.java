@@ -480,15 +480,16 @@ public final class SqlEngine {
   /**
    * Returns whether {@link #finishTransaction} must run before the session's transaction commits.
    */
-  public boolean hasDeferredWork(SessionState session) {
-    return DeferredChecks.hasPendingChecks(session)
+  public boolean hasDeferredWork(SessionState session, Transaction transaction) {
+    return transaction.holdsSchemaLock()
+        || DeferredChecks.hasPendingChecks(session)
         || DeferredTriggers.hasPendingEvents(session)
         || hasCommitActions(session);
   }
 
   /**
-   * Fires deferred triggers, checks deferred constraints and runs ON COMMIT actions. If it throws,
-   * the transaction must be rolled back.
+   * Fires deferred triggers, checks deferred constraints, runs ON COMMIT actions and stamps schema
+   * changes. If it throws, the transaction must be rolled back.
    */
   public void finishTransaction(SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
@@ -500,6 +501,7 @@ public final class SqlEngine {
     if (hasCommitActions(session) && transaction.hasEffects()) {
       TemporaryDdl.runCommitActions(context, catalogStore);
     }
+    catalogStore.prepareCommit(transaction);
   }
 
   /** Refuses a plan that its transaction cannot run, while no output prevents rerouting it. */
@@ -572,8 +574,9 @@ public final class SqlEngine {
 
   private Catalog readNewestCatalog(ExecutionContext context, Supplier<Transaction> readerFactory) {
     if (context.getTransaction().getSchemaVersion() < 0) {
-      // A transaction that has changed the schema holds its lock.
-      return context.getCatalog();
+      // Another transaction would lack the roles that this one has changed.
+      context.getTransaction().advanceToNewestSchema();
+      return catalogStore.getCatalog(context.getTransaction());
     }
     context.requireBlocking();
     Transaction reader = readerFactory.get();

@@ -276,7 +276,7 @@ public final class TestSession implements AutoCloseable {
 
   private void commit() {
     try {
-      if (database.getEngine().hasDeferredWork(state)) {
+      if (database.getEngine().hasDeferredWork(state, transaction)) {
         transaction.runStatement(() -> {
           database.getEngine().finishTransaction(state, transaction);
           return null;

@@ -1,5 +1,7 @@
 package dev.quorate.transaction;
 
+import org.jspecify.annotations.Nullable;
+
 /** The table locks and the schema version of a running statement. */
 public interface SchemaOperations {
 
@@ -11,18 +13,31 @@ public interface SchemaOperations {
 
   /**
    * Returns a number that identifies the catalog as this transaction sees it, the same on every
-   * node. It is negative, and private to the transaction, after {@link #markSchemaChanged}.
+   * node. It is negative, and private to the transaction, after {@link #markSchemaEdited}.
    */
   long getSchemaVersion();
 
-  /** Serializes schema changes and refreshes the snapshot; call it before DDL reads the catalog. */
+  /** Excludes all other schema changes until the transaction ends, and refreshes the snapshot. */
   void lockSchema();
 
   /**
-   * Takes the schema lock for a statement that cannot be rerun. Its plan stays in use unless a
-   * schema change has altered what it has recorded, so it must look up what it is going to change.
+   * Takes the schema lock in the mode that other schema changes share, and moves to the newest
+   * schema. From here on, a schema change reruns the statement only if it alters what the statement
+   * has recorded. So the caller must lock what it changes, and look for conflicts itself.
    */
-  void lockSchemaKeepingPlan();
+  void lockSchemaShared();
+
+  /** Orders this commit among those that change the schema, and moves to the newest schema. */
+  void lockSchemaForCommit();
+
+  /** Moves to the newest schema, after {@link #lockSchemaShared}. */
+  void advanceToNewestSchema();
+
+  /**
+   * Declares a read that any schema change invalidates. If a serializable transaction also changes
+   * the schema, and no other does, it then keeps the others waiting instead of losing to them.
+   */
+  default void protectCatalogReads() {}
 
   /** Returns whether this transaction holds the schema lock. It needs no running statement. */
   default boolean holdsSchemaLock() {
@@ -41,7 +56,19 @@ public interface SchemaOperations {
   /** Opens the newest commit for a long check that does not keep writers out. */
   SnapshotReader openSnapshotReader();
 
-  /** Gives the schema a new version and exposes the writes so far; call it after catalog writes. */
+  /**
+   * Gives the schema a private version and exposes the writes so far; call it after catalog writes.
+   * Unless those are undone, {@link #markSchemaChanged} must precede the commit.
+   *
+   * @param edits the caller's record of its changes, which {@link #findSchemaEdits} returns
+   */
+  void markSchemaEdited(Object edits);
+
+  default @Nullable Object findSchemaEdits() {
+    return null;
+  }
+
+  /** Makes the commit give the schema a new version. It takes the lock for the commit. */
   void markSchemaChanged();
 
   /**

@@ -453,7 +453,7 @@ public final class LocalBackend implements Backend {
   }
 
   private CompletableFuture<Reply> commit(Transaction open) {
-    if (!engine.hasDeferredWork(session)) {
+    if (!engine.hasDeferredWork(session, open)) {
       return endTransaction(open, Transaction::commit);
     }
     SessionState.Checkpoint checkpoint = session.createCheckpoint();

@@ -414,7 +414,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     phase = Phase.QUEUED;
     StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
     startSlot = slot;
-    // All DDL waits for the one holder of the schema lock, as do the writers of its tables.
+    // Related DDL waits for a holder of the schema lock, as do the writers of its tables.
     if (!isLong || interruptReason != null || transaction.holdsSchemaLock()) {
       slot.startOutOfOrder();
     }

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The holder of a lock is slow just after a failover. */
 @Timeout(60)
@@ -143,7 +142,6 @@ class FailoverLockWaitTest {
   }
 
   @Test
-  @ExpectedToFail("All schema changes take one lock")
   void schemaChangeDoesNotWaitForAnUnrelatedOne() throws Exception {
     execute(holder, "BEGIN; CREATE TABLE first_table (k int)");
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class OpenTransactionDdlTest {
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO item VALUES (1)", "CREATE TABLE unrelated (id int)"})
+  @ValueSource(strings = {"INSERT INTO item VALUES (1)", "GRANT SELECT ON item TO PUBLIC"})
   void deadlockThroughAConcurrentIndexBuildIsDetected(String blocker, @TempDir Path directory)
       throws Exception {
     try (TestCluster cluster = new TestCluster(directory);

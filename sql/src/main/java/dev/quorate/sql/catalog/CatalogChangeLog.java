@@ -6,8 +6,10 @@ import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ final class CatalogChangeLog {
     return UUID.randomUUID().toString();
   }
 
-  /** Logs a change, and returns its stamp. The transaction holds the schema lock. */
+  /** Logs a change, and returns its stamp. The transaction holds the lock for the commit. */
   static String append(Transaction transaction, String previousStamp, Set<Integer> changedOids) {
     int index = (findIndex(previousStamp) + 1) % ENTRY_COUNT;
     String stamp = createUnloggedStamp() + ":" + index;
@@ -42,6 +44,24 @@ final class CatalogChangeLog {
     changedOids.forEach(entry::putInt);
     transaction.put(KeySpace.CATALOG_CHANGE.getPrefix(index), entry.array(), ColumnMasks.ALL);
     return stamp;
+  }
+
+  /**
+   * Adds to {@code changedOids} the changes that lead to {@code stamp} from the latest stamp that
+   * {@code isBase}, and returns that one. Returns null if the log does not reach back to it.
+   */
+  static @Nullable String collectChanges(
+      Transaction transaction, String stamp, Predicate<String> isBase, Set<Integer> changedOids) {
+    String current = stamp;
+    while (!isBase.test(current)) {
+      Entry entry = findEntry(transaction, current);
+      if (entry == null) {
+        return null;
+      }
+      Arrays.stream(entry.changedOids()).forEach(changedOids::add);
+      current = entry.previousStamp();
+    }
+    return current;
   }
 
   /** Returns null if the change to {@code stamp} was not logged, or has been overwritten. */

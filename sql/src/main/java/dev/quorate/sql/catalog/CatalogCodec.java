@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -14,6 +15,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes catalog records as a format version, a kind and JSON. The JSON has the names of the
@@ -103,6 +106,11 @@ final class CatalogCodec {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
+  }
+
+  /** Returns the JSON of {@code object}, or a missing node for null. */
+  static JsonNode toTree(@Nullable CatalogObject object) {
+    return object == null ? MissingNode.getInstance() : MAPPER.valueToTree(object);
   }
 
   static Class<?> getKind(byte[] encoded) {

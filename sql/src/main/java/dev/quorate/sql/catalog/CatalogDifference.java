@@ -2,11 +2,14 @@ package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.catalog.RecordDigests.Digest;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored records that differ from those of a base catalog. Each is decoded as it is read, so a
@@ -23,6 +26,48 @@ final class CatalogDifference {
   CatalogDifference(Catalog base, Set<ByteBuffer> comparedKeys) {
     this.base = base;
     removedKeys = new HashSet<>(comparedKeys);
+  }
+
+  /** Compares the records of {@code oids}. Returns null if they exceed {@code maxBytes}. */
+  static @Nullable CatalogDifference tryRead(
+      Transaction transaction, Catalog base, Set<Integer> oids, long maxBytes) {
+    CatalogDifference difference = new CatalogDifference(base, Set.of());
+    long readBytes = 0;
+    for (KeySpace space : List.of(KeySpace.CATALOG, KeySpace.COMMENT)) {
+      for (int oid : oids) {
+        ByteBuffer key = ByteBuffer.wrap(space.getPrefix(oid));
+        difference.removedKeys.add(key);
+        byte[] record = CatalogStore.readValue(transaction, space, oid);
+        if (record != null) {
+          readBytes += record.length;
+          if (readBytes > maxBytes) {
+            return null;
+          }
+          difference.addRecord(key, record);
+        }
+      }
+    }
+    return difference;
+  }
+
+  /** Compares all records. Returns null if they exceed {@code maxBytes}. */
+  static @Nullable CatalogDifference tryReadAll(
+      Transaction transaction, Catalog base, long maxBytes) {
+    CatalogDifference difference = new CatalogDifference(base, base.getDigests().byKey().keySet());
+    long readBytes = 0;
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(
+            KeySpace.CATALOG.getPrefix(1), KeySpace.COMMENT.getEnd(), false)) {
+      while (cursor.next()) {
+        byte[] record = cursor.getValue();
+        readBytes += record.length;
+        if (readBytes > maxBytes) {
+          return null;
+        }
+        difference.addRecord(ByteBuffer.wrap(cursor.getKey()), record);
+      }
+    }
+    return difference;
   }
 
   Catalog getBase() {

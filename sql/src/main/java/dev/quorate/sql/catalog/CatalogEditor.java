@@ -7,10 +7,10 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,10 +30,10 @@ public final class CatalogEditor {
   /** As for a stored row. */
   private static final int MAX_RECORD_BYTES = 64 << 20;
 
-  private final CatalogStore store;
   private final Transaction transaction;
   private final TemporaryObjectOwner session;
   private final boolean holdsSchemaLock;
+  private final CatalogLocks locks;
   private final Set<Integer> changedOids = new TreeSet<>();
   private final Set<Integer> commentedOids = new TreeSet<>();
   private final Map<Integer, OnCommit> onCommit;
@@ -44,8 +44,8 @@ public final class CatalogEditor {
   /** {@link #permanent} as of the last {@link #publish}. */
   private Catalog published;
 
-  /** The stamp of {@link #published}. */
-  private String stamp;
+  /** The committed stamp from which the statement began. */
+  private final String stamp;
 
   /** {@link #permanent} with the temporary objects. */
   private Catalog catalog;
@@ -61,7 +61,7 @@ public final class CatalogEditor {
       String stamp,
       boolean holdsSchemaLock) {
     this.stamp = stamp;
-    this.store = store;
+    locks = new CatalogLocks(store, transaction, stamp);
     this.transaction = transaction;
     this.session = session;
     this.catalog = catalog;
@@ -202,6 +202,8 @@ public final class CatalogEditor {
 
   /** Sets a comment, or removes it if {@code text} is null. */
   public void setComment(int objectOid, int columnNumber, @Nullable String text) {
+    // Also if the text is unchanged.
+    lock(new ChangeFootprint().addComments(permanent, objectOid));
     List<Comment> comments = new ArrayList<>(catalog.getComments(objectOid));
     comments.removeIf(comment -> comment.columnNumber() == columnNumber);
     if (text != null) {
@@ -210,8 +212,39 @@ public final class CatalogEditor {
     replaceComments(objectOid, List.copyOf(comments));
   }
 
+  /** Waits for other changes of the object {@code oid} and of its users, and keeps them out. */
+  public void lockObject(int oid) {
+    lock(new ChangeFootprint().addObject(oid, LockMode.EXCLUSIVE));
+  }
+
+  /** Waits for other changes that take or free {@code name} in a schema, and keeps them out. */
+  public void lockName(int schemaOid, String name) {
+    if (schemaOid != Catalog.TEMPORARY_SCHEMA_OID) {
+      lock(new ChangeFootprint().addName(schemaOid, name));
+    }
+  }
+
+  /** Takes the locks of the changes so far. Call it before work that a rerun must not repeat. */
+  public void lockChanges() {
+    ChangeFootprint footprint = new ChangeFootprint();
+    changedOids.forEach(oid -> footprint.addChange(published, permanent, oid));
+    commentedOids.forEach(oid -> footprint.addComments(permanent, oid));
+    lock(footprint);
+  }
+
+  public boolean hasLocks() {
+    return !locks.isEmpty();
+  }
+
+  private void lock(ChangeFootprint footprint) {
+    if (holdsSchemaLock) {
+      locks.acquire(footprint, published);
+    }
+  }
+
   /** Writes the changes, and makes them visible to the transaction's later reads. */
   public void publish() {
+    lockChanges();
     requireTypesInUse();
     for (int oid : changedOids) {
       writeRecord(KeySpace.CATALOG.getPrefix(oid), permanent.find(CatalogObject.class, oid));
@@ -227,13 +260,10 @@ public final class CatalogEditor {
       CatalogHistory.annotate(transaction, permanent, changedOids);
       CatalogHistory.append(transaction, published, permanent, changedOids);
       changedOids.addAll(commentedOids);
-      stamp = CatalogChangeLog.append(transaction, stamp, changedOids);
+      UncommittedCatalog.addEdit(transaction, permanent, stamp, changedOids);
       changedOids.clear();
       commentedOids.clear();
-      transaction.put(
-          CatalogStore.STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
-      transaction.markSchemaChanged();
-      store.cache(stamp, permanent, published);
+
       published = permanent;
       hasPermanentChanges = false;
     }
@@ -278,7 +308,9 @@ public final class CatalogEditor {
               + MAX_RECORD_BYTES
               + " bytes");
     }
-    transaction.put(key, encoded, ColumnMasks.ALL);
+    // The KEY_SHARE lock of a concurrent user is a read of the record's existence.
+    boolean exists = permanent.getDigests().byKey().containsKey(ByteBuffer.wrap(key));
+    transaction.put(key, encoded, exists ? ~ColumnMasks.EXISTENCE : ColumnMasks.ALL);
     if (CatalogCodec.decode(encoded, permanent) instanceof CatalogObject object) {
       edit(false, old -> old.withObject(object.oid(), object));
     }

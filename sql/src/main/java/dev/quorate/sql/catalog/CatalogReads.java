@@ -49,7 +49,10 @@ public final class CatalogReads {
 
   /** Records a read that any schema change may alter, such as that of a system catalog. */
   public static void recordWholeCatalog(Transaction transaction) {
-    record(transaction, WHOLE_CATALOG_ID);
+    synchronized (transaction) {
+      record(transaction, WHOLE_CATALOG_ID);
+      transaction.protectCatalogReads();
+    }
   }
 
   /** Records a read of the OID and name in the row of {@code pg_namespace} with {@code name}. */

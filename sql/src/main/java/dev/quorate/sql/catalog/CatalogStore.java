@@ -3,13 +3,14 @@ package dev.quorate.sql.catalog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads catalogs from the key space and caches them. It is thread-safe.
  *
- * <p>Every schema change stores a new random stamp. The stamp identifies a catalog before and after
- * its transaction commits, so the node that ran the change never decodes what it has just written.
- * Other nodes decode what the {@link CatalogChangeLog} lists since a catalog that they have.
+ * <p>Every commit of schema changes stores a new random stamp. The stamp identifies a catalog
+ * before and after its transaction commits, so the node that ran the change never decodes what it
+ * has just written. Other nodes decode what the {@link CatalogChangeLog} lists since a catalog that
+ * they have.
  */
 public final class CatalogStore {
   /** The limit of a catalog's stored records: an eighth of the heap. */
@@ -28,14 +30,15 @@ public final class CatalogStore {
 
   static final byte[] STAMP_KEY = KeySpace.CATALOG.getPrefix(0);
 
-  private static final byte[] FIRST_OBJECT_KEY = KeySpace.CATALOG.getPrefix(1);
-
   /** Stands for the stamp of a cluster that has had no schema change. */
   private static final String NO_STAMP = "";
 
   private static final int MAX_CACHED_OVERLAY_BYTES = 6 << 20;
 
-  private static final int LARGE_LOAD_BYTES = 256 << 10;
+  static final int LARGE_LOAD_BYTES = 256 << 10;
+
+  /** {@code catalog} is the committed one of {@code stamp}, with the reader's own edits. */
+  record Stamped(String stamp, Catalog catalog) {}
 
   private record OverlayKey(Catalog permanent, TemporaryObjects temporaryObjects) {}
 
@@ -79,12 +82,44 @@ public final class CatalogStore {
     if (cached != null && cached.schemaVersion() == schemaVersion) {
       return cached.catalog();
     }
-    String stamp = readStamp(transaction);
-    Catalog catalog = getByStamp(transaction, stamp);
+    Stamped current = loadCatalog(transaction);
     if (schemaVersion >= 0 && schemaVersion == transaction.getSchemaVersion()) {
-      newest = new Versioned(schemaVersion, stamp, catalog);
+      newest = new Versioned(schemaVersion, current.stamp(), current.catalog());
     }
-    return catalog;
+    return current.catalog();
+  }
+
+  private Stamped loadCatalog(Transaction transaction) {
+    UncommittedCatalog uncommitted = UncommittedCatalog.find(transaction);
+    if (uncommitted != null) {
+      return uncommitted.load(transaction);
+    }
+    while (true) {
+      String stamp = readStamp(transaction);
+      Catalog catalog = getByStamp(transaction, stamp);
+      if (stamp.equals(readStamp(transaction))) {
+        return new Stamped(stamp, catalog);
+      }
+    }
+  }
+
+  /**
+   * Gives the transaction's edits, if it has any, the next stamp. Other schema changes cannot
+   * commit from here to its end, so it must wait for nothing else.
+   */
+  public void prepareCommit(Transaction transaction) {
+    UncommittedCatalog uncommitted = UncommittedCatalog.find(transaction);
+    if (uncommitted == null) {
+      return;
+    }
+    transaction.lockSchemaForCommit();
+    Stamped merged = uncommitted.load(transaction);
+    String stamp =
+        CatalogChangeLog.append(transaction, merged.stamp(), uncommitted.finishEdits(transaction));
+    transaction.put(STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
+    transaction.markSchemaChanged();
+    Catalog base = Objects.requireNonNullElse(findCached(merged.stamp()), emptyCatalog);
+    recentCatalogs.addIfAbsent(stamp, merged.catalog(), base);
   }
 
   /** Returns that catalog with a session's temporary {@code objects}. */
@@ -97,11 +132,15 @@ public final class CatalogStore {
     LaterLabels.tryRerun(getCatalog(transaction), transaction);
   }
 
-  /** Locks the schema and returns an editor of its newest version. */
+  /**
+   * Returns an editor of the newest catalog, which waits only for changes of related objects. The
+   * transaction must call {@link #prepareCommit}.
+   */
   public CatalogEditor startEditing(Transaction transaction, TemporaryObjectOwner session) {
-    transaction.lockSchema();
-    String stamp = readStamp(transaction);
-    Catalog catalog = getByStamp(transaction, stamp);
+    transaction.lockSchemaShared();
+    Stamped current = loadCatalog(transaction);
+    Catalog catalog = current.catalog();
+    String stamp = current.stamp();
     CatalogEditor editor =
         new CatalogEditor(
             this,
@@ -143,11 +182,6 @@ public final class CatalogStore {
     return overlay;
   }
 
-  /** Caches {@code catalog}, which was derived from {@code base}. */
-  void cache(String stamp, Catalog catalog, Catalog base) {
-    recentCatalogs.addIfAbsent(stamp, catalog, base);
-  }
-
   /** Reads without validation. A local transaction can do that only by a scan. */
   static byte @Nullable [] readValue(Transaction transaction, KeySpace space, int id) {
     try (KeyCursor cursor =
@@ -156,7 +190,7 @@ public final class CatalogStore {
     }
   }
 
-  private static String readStamp(Transaction transaction) {
+  static String readStamp(Transaction transaction) {
     byte[] stamp = readValue(transaction, KeySpace.CATALOG, 0);
     return stamp == null ? NO_STAMP : new String(stamp, StandardCharsets.US_ASCII);
   }
@@ -217,57 +251,15 @@ public final class CatalogStore {
     Versioned cached = newest;
     // The initial catalog is no base: its objects have no records whose absence would remove them.
     if (cached == null || cached.stamp().equals(NO_STAMP)) {
-      return tryReadAll(transaction, emptyCatalog, maxBytes);
+      return CatalogDifference.tryReadAll(transaction, emptyCatalog, maxBytes);
     }
-    Set<ByteBuffer> changedKeys = new TreeSet<>();
-    for (CatalogChangeLog.Entry entry = CatalogChangeLog.findEntry(transaction, stamp);
-        entry != null;
-        entry = CatalogChangeLog.findEntry(transaction, entry.previousStamp())) {
-      for (int oid : entry.changedOids()) {
-        changedKeys.add(ByteBuffer.wrap(KeySpace.CATALOG.getPrefix(oid)));
-        changedKeys.add(ByteBuffer.wrap(KeySpace.COMMENT.getPrefix(oid)));
-      }
-      Catalog base = findCached(entry.previousStamp());
-      if (base != null) {
-        return tryReadKeys(transaction, base, changedKeys, maxBytes);
-      }
-    }
-    return tryReadAll(transaction, cached.catalog(), maxBytes);
-  }
-
-  private static @Nullable CatalogDifference tryReadKeys(
-      Transaction transaction, Catalog base, Set<ByteBuffer> keys, long maxBytes) {
-    CatalogDifference difference = new CatalogDifference(base, keys);
-    long readBytes = 0;
-    for (ByteBuffer key : keys) {
-      KeySpace space = KeySpace.COMMENT.contains(key.array()) ? KeySpace.COMMENT : KeySpace.CATALOG;
-      byte[] record = readValue(transaction, space, KeySpace.getId(key.array()));
-      if (record != null) {
-        readBytes += record.length;
-        if (readBytes > maxBytes) {
-          return null;
-        }
-        difference.addRecord(key, record);
-      }
-    }
-    return difference;
-  }
-
-  private static @Nullable CatalogDifference tryReadAll(
-      Transaction transaction, Catalog base, long maxBytes) {
-    CatalogDifference difference = new CatalogDifference(base, base.getDigests().byKey().keySet());
-    long readBytes = 0;
-    try (KeyCursor cursor =
-        transaction.scanWithoutValidation(FIRST_OBJECT_KEY, KeySpace.COMMENT.getEnd(), false)) {
-      while (cursor.next()) {
-        byte[] record = cursor.getValue();
-        readBytes += record.length;
-        if (readBytes > maxBytes) {
-          return null;
-        }
-        difference.addRecord(ByteBuffer.wrap(cursor.getKey()), record);
-      }
-    }
-    return difference;
+    Set<Integer> changedOids = new TreeSet<>();
+    String baseStamp =
+        CatalogChangeLog.collectChanges(
+            transaction, stamp, candidate -> findCached(candidate) != null, changedOids);
+    Catalog base = baseStamp == null ? null : findCached(baseStamp);
+    return base != null
+        ? CatalogDifference.tryRead(transaction, base, changedOids, maxBytes)
+        : CatalogDifference.tryReadAll(transaction, cached.catalog(), maxBytes);
   }
 }

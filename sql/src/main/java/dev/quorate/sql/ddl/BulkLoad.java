@@ -14,7 +14,7 @@ import java.util.function.BiFunction;
 
 /**
  * Loads a table by replacing its storage, which the transaction size limit does not bound. It holds
- * the schema lock and the table's exclusive lock until the transaction ends.
+ * the table's exclusive lock until the transaction ends.
  */
 public final class BulkLoad {
   private final DdlContext ddl;
@@ -52,7 +52,7 @@ public final class BulkLoad {
 
     Transaction transaction = context.getTransaction();
     try {
-      transaction.lockSchemaKeepingPlan();
+      transaction.lockSchemaShared();
       transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     } catch (TransactionException e) {
       if (e.getReason() != TransactionException.Reason.DEADLOCK) {

@@ -14,10 +14,8 @@ import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
-import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.Transaction;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -56,7 +54,6 @@ final class BulkWriter {
   private static final int MAX_TRANSACTIONAL_BYTES = 2 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
-  private static final byte[] EMPTY_VALUE = {};
 
   private final ExecutionContext context;
   private final Transaction transaction;
@@ -76,6 +73,7 @@ final class BulkWriter {
 
   private BulkWriter(DdlContext ddl, Table table, List<Index> indexes, List<Integer> storageIds) {
     ddl.editor.put(table);
+    ddl.editor.lockChanges();
     context = ddl.createExecutionContext();
     transaction = context.getTransaction();
     expressions = ddl.createExpressions(table);
@@ -99,36 +97,6 @@ final class BulkWriter {
   /** Stores {@code table} with the new secondary {@code index}, to be filled. */
   static BulkWriter forIndex(DdlContext ddl, Table table, Index index) {
     return new BulkWriter(ddl, table.withIndex(index), List.of(index), List.of(index.storageId()));
-  }
-
-  /**
-   * Frees the storage of failed builds. Under the schema lock, no build is running. The keys go in
-   * a side transaction, since the statement may be a retry that fails too.
-   */
-  static void discardAbandonedStorage(DdlContext context) {
-    List<Integer> abandonedIds = new ArrayList<>();
-    try (KeyCursor cursor =
-        context.transaction.scanWithoutValidation(
-            KeySpace.PENDING_STORAGE.getPrefix(0), KeySpace.PENDING_STORAGE.getEnd(), false)) {
-      while (cursor.next()) {
-        abandonedIds.add(KeySpace.getId(cursor.getKey()));
-        // A transaction that has released the schema lock may be deleting the record.
-        if (context.transaction.tryLock(cursor.getKey(), LockMode.EXCLUSIVE)) {
-          context.transaction.delete(cursor.getKey());
-        }
-      }
-    }
-    if (!abandonedIds.isEmpty()) {
-      SideTransactions.run(
-          context.createExecutionContext(), side -> discardStorage(side, abandonedIds));
-    }
-  }
-
-  private static int discardStorage(Transaction side, List<Integer> abandonedIds) {
-    for (int id : abandonedIds) {
-      side.discardRange(KeySpace.DATA.getPrefix(id), KeySpace.DATA.getPrefix(id + 1));
-    }
-    return abandonedIds.size();
   }
 
   /** Returns the positions of the columns that the keys of the table's indexes depend on. */
@@ -179,7 +147,7 @@ final class BulkWriter {
       }
     }
     if (loader != null && !expressions.getTable().isTemporary()) {
-      storageIds.forEach(id -> transaction.delete(KeySpace.PENDING_STORAGE.getPrefix(id)));
+      storageIds.forEach(id -> PendingStorage.deleteRecord(transaction, id));
     }
   }
 
@@ -280,6 +248,7 @@ final class BulkWriter {
         return;
       }
       loader = transaction.createLoader();
+      storageIds.forEach(id -> PendingStorage.lock(transaction, id));
       SideTransactions.run(context, this::markStorageAsPending);
     }
     loader.put(key, value);
@@ -291,7 +260,7 @@ final class BulkWriter {
         TemporaryStorage.claimForLoading(
             side, new TemporaryStorage.Claim(context.getSession().getProcessId(), id));
       } else {
-        side.put(KeySpace.PENDING_STORAGE.getPrefix(id), EMPTY_VALUE, ColumnMasks.ALL);
+        PendingStorage.addRecord(side, id);
       }
     }
     return storageIds.size();

@@ -18,6 +18,8 @@ public final class CatalogUpgrade {
       CatalogStore store,
       ClusterVersion version,
       Consumer<CatalogEditor> versionWriter) {
+    // A change that began under the earlier version must not commit under this one.
+    execution.getTransaction().lockSchema();
     DdlContext context = new DdlContext(execution, execution.getTransaction(), store, false);
     ClusterVersion oldVersion = context.getCatalog().getClusterVersion();
     if (oldVersion.isAtLeast(version)) {
@@ -36,5 +38,6 @@ public final class CatalogUpgrade {
       ViewMigration.run(context, before);
     }
     context.editor.publish();
+    store.prepareCommit(context.transaction);
   }
 }

@@ -92,6 +92,7 @@ final class ConcurrentIndexBuild {
           DdlContext ddl = new DdlContext(context, side, store, false);
           T result = change.apply(ddl);
           ddl.editor.publish();
+          store.prepareCommit(side);
           return result;
         });
   }

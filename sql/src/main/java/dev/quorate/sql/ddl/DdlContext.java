@@ -42,7 +42,7 @@ final class DdlContext {
 
   /**
    * Starts a change in {@code transaction}: the statement's own, or a side transaction. It takes
-   * the schema lock unless the change {@code isTemporaryOnly}.
+   * the shared schema lock unless the change {@code isTemporaryOnly}.
    */
   DdlContext(
       ExecutionContext statementContext,
@@ -56,7 +56,7 @@ final class DdlContext {
       editor = store.startEditingTemporaryObjects(transaction, statementContext.getSession());
     } else {
       editor = store.startEditing(transaction, statementContext.getSession());
-      BulkWriter.discardAbandonedStorage(this);
+      PendingStorage.discardAbandoned(createExecutionContext());
     }
   }
 
@@ -151,6 +151,7 @@ final class DdlContext {
     statementContext.getSession().getActiveStatements().markAltered(oid);
     if (!isTemporaryOnly) {
       transaction.lockTable(oid, mode);
+      editor.lockObject(oid);
     }
   }
 
@@ -195,6 +196,7 @@ final class DdlContext {
 
   /** Returns whether a relation may be created as {@code name}; it throws unless told to skip. */
   boolean checkRelationNameIsFree(int schemaOid, String name, boolean skipsExisting) {
+    editor.lockName(schemaOid, name);
     if (getCatalog().findRelation(schemaOid, name) == null) {
       return true;
     }

@@ -30,9 +30,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** Executes a schema change. Its names are resolved when it runs, under the schema lock. */
+/** Executes a schema change. Its names are resolved when it runs, in the newest catalog. */
 public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType> parameterTypes)
     implements StatementPlan {
+  /** The kinds whose lookups record the names that they did not find. */
+  private static final Set<ObjectKind> RECORDED_KINDS =
+      Set.of(ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.SEQUENCE, ObjectKind.INDEX);
+
   @Override
   public CommandResult execute(ExecutionContext execution, ResultSink sink) {
     execution.getSecurity().requireUnrestricted("execute " + getCommand());
@@ -62,26 +66,52 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         new DdlContext(execution, execution.getTransaction(), store, isTemporaryOnly);
     try {
       CommandResult result = changeSchema(context, execution);
-      releaseUnusedLock(context, false);
+      if (!releaseUnusedLock(context, false) && !isTemporaryOnly && hasUnlockedReads(context)) {
+        CatalogReads.recordWholeCatalog(context.transaction);
+      }
       return result;
     } catch (SqlException e) {
-      releaseUnusedLock(context, e.getState() == SqlState.INSUFFICIENT_PRIVILEGE);
+      if (!releaseUnusedLock(context, e.getState() == SqlState.INSUFFICIENT_PRIVILEGE)
+          && !isTemporaryOnly
+          && e.getState() != SqlState.SERIALIZATION_FAILURE) {
+        // The transaction may handle the error and go on.
+        CatalogReads.recordWholeCatalog(context.transaction);
+      }
       throw e;
     }
   }
 
+  /** Returns whether the result depends on more than the statement has locked or recorded. */
+  private boolean hasUnlockedReads(DdlContext context) {
+    return switch (statement) {
+      case DdlStatement.CreateTable _,
+          DdlStatement.CreateTableAs _,
+          DdlStatement.CreateIndex _,
+          DdlStatement.CreateSequence _,
+          DdlStatement.CreateMaterializedView _ ->
+          false;
+      case DdlStatement.DropOwned _, DdlStatement.ReassignOwned _ -> true;
+      case DdlStatement.Grant grant when grant.allInSchema() -> true;
+      case RoutineStatement.Grant onRoutines when onRoutines.grant().allInSchema() -> true;
+      case DdlStatement.Drop drop when RECORDED_KINDS.contains(drop.kind()) -> false;
+      default -> !context.editor.hasLocks();
+    };
+  }
+
   /**
-   * A statement that changed nothing keeps the schema lock only for a role that can create objects,
-   * whose migrations rely on it after {@code IF NOT EXISTS}. No other role may block DDL that way.
+   * A statement that changed nothing keeps the schema lock only for a role that can create objects.
+   * No other role may delay an upgrade, or other DDL, that way.
    */
-  private static void releaseUnusedLock(DdlContext context, boolean isRefused) {
+  private static boolean releaseUnusedLock(DdlContext context, boolean isRefused) {
     Transaction transaction = context.transaction;
     if (transaction.getSchemaVersion() >= 0
         && (isRefused || !canCreateObjects(context.editor.getOriginal(), context.getCurrentRole()))
         && transaction.unlockUnchangedSchema()) {
       // The lock no longer protects what the statement has read.
       CatalogReads.recordWholeCatalog(transaction);
+      return true;
     }
+    return false;
   }
 
   /** Keeps a session that creates and drops sequences from accumulating their values. */
@@ -209,6 +239,10 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         };
     CatalogObject object =
         Objects.requireNonNull(ObjectLookup.findOwned(context, kind, comment.name(), false));
+    // A constraint is no record of its own, so its comment would not conflict with its removal.
+    if (comment.member() != null) {
+      context.editor.lockObject(object.oid());
+    }
     String text = comment.text() == null || comment.text().isEmpty() ? null : comment.text();
     if (comment.member() == null) {
       context.editor.setComment(object.oid(), 0, text);

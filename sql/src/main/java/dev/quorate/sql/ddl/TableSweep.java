@@ -76,7 +76,7 @@ final class TableSweep {
     StatementMemory.forgetScannedRows();
     try (Cursor rows = planScan(execution, table, columns, part).open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
-        refreshPeriodically(context, table, rowCount);
+        refreshPeriodically(context, rowCount);
         visitor.visit((byte[]) frame[partSlot], Arrays.copyOf(frame, keySlot));
       }
     }
@@ -93,7 +93,7 @@ final class TableSweep {
     int[] positions = columns.stream().toArray();
     try (KeyCursor rows = reader.scan(layout.getStartKey(), layout.getEndKey())) {
       for (long rowCount = 1; rows.next(); rowCount++) {
-        refreshPeriodically(context, table, rowCount);
+        refreshPeriodically(context, rowCount);
         Object[] row = new Object[table.columns().size()];
         layout.getRowCodec().decodeColumns(rows.getValue(), positions, row, 0);
         visitor.accept(row);
@@ -101,14 +101,9 @@ final class TableSweep {
     }
   }
 
-  private static void refreshPeriodically(DdlContext context, Table table, long rowCount) {
+  private static void refreshPeriodically(DdlContext context, long rowCount) {
     if (rowCount % REFRESH_INTERVAL_ROWS == 0) {
-      // The sweep of a temporary table has no schema lock, so it must pass other schema changes.
-      if (table.isTemporary()) {
-        context.transaction.refreshSerializableSnapshot();
-      } else {
-        context.transaction.refreshSnapshot();
-      }
+      context.transaction.refreshSerializableSnapshot();
     }
   }
 

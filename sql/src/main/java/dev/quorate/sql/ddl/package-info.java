@@ -5,8 +5,8 @@
  * <p>Invariants:
  *
  * <ul>
- *   <li>A statement holds the schema lock until its transaction ends, so schema changes are serial.
- *       One that changes only temporary objects takes none.
+ *   <li>A statement locks the objects that it changes and uses until its transaction ends, so
+ *       concurrent schema changes commute. One that changes only temporary objects takes no lock.
  *   <li>A change that restricts a table's writers takes that table's lock first.
  *   <li>A rewrite or an index build fills a new storage ID, which nothing reads until the catalog
  *       that names it commits.

@@ -58,10 +58,10 @@ public final class SystemObjectNames implements ObjectNames {
   @Override
   public @Nullable String findName(ExecutionContext context, DataType aliasType, long oid) {
     CatalogObject object = context.getCatalog().find(CatalogObject.class, (int) oid);
-    // Stored text always qualifies a temporary relation, so no other session affects that name.
-    if (!(context.isForStoredExpressions()
-        && object instanceof Relation named
-        && named.isTemporary())) {
+    // Stored text has a fixed search path, so only the relation's own name and schema matter.
+    if (context.isForStoredExpressions() && object instanceof Relation named) {
+      CatalogReads.record(context.getTransaction(), named.oid());
+    } else {
       CatalogReads.recordWholeCatalog(context.getTransaction());
     }
     return switch (aliasType.getName()) {

@@ -111,9 +111,12 @@ public final class MigrationTransactions {
     write(
         true,
         transaction -> {
+          // A migration decides by all tables and indexes.
+          transaction.lockSchema();
           CatalogEditor editor = store.startEditing(transaction, createSession());
           change.accept(editor);
           editor.publish();
+          store.prepareCommit(transaction);
           return true;
         });
   }

@@ -45,7 +45,7 @@ class ConcurrentIndexTest extends DatabaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM parcel", "CREATE TABLE unrelated (id int)"})
+  @ValueSource(strings = {"DELETE FROM parcel", "GRANT SELECT ON parcel TO PUBLIC"})
   void buildObeysTheLockTimeout(String blocker) {
     session.execute("BEGIN; " + blocker);
 

@@ -208,10 +208,11 @@ class DependencyTest extends DatabaseTest {
   private void editTable(UnaryOperator<Table> edit) {
     Transaction transaction = database.getStorage().begin(Isolation.READ_COMMITTED);
     transaction.runStatement(() -> {
-      CatalogEditor editor =
-          new CatalogStore(List.of()).startEditing(transaction, session.getState());
+      CatalogStore store = new CatalogStore(List.of());
+      CatalogEditor editor = store.startEditing(transaction, session.getState());
       editor.put(edit.apply(editor.getCatalog().list(Table.class).getFirst()));
       editor.publish();
+      store.prepareCommit(transaction);
       return null;
     });
     transaction.commit().join();

@@ -63,7 +63,7 @@ final class BatchingLoader implements StorageLoader {
       awaitApplied(unappliedBatches.getLast());
       unappliedBatches.clear();
     }
-    // The load of a temporary table does not hold the schema lock.
+
     snapshot.advancePastSchemaChanges();
     snapshot.requireView(publishingCommit.minViewSequence);
   }

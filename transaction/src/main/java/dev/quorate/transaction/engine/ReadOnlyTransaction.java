@@ -370,8 +370,23 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
-  public void lockSchemaKeepingPlan() {
-    lockSchema();
+  public void lockSchemaShared() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void lockSchemaForCommit() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void advanceToNewestSchema() {
+    throw refuseWrite();
+  }
+
+  @Override
+  public void markSchemaEdited(Object edits) {
+    throw refuseWrite();
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.quorate.transaction.apply.OutcomeRetention;
 import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.locks.HeldLocks;
 import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.locks.LockModes;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.View;
@@ -48,6 +49,8 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   private volatile long revocationStartMicros;
 
   volatile boolean hasBulkLoad;
+  private @Nullable Object schemaEdits;
+  private boolean hasReadWholeCatalog;
   private boolean idRevealed;
   private boolean ended;
 
@@ -249,6 +252,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   public StorageLoader createLoader() {
     hasBulkLoad = true;
     forbidRerun();
+    statements.getMovingSnapshot().keepPlanUnconditionally();
     return new BatchingLoader(coordinator, control, statements.getSnapshot(), writes.commit);
   }
 
@@ -274,7 +278,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
 
   @Override
   public void lockSchema() {
-    replies.noteLock(schema.lockSchema().key);
+    replies.noteLock(schema.lockSchema(LockModes.EXCLUSIVE).key);
     statements.getMovingSnapshot().advance();
     // Catching up may already have moved the snapshot past a change, which advance() then misses.
     statements.getMovingSnapshot().advanceIfSchemaChanged();
@@ -282,10 +286,50 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
-  public void lockSchemaKeepingPlan() {
-    replies.noteLock(schema.lockSchema().key);
+  public void lockSchemaShared() {
+    lockSchemaKeepingPlan(LockModes.KEY_SHARE);
+    protectCatalogReadsOfSchemaChange();
+  }
+
+  @Override
+  public void lockSchemaForCommit() {
+    lockSchemaKeepingPlan(LockModes.UPDATE);
+  }
+
+  private void lockSchemaKeepingPlan(int mode) {
+    replies.noteLock(schema.lockSchema(mode).key);
     statements.getMovingSnapshot().adoptNewestSchema();
     statements.checkNotStale();
+  }
+
+  @Override
+  public void advanceToNewestSchema() {
+    statements.getMovingSnapshot().advanceIfSchemaIsNewer();
+    statements.checkNotStale();
+  }
+
+  @Override
+  public void protectCatalogReads() {
+    hasReadWholeCatalog = !rechecksChangedRows();
+    protectCatalogReadsOfSchemaChange();
+  }
+
+  /** A wait would be in vain, since the other change's commit invalidates the reads. */
+  private void protectCatalogReadsOfSchemaChange() {
+    if (hasReadWholeCatalog && schema.holdsSchemaLock()) {
+      schema.tryExcludeOtherChanges();
+    }
+  }
+
+  @Override
+  public void markSchemaEdited(Object edits) {
+    schemaEdits = edits;
+    schema.markEdited();
+  }
+
+  @Override
+  public @Nullable Object findSchemaEdits() {
+    return schemaEdits;
   }
 
   @Override
@@ -435,6 +479,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
       CompletableFuture<?> barrier = getReplyBarrier();
       return end(false, Objects.requireNonNullElse(barrier, COMPLETED));
     }
+    schema.checkCommittable();
     Commit commit = writes.commit;
     commit.alteredTableIds = schema.getAlteredTableIds();
     try {

@@ -29,6 +29,9 @@ final class SchemaAccess {
   /** Zero unless the transaction has changed the schema. */
   private long privateVersion;
 
+  /** The number of writes at the first change that has not been undone. */
+  private int firstEditPosition;
+
   /**
    * Whether the snapshot may precede a schema change of a table whose intent lock is held. The
    * check that follows the lock can fail, and a rollback to a savepoint keeps the lock.
@@ -95,10 +98,18 @@ final class SchemaAccess {
     return true;
   }
 
-  RowEntry lockSchema() {
-    RowEntry entry = rows.acquire(locks, SCHEMA_KEY, LockModes.EXCLUSIVE);
+  /**
+   * Every schema change holds KEY_SHARE, and UPDATE while it commits. EXCLUSIVE keeps out all
+   * others.
+   */
+  RowEntry lockSchema(int mode) {
+    RowEntry entry = rows.acquire(locks, SCHEMA_KEY, mode);
     holdsSchemaLock = true;
     return entry;
+  }
+
+  void tryExcludeOtherChanges() {
+    var _ = locks.tryAcquire(SCHEMA_KEY, LockModes.EXCLUSIVE);
   }
 
   boolean holdsSchemaLock() {
@@ -116,22 +127,38 @@ final class SchemaAccess {
 
   void markChanged() {
     byte[] version = ByteBuffer.allocate(Long.BYTES).putLong(writes.commit.transactionId).array();
-    writes.write(lockSchema(), ColumnMasks.ALL, version);
+    writes.write(lockSchema(LockModes.UPDATE), ColumnMasks.ALL, version);
+    markEdited();
+  }
+
+  void markEdited() {
+    if (!isChanged()) {
+      firstEditPosition = writes.size();
+    }
     writes.expose();
     privateVersion = LAST_PRIVATE_VERSION.decrementAndGet();
+  }
+
+  /** Other nodes would not notice catalog records that commit without a new schema version. */
+  void checkCommittable() {
+    if (isChanged() && !writes.hasWritten(rows.find(SCHEMA_KEY))) {
+      throw new IllegalStateException("markSchemaChanged must follow markSchemaEdited");
+    }
   }
 
   /** Undone writes may have been to the catalog, so its private version must not be reused. */
   void onWritesUndone() {
     if (isChanged()) {
       privateVersion =
-          writes.hasWritten(rows.find(SCHEMA_KEY)) ? LAST_PRIVATE_VERSION.decrementAndGet() : 0;
+          writes.size() >= firstEditPosition ? LAST_PRIVATE_VERSION.decrementAndGet() : 0;
     }
   }
 
   private void lockWeakly(Snapshot snapshot, long tableId, int mode) {
     locks.lockTableWeakly(tableId, mode);
-    snapshot.advanceIfSchemaChanged();
+    if (!snapshot.keepsPlan()) {
+      snapshot.advanceIfSchemaChanged();
+    }
   }
 
   private void lockStrongly(Snapshot snapshot, long tableId, int mode) {

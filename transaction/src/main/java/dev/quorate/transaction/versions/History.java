@@ -103,9 +103,9 @@ public final class History {
     return next != null ? next : lastPruned;
   }
 
-  /** Returns false if no commit after {@code snapshot}, pruned or not, has altered the table. */
-  boolean mayBeAlteredAfter(Commit snapshot, long tableId) {
-    return alterationSequences.get(getAlterationSlot(tableId)) > snapshot.sequence;
+  /** Returns false if no commit after {@code sequence}, pruned or not, has altered the table. */
+  boolean mayBeAlteredAfter(long sequence, long tableId) {
+    return alterationSequences.get(getAlterationSlot(tableId)) > sequence;
   }
 
   private static int getAlterationSlot(long tableId) {

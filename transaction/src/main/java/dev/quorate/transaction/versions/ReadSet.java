@@ -133,7 +133,7 @@ final class ReadSet {
         && rangeReads.isEmpty()
         && (from.schemaVersion == to.schemaVersion
             || Arrays.stream(tableIds, 0, tableCount)
-                .noneMatch(tableId -> history.mayBeAlteredAfter(from, tableId)))) {
+                .noneMatch(tableId -> history.mayBeAlteredAfter(from.sequence, tableId)))) {
       // The use of a table needs no history while that table's definition is unchanged.
       return true;
     }

@@ -28,6 +28,7 @@ public final class Snapshot {
   /** A SKIP LOCKED scan whose predicate is not final, and the position at which it began. */
   private record OpenScan(SkippingRead read, Commit start) {}
 
+  private static final long NO_KEPT_PLAN = -1;
   private static final int MAX_OPEN_SCAN_COUNT = 1_024;
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
 
@@ -55,6 +56,12 @@ public final class Snapshot {
 
   /** The schema for which the running attempt was planned. Catching up can move past it. */
   private long attemptSchemaVersion;
+
+  /**
+   * The commit at which the running attempt adopted its schema, if it is a schema change that
+   * outlasts unrelated ones. Otherwise it is {@link #NO_KEPT_PLAN}.
+   */
+  private long keptPlanSequence = NO_KEPT_PLAN;
 
   /** No value that the running attempt has read is from before this commit. */
   private long oldestReadSequence;
@@ -168,6 +175,7 @@ public final class Snapshot {
     if (followsSchemaChanges && history.getLast().schemaVersion != position.schemaVersion) {
       catchUpIfValid();
     }
+    keptPlanSequence = NO_KEPT_PLAN;
     requireView(0);
     stale = false;
     followsMoves = false;
@@ -187,13 +195,16 @@ public final class Snapshot {
 
   private <T extends @Nullable Object> T runAtPosition(Function<Snapshot, T> statement) {
     long outerSchemaVersion = attemptSchemaVersion;
+    long outerPlanSequence = keptPlanSequence;
     int outerScanCount = openScans.size();
     // The position may have passed a schema change, whose new storage only a later view has.
     requireView(0);
     attemptSchemaVersion = position.schemaVersion;
+    keptPlanSequence = NO_KEPT_PLAN;
     try {
       return statement.apply(this);
     } finally {
+      keptPlanSequence = outerPlanSequence;
       attemptSchemaVersion = outerSchemaVersion;
       finishSkippingScansFrom(outerScanCount);
     }
@@ -283,7 +294,9 @@ public final class Snapshot {
 
   public void recordTable(long tableId) {
     if (attemptReads.addTable(tableId)) {
-      stale |= position.schemaVersion != attemptSchemaVersion;
+      stale |=
+          position.schemaVersion != attemptSchemaVersion
+              && (!keepsPlan() || history.mayBeAlteredAfter(keptPlanSequence, tableId));
     }
   }
 
@@ -398,7 +411,7 @@ public final class Snapshot {
   public void advance() {
     long oldSchemaVersion = position.schemaVersion;
     advancePastSchemaChanges();
-    stale |= position.schemaVersion != oldSchemaVersion;
+    stale |= position.schemaVersion != oldSchemaVersion && !keepsPlan();
   }
 
   /** Moves to the newest commit. A schema change conflicts only if it altered a table in use. */
@@ -420,10 +433,36 @@ public final class Snapshot {
     return true;
   }
 
-  /** Advances past schema changes, after which the attempt counts as planned on the new schema. */
+  /**
+   * Advances past schema changes, after which the attempt counts as planned on the new schema. A
+   * later one makes it stale only by altering what it records.
+   */
   public void adoptNewestSchema() {
     advancePastSchemaChanges();
+    keptPlanSequence = position.sequence;
+    // The new schema can name storage that only a later view has.
+    requireView(0);
     attemptSchemaVersion = position.schemaVersion;
+  }
+
+  public boolean keepsPlan() {
+    return keptPlanSequence != NO_KEPT_PLAN;
+  }
+
+  /**
+   * Stops {@link #recordTable} from making a kept plan stale, for an attempt that has recorded the
+   * tables that it reads and cannot be rerun. Over hours, that check would have false positives.
+   */
+  public void keepPlanUnconditionally() {
+    if (keepsPlan()) {
+      keptPlanSequence = Long.MAX_VALUE;
+    }
+  }
+
+  public void advanceIfSchemaIsNewer() {
+    if (history.getLast().schemaVersion != position.schemaVersion) {
+      advance();
+    }
   }
 
   /** Returns whether the view holds back so much history that it risks being frozen. */

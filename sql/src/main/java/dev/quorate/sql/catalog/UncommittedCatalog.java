@@ -1,0 +1,132 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.WouldBlockException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog of a transaction that has changed it: the committed one at its snapshot, with its own
+ * records. Other transactions' changes commit meanwhile, so it is identified by the committed stamp
+ * and the number of the last own edit. That number is in a key of this transaction alone, so it
+ * follows savepoints and statement frames as the records do. The key is deleted before the commit.
+ */
+final class UncommittedCatalog {
+  /** {@code previousNumber} is 0 for a first edit. Undone edits stay, so they form a tree. */
+  private record Edit(int previousNumber, List<Integer> changedOids) {}
+
+  private final byte[] numberKey;
+  private final List<Edit> edits = new ArrayList<>();
+
+  /** The catalog that was last used, at {@link #stamp} and {@link #editNumber}. */
+  private Catalog catalog;
+
+  private String stamp;
+  private int editNumber;
+
+  private UncommittedCatalog(Catalog catalog, String stamp) {
+    this.catalog = catalog;
+    this.stamp = stamp;
+    UUID id = UUID.randomUUID();
+    numberKey =
+        ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + 2 * Long.BYTES)
+            .put(KeySpace.CATALOG_CHANGE.getPrefix(CatalogChangeLog.ENTRY_COUNT))
+            .putLong(id.getMostSignificantBits())
+            .putLong(id.getLeastSignificantBits())
+            .array();
+  }
+
+  /** Returns null if the running statement sees no edit that has yet to get a stamp. */
+  static @Nullable UncommittedCatalog find(Transaction transaction) {
+    return transaction.findSchemaEdits() instanceof UncommittedCatalog uncommitted
+            && uncommitted.readEditNumber(transaction) != 0
+        ? uncommitted
+        : null;
+  }
+
+  /**
+   * Records that the transaction has written the records of {@code changedOids}.
+   *
+   * @param catalog the committed catalog of {@code stamp} with all the transaction's edits
+   */
+  static void addEdit(
+      Transaction transaction, Catalog catalog, String stamp, Set<Integer> changedOids) {
+    UncommittedCatalog uncommitted =
+        transaction.findSchemaEdits() instanceof UncommittedCatalog existing
+            ? existing
+            : new UncommittedCatalog(catalog, stamp);
+    uncommitted.edits.add(
+        new Edit(uncommitted.readEditNumber(transaction), List.copyOf(changedOids)));
+    uncommitted.catalog = catalog;
+    uncommitted.stamp = stamp;
+    uncommitted.editNumber = uncommitted.edits.size();
+    transaction.put(
+        uncommitted.numberKey,
+        ByteBuffer.allocate(Integer.BYTES).putInt(uncommitted.editNumber).array(),
+        ColumnMasks.ALL);
+    transaction.markSchemaEdited(uncommitted);
+  }
+
+  /** Returns the catalog that the running statement sees, and its committed stamp. */
+  CatalogStore.Stamped load(Transaction transaction) {
+    int number = readEditNumber(transaction);
+    String currentStamp = CatalogStore.readStamp(transaction);
+    while (number != editNumber || !currentStamp.equals(stamp)) {
+      CatalogDifference difference = readDifference(transaction, currentStamp, number);
+      // Any scan can advance the snapshot past a schema change.
+      String laterStamp = CatalogStore.readStamp(transaction);
+      if (laterStamp.equals(currentStamp)) {
+        catalog = difference.createCatalog();
+        stamp = currentStamp;
+        editNumber = number;
+      }
+      currentStamp = laterStamp;
+    }
+    return new CatalogStore.Stamped(stamp, catalog);
+  }
+
+  /** Deletes the edit number, and returns the OIDs of all edits that are to commit. */
+  Set<Integer> finishEdits(Transaction transaction) {
+    Set<Integer> oids = listEditedOidsBetween(0, readEditNumber(transaction));
+    transaction.delete(numberKey);
+    return oids;
+  }
+
+  private CatalogDifference readDifference(Transaction transaction, String newStamp, int number) {
+    long maxBytes = transaction.isBlocking() ? Long.MAX_VALUE : CatalogStore.LARGE_LOAD_BYTES;
+    Set<Integer> oids = listEditedOidsBetween(editNumber, number);
+    CatalogDifference difference =
+        CatalogChangeLog.collectChanges(transaction, newStamp, stamp::equals, oids) != null
+            ? CatalogDifference.tryRead(transaction, catalog, oids, maxBytes)
+            : CatalogDifference.tryReadAll(transaction, catalog, maxBytes);
+    if (difference == null) {
+      throw WouldBlockException.forSharedWork();
+    }
+    return difference;
+  }
+
+  private Set<Integer> listEditedOidsBetween(int firstNumber, int secondNumber) {
+    Set<Integer> oids = new TreeSet<>();
+    int lower = Math.min(firstNumber, secondNumber);
+    int higher = Math.max(firstNumber, secondNumber);
+    while (lower != higher) {
+      Edit edit = edits.get(higher - 1);
+      oids.addAll(edit.changedOids());
+      higher = Math.max(lower, edit.previousNumber());
+      lower = Math.min(lower, edit.previousNumber());
+    }
+    return oids;
+  }
+
+  private int readEditNumber(Transaction transaction) {
+    byte[] value = transaction.getWithoutValidation(numberKey);
+    return value == null ? 0 : ByteBuffer.wrap(value).getInt();
+  }
+}

@@ -77,7 +77,7 @@ public abstract class DatabaseTest {
     return readInTransaction(database.getEngine()::getCatalog);
   }
 
-  private <T> T readInTransaction(Function<Transaction, T> reader) {
+  protected <T> T readInTransaction(Function<Transaction, T> reader) {
     Transaction transaction = database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
     try {
       return transaction.runStatement(() -> reader.apply(transaction));

@@ -258,9 +258,8 @@ public final class CatalogEditor {
     if (hasPermanentChanges) {
       CatalogReads.markChanges(transaction, published, permanent, changedOids);
       CatalogHistory.annotate(transaction, permanent, changedOids);
-      CatalogHistory.append(transaction, published, permanent, changedOids);
       changedOids.addAll(commentedOids);
-      UncommittedCatalog.addEdit(transaction, permanent, stamp, changedOids);
+      UncommittedCatalog.addEdit(transaction, published, permanent, stamp, changedOids);
       changedOids.clear();
       commentedOids.clear();
 

@@ -9,9 +9,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a reader of the log follow the catalog from an earlier position. From the first publication
@@ -28,24 +30,22 @@ public final class CatalogHistory {
   private CatalogHistory() {}
 
   /**
-   * Logs the change from {@code before} to {@code after}. Schema changes must call it in commit
-   * order, as they write the stamp.
+   * Logs the change to {@code after} of {@code replacedByOid}. Schema changes must call it in
+   * commit order, as they write the stamp.
    */
   static void append(
-      Transaction transaction, Catalog before, Catalog after, Set<Integer> changedOids) {
+      Transaction transaction, Catalog after, Map<Integer, Optional<CatalogObject>> replacedByOid) {
     if (!isEnabled(transaction, after)) {
       return;
     }
     int lastNumber = readNumber(transaction);
     Annotation.write(transaction, Annotation.Kind.CATALOG_NUMBER, lastNumber + 1, ABSENT_RECORD);
     byte[] prefix = KeySpace.CATALOG_HISTORY.getPrefix(lastNumber + 1);
-    for (int oid : changedOids) {
-
-      transaction.put(
-          ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(oid).array(),
-          encodeRecord(before, oid),
-          ColumnMasks.ALL);
-    }
+    replacedByOid.forEach((oid, replaced) ->
+        transaction.put(
+            ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(oid).array(),
+            encodeRecord(replaced.orElse(null)),
+            ColumnMasks.ALL));
     transaction.put(
         COUNTER_KEY,
         ByteBuffer.allocate(Integer.BYTES).putInt(lastNumber + 1).array(),
@@ -57,7 +57,10 @@ public final class CatalogHistory {
     if (isEnabled(transaction, after)) {
       for (int oid : changedOids) {
         Annotation.write(
-            transaction, Annotation.Kind.CATALOG_RECORD, oid, encodeRecord(after, oid));
+            transaction,
+            Annotation.Kind.CATALOG_RECORD,
+            oid,
+            encodeRecord(after.find(CatalogObject.class, oid)));
       }
     }
   }
@@ -66,8 +69,7 @@ public final class CatalogHistory {
     return !after.list(Publication.class).isEmpty() || readNumber(transaction) != 0;
   }
 
-  private static byte[] encodeRecord(Catalog catalog, int oid) {
-    CatalogObject object = catalog.find(CatalogObject.class, oid);
+  private static byte[] encodeRecord(@Nullable CatalogObject object) {
     return object == null ? ABSENT_RECORD : CatalogCodec.encode(object);
   }
 

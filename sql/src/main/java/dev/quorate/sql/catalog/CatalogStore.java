@@ -10,7 +10,9 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
@@ -114,8 +116,9 @@ public final class CatalogStore {
     }
     transaction.lockSchemaForCommit();
     Stamped merged = uncommitted.load(transaction);
-    String stamp =
-        CatalogChangeLog.append(transaction, merged.stamp(), uncommitted.finishEdits(transaction));
+    Map<Integer, Optional<CatalogObject>> replacedByOid = uncommitted.finishEdits(transaction);
+    CatalogHistory.append(transaction, merged.catalog(), replacedByOid);
+    String stamp = CatalogChangeLog.append(transaction, merged.stamp(), replacedByOid.keySet());
     transaction.put(STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
     transaction.markSchemaChanged();
     Catalog base = Objects.requireNonNullElse(findCached(merged.stamp()), emptyCatalog);

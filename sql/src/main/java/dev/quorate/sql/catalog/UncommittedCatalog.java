@@ -6,8 +6,12 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UncommittedCatalog {
   /** {@code previousNumber} is 0 for a first edit. Undone edits stay, so they form a tree. */
-  private record Edit(int previousNumber, List<Integer> changedOids) {}
+  private record Edit(int previousNumber, Map<Integer, Optional<CatalogObject>> replacedByOid) {}
 
   private final byte[] numberKey;
   private final List<Edit> edits = new ArrayList<>();
@@ -57,13 +61,27 @@ final class UncommittedCatalog {
    * @param catalog the committed catalog of {@code stamp} with all the transaction's edits
    */
   static void addEdit(
-      Transaction transaction, Catalog catalog, String stamp, Set<Integer> changedOids) {
+      Transaction transaction,
+      Catalog before,
+      Catalog catalog,
+      String stamp,
+      Set<Integer> changedOids) {
+    Map<Integer, Optional<CatalogObject>> replacedByOid = new HashMap<>();
+    // An index or a system relation can have a comment, but has no record.
+    changedOids.forEach(oid ->
+        replacedByOid.put(
+            oid,
+            Optional.ofNullable(before.find(CatalogObject.class, oid))
+                .filter(_ ->
+                    before
+                        .getDigests()
+                        .byKey()
+                        .containsKey(ByteBuffer.wrap(KeySpace.CATALOG.getPrefix(oid))))));
     UncommittedCatalog uncommitted =
         transaction.findSchemaEdits() instanceof UncommittedCatalog existing
             ? existing
             : new UncommittedCatalog(catalog, stamp);
-    uncommitted.edits.add(
-        new Edit(uncommitted.readEditNumber(transaction), List.copyOf(changedOids)));
+    uncommitted.edits.add(new Edit(uncommitted.readEditNumber(transaction), replacedByOid));
     uncommitted.catalog = catalog;
     uncommitted.stamp = stamp;
     uncommitted.editNumber = uncommitted.edits.size();
@@ -92,11 +110,16 @@ final class UncommittedCatalog {
     return new CatalogStore.Stamped(stamp, catalog);
   }
 
-  /** Deletes the edit number, and returns the OIDs of all edits that are to commit. */
-  Set<Integer> finishEdits(Transaction transaction) {
-    Set<Integer> oids = listEditedOidsBetween(0, readEditNumber(transaction));
+  /** Deletes the edit number, and returns the committed objects that the edits replace. */
+  Map<Integer, Optional<CatalogObject>> finishEdits(Transaction transaction) {
+    Map<Integer, Optional<CatalogObject>> replacedByOid = new TreeMap<>();
+    for (int number = readEditNumber(transaction);
+        number != 0;
+        number = edits.get(number - 1).previousNumber()) {
+      replacedByOid.putAll(edits.get(number - 1).replacedByOid());
+    }
     transaction.delete(numberKey);
-    return oids;
+    return replacedByOid;
   }
 
   private CatalogDifference readDifference(Transaction transaction, String newStamp, int number) {
@@ -118,7 +141,7 @@ final class UncommittedCatalog {
     int higher = Math.max(firstNumber, secondNumber);
     while (lower != higher) {
       Edit edit = edits.get(higher - 1);
-      oids.addAll(edit.changedOids());
+      oids.addAll(edit.replacedByOid().keySet());
       higher = Math.max(lower, edit.previousNumber());
       lower = Math.min(lower, edit.previousNumber());
     }

@@ -62,6 +62,10 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         return CommandResult.of(command);
       }
     }
+    if (statement instanceof PublicationStatement) {
+      // It decides what the changes of any table must log, and which are allowed.
+      execution.getTransaction().lockSchema();
+    }
     DdlContext context =
         new DdlContext(execution, execution.getTransaction(), store, isTemporaryOnly);
     try {

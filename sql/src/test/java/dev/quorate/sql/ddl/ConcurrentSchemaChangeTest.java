@@ -3,6 +3,9 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogHistory;
+import dev.quorate.sql.catalog.Table;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +143,23 @@ class ConcurrentSchemaChangeTest extends DatabaseTest {
             other.query(
                 "SELECT count(*) FROM generate_series(1, 60000, 59) n WHERE EXISTS (SELECT FROM account WHERE note = md5(n::text) OFFSET 0)"))
         .containsExactly("1017");
+  }
+
+  @Test
+  void catalogHistoryFollowsTheOrderOfCommits() {
+    session.execute("CREATE PUBLICATION everything FOR ALL TABLES");
+    session.execute("BEGIN; ALTER TABLE account ADD total int; ALTER TABLE account ADD due int");
+    other.execute("SET lock_timeout = '5s'; CREATE TABLE ledger (id int)");
+    Catalog between = readCatalog();
+    session.execute("COMMIT");
+
+    Catalog restored =
+        readInTransaction(reader ->
+            CatalogHistory.restoreCatalog(
+                reader,
+                database.getEngine().getCatalog(reader),
+                CatalogHistory.readNumber(reader) - 1));
+    assertThat(restored.list(Table.class)).isEqualTo(between.list(Table.class));
   }
 
   @Test

@@ -55,7 +55,11 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <scope>test</scope>
+    </dependency>
+    <!-- pgjdbc's classes carry these annotations, which javac warns about if it cannot load them. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -99,7 +99,12 @@ public final class SqlEngine {
             context -> readNewestCatalog(context, readerFactory),
             new UnindexedRowScans(),
             new EngineStatements(this, catalogStore),
-            new RoutineCache(BuiltInExtensions.LANGUAGES));
+            new RoutineCache(BuiltInExtensions.LANGUAGES),
+            extensions.stream()
+                .map(Extension::findSubscriptionHost)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
     classifier = new StatementClassifier(environment.functions());
   }
 

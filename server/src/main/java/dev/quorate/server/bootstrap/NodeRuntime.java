@@ -15,6 +15,8 @@ import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.server.session.NodeContext;
 import dev.quorate.server.session.SqlServer;
+import dev.quorate.server.subscription.SubscriptionExtension;
+import dev.quorate.server.subscription.SubscriptionLauncher;
 import dev.quorate.server.upgrade.ClusterUpgrader;
 import dev.quorate.server.upgrade.DataMigrator;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -80,6 +82,8 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       LogicalReplication logicalReplication = runtime.findLogicalReplication();
       List<Extension> extensions = new ArrayList<>(logicalReplication.createExtensions());
       extensions.add(runtime.administration.createExtension());
+      SubscriptionLauncher subscriptions = new SubscriptionLauncher(replica, registry);
+      extensions.add(new SubscriptionExtension(subscriptions));
       SqlServer server = resources.add(SqlServer.start(runtime, extensions));
       logicalReplication.start(server.getEngine());
       registry.getPrometheusRegistry().register(server.getDiagnostics());
@@ -91,6 +95,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       replica.start();
       upgrader.start();
       migrator.start();
+      resources.add(subscriptions).start(server.getEngine());
       return runtime;
     } catch (IOException | RuntimeException e) {
       resources.close();

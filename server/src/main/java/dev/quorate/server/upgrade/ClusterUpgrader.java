@@ -96,7 +96,7 @@ public final class ClusterUpgrader implements AutoCloseable {
     return version;
   }
 
-  static Catalog readAppliedCatalog(LocalReplica replica, SqlEngine engine) {
+  public static Catalog readAppliedCatalog(LocalReplica replica, SqlEngine engine) {
     Transaction reader = replica.getDatabase().beginStaleRead();
     try {
       return reader.runStatement(() -> engine.getCatalog(reader));

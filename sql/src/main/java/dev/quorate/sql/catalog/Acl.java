@@ -53,6 +53,7 @@ public record Acl(
       case DatabaseDefinition database -> database.acl();
       case DefaultPrivileges defaults -> defaults.acl();
       case InstalledExtension extension -> ownedBy(extension.ownerOid());
+      case Subscription subscription -> ownedBy(subscription.ownerOid());
       case UserType type -> ownedBy(type.ownerOid());
       case Publication publication -> ownedBy(publication.ownerOid());
       default -> null;

@@ -229,6 +229,10 @@ public final class Catalog {
     return findByName(Publication.class, CatalogMaps.GLOBAL_SCOPE, name);
   }
 
+  public @Nullable Subscription findSubscription(String name) {
+    return findByName(Subscription.class, CatalogMaps.GLOBAL_SCOPE, name);
+  }
+
   public @Nullable Role findRole(String name) {
     return findByName(Role.class, CatalogMaps.GLOBAL_SCOPE, name);
   }

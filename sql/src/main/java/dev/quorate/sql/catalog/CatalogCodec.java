@@ -68,7 +68,8 @@ final class CatalogCodec {
           Trigger.class,
           Publication.class,
           PublicationMember.class,
-          ReplicaIdentity.class);
+          ReplicaIdentity.class,
+          Subscription.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

@@ -20,6 +20,8 @@ public enum KeySpace {
   TEMPORARY_STORAGE(7),
   /** The recent schema changes, by their index in a ring. */
   CATALOG_CHANGE(8),
+  /** The positions and the tables of subscriptions, by the OID of their subscription. */
+  SUBSCRIPTION(12),
   /** The catalog records that schema changes replaced, for the decoding of earlier log. */
   CATALOG_HISTORY(13);
 

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.RoutineStatement;
+import dev.quorate.sql.ast.SubscriptionStatement;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -147,6 +148,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateView create -> ViewDdl.create(context, create);
       case DdlStatement.CreateSequence create -> SequenceDdl.create(context, create);
       case DdlStatement.CreateSchema create -> SchemaDdl.create(context, create);
+      case SubscriptionStatement subscription -> SubscriptionDdl.execute(context, subscription);
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
       case PublicationStatement publication -> PublicationDdl.execute(context, publication);
       case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);

@@ -21,6 +21,7 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
+import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.Trigger;
@@ -325,6 +326,7 @@ final class ObjectAlteration {
                   extension.name(),
                   owner.oid(),
                   extension.memberOids()));
+      case Subscription subscription -> SubscriptionDdl.setOwner(context, subscription, owner);
       default -> changeAcl(context, object, acl -> acl.withOwner(owner.oid()));
     }
     context

@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ final class OwnedObjects {
     List<Item> targets = new ArrayList<>();
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
       Acl acl = Acl.findFor(object);
-      if (acl == null) {
+      // As in PostgreSQL, a subscription stays: dropping it needs a connection to its publisher.
+      if (acl == null || object instanceof Subscription) {
         continue;
       }
       if (roleOids.contains(acl.ownerOid()) && !(object instanceof DatabaseDefinition)) {

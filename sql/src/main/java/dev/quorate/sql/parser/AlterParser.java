@@ -49,6 +49,9 @@ final class AlterParser {
     if (tokens.accept("default", "privileges")) {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
+    if (tokens.accept("subscription")) {
+      return SubscriptionParser.parseAlter(tokens);
+    }
     tokens.refuse("extension", "ALTER EXTENSION");
     ObjectKind kind = ObjectParser.parseKind(tokens, "ALTER");
     if (kind.isRoutine()) {

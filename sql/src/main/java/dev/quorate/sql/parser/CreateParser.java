@@ -53,6 +53,9 @@ final class CreateParser {
     if (!orReplace && tokens.accept("publication")) {
       return PublicationParser.parseCreate(tokens);
     }
+    if (!orReplace && tokens.accept("subscription")) {
+      return SubscriptionParser.parseCreate(tokens);
+    }
     Persistence persistence = parsePersistence(tokens);
     if (tokens.accept("unique")) {
       tokens.expect("index");

@@ -36,7 +36,6 @@ final class ObjectParser {
               "RULE",
               "SERVER",
               "STATISTICS",
-              "SUBSCRIPTION",
               "SYSTEM",
               "TABLESPACE",
               "TEXT SEARCH",
@@ -121,6 +120,9 @@ final class ObjectParser {
     if (tokens.accept("publication")) {
       return PublicationParser.parseDrop(tokens);
     }
+    if (tokens.accept("subscription")) {
+      return SubscriptionParser.parseDrop(tokens);
+    }
     if (tokens.isAt("owned")) {
       return RoleParser.parseDropOwned(tokens);
     }
@@ -196,6 +198,9 @@ final class ObjectParser {
     }
     if (tokens.accept("publication")) {
       return PublicationParser.parseComment(tokens);
+    }
+    if (tokens.accept("subscription")) {
+      return SubscriptionParser.parseComment(tokens);
     }
     ObjectKind kind;
     QualifiedName name;

@@ -74,7 +74,7 @@ public final class StatementNormalizer {
     return text.toString();
   }
 
-  /** Returns {@code sql}, normalized if it contains the word "password" and so may contain one. */
+  /** Returns {@code sql}, normalized if it has the word "password" or a connection URI. */
   public static String redactPasswords(String sql) {
     return mayContainPassword(sql) ? normalize(sql) : sql;
   }
@@ -96,7 +96,9 @@ public final class StatementNormalizer {
     for (int index = 0; index < sql.length(); index++) {
       char character = sql.charAt(index);
       if ((character == 'p' || character == 'P')
-          && sql.regionMatches(true, index, PASSWORD_KEYWORD, 0, PASSWORD_KEYWORD.length())) {
+          && (sql.regionMatches(true, index, PASSWORD_KEYWORD, 0, PASSWORD_KEYWORD.length())
+              || sql.startsWith("postgresql://", index)
+              || sql.startsWith("postgres://", index))) {
         return true;
       }
     }

@@ -1,11 +1,13 @@
 package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all statements of one engine share.
@@ -25,4 +27,13 @@ public record EngineEnvironment(
     Function<ExecutionContext, Catalog> newestCatalogReader,
     UnindexedRowScans unindexedRowScans,
     NestedStatements statements,
-    RoutineCache routines) {}
+    RoutineCache routines,
+    @Nullable SubscriptionHost subscriptionHost) {
+
+  public SubscriptionHost getSubscriptionHost() {
+    if (subscriptionHost == null) {
+      throw SqlException.unsupported("a subscription outside a server");
+    }
+    return subscriptionHost;
+  }
+}

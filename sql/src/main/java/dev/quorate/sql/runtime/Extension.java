@@ -3,6 +3,7 @@ package dev.quorate.sql.runtime;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.function.FunctionRegistry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Functions and relations that an engine is created with. */
 public interface Extension {
@@ -12,5 +13,10 @@ public interface Extension {
   /** Returns {@link VirtualTable}s and views, with OIDs below 16384. */
   default List<Relation> getRelations() {
     return List.of();
+  }
+
+  /** Returns null unless this extension runs subscriptions. */
+  default @Nullable SubscriptionHost findSubscriptionHost() {
+    return null;
   }
 }

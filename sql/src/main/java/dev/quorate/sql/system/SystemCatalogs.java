@@ -115,7 +115,8 @@ public final class SystemCatalogs implements Extension {
     if (tableName.equals("pg_proc")) {
       return recordWholeCatalog(cacheRows(layout, Procedures::writeProcedures));
     }
-    BiConsumer<ExecutionContext, CatalogRowBuilder> contextTable = CONTEXT_TABLES.get(tableName);
+    BiConsumer<ExecutionContext, CatalogRowBuilder> contextTable =
+        CONTEXT_TABLES.getOrDefault(tableName, SubscriptionRows.TABLES.get(tableName));
     return context ->
         contextTable == null
             ? List.of()

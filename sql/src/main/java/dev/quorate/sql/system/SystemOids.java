@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.UserType;
 
@@ -27,6 +28,7 @@ final class SystemOids {
   static final int PG_REWRITE = 2618;
   static final int PG_TRIGGER = 2620;
   static final int PG_EXTENSION = 3079;
+  static final int PG_SUBSCRIPTION = 6100;
   static final int PG_PUBLICATION = 6104;
 
   static final int HEAP_ACCESS_METHOD = 2;
@@ -52,6 +54,7 @@ final class SystemOids {
 
       case InstalledExtension _ -> PG_EXTENSION;
       case DefaultPrivileges _ -> PG_DEFAULT_ACL;
+      case Subscription _ -> PG_SUBSCRIPTION;
       case Role _ -> PG_AUTHID;
       case null, default -> oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;
     };

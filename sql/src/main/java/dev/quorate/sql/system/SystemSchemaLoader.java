@@ -43,6 +43,7 @@ final class SystemSchemaLoader {
           "empty_catalog_tables.sql",
           "catalog_views.sql",
           "information_schema.sql",
+          "subscriptions.sql",
           "index_statistics.sql");
 
   /**

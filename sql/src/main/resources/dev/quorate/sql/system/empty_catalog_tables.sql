@@ -91,12 +91,6 @@ CREATE TABLE pg_statistic_ext (
   stxkeys int2vector, stxkind "char"[], stxexprs pg_node_tree
 ) WITH (oid = 3381);
 
-CREATE TABLE pg_subscription (
-  oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, subenabled bool,
-  subbinary bool, substream bool, subtwophasestate "char", subdisableonerr bool, subconninfo text,
-  subslotname name, subsynccommit text, subpublications text[]
-) WITH (oid = 6100);
-
 CREATE TABLE pg_transform (
   oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc
 ) WITH (oid = 3576);

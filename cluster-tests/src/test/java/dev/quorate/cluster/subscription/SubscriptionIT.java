@@ -1,0 +1,379 @@
+package dev.quorate.cluster.subscription;
+
+import static dev.quorate.cluster.subscription.Queries.execute;
+import static dev.quorate.cluster.subscription.Queries.queryRows;
+import static dev.quorate.cluster.subscription.Queries.queryValue;
+import static dev.quorate.cluster.subscription.Queries.waitForRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommandResult;
+import dev.quorate.cluster.differential.PostgresServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Subscribes a cluster to a PostgreSQL server. */
+@Timeout(180)
+final class SubscriptionIT {
+  private static final String PASSWORD = "hunter2secret";
+
+  private static PostgresServer postgres;
+  private static LocalCluster cluster;
+
+  private Connection source;
+  private Connection target;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    postgres = PostgresServer.start("wal_level=logical");
+    cluster = LocalCluster.builder(directory).nodeCount(3).start();
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    cluster.close();
+    postgres.close();
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    source = postgres.connect();
+    target = cluster.connect(cluster.waitForCoordinator() % 3 + 1);
+  }
+
+  @AfterEach
+  void dropObjects() throws Exception {
+    execute(target, "RESET ROLE", "DROP SUBSCRIPTION IF EXISTS sub");
+    waitForRows(source, "SELECT slot_name FROM pg_replication_slots");
+    execute(source, "DROP PUBLICATION IF EXISTS pub, other");
+    executeOnBoth("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void copiesAndFollowsEveryKindOfChange() throws Exception {
+    executeOnBoth(
+        """
+        CREATE TYPE mood AS ENUM ('sad', 'glad');
+        CREATE TABLE "Typed ""x"" table" (
+          id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount numeric, ratio float8, tags text[],
+          data bytea, document jsonb, period interval, created timestamptz, mood mood, note text,
+          doubled int GENERATED ALWAYS AS (id * 2) STORED);
+        CREATE TABLE keyless (label text, amount numeric, document json);
+        CREATE TABLE coded (id int PRIMARY KEY, code text NOT NULL UNIQUE, hits int);
+        CREATE TABLE parent (id int PRIMARY KEY);
+        CREATE TABLE child (id int PRIMARY KEY, parent_id int REFERENCES parent ON DELETE CASCADE)
+        """);
+    String insertTyped =
+        """
+        INSERT INTO "Typed ""x"" table" (amount, ratio, tags, data, document, period, created, mood, note)
+        SELECT i * 1.50, i / 7.0::float8, ARRAY[E'a\\tb', NULL, 'ü'], '\\x00ff', '{"k": [1]}',
+          '-1 day 02:03', '2026-03-04 05:06:07.8+01', 'glad',
+          (SELECT string_agg(md5(j::text), '') FROM generate_series(i, i + 400) j)
+        FROM generate_series(1, 3) i;
+        """;
+    execute(
+        source,
+        "ALTER TABLE keyless REPLICA IDENTITY FULL",
+        "ALTER TABLE coded REPLICA IDENTITY USING INDEX coded_code_key",
+        insertTyped,
+        "INSERT INTO keyless VALUES ('a', 1.0, NULL), ('a', 1.00, NULL), ('b', 2, '[]'), ('b', 2, '[]')",
+        "INSERT INTO coded VALUES (1, 'x', 0), (2, 'y', 0)",
+        "INSERT INTO parent VALUES (1), (2); INSERT INTO child VALUES (1, 1), (2, 2)");
+    subscribe("FOR ALL TABLES", "");
+    waitUntilCaughtUp();
+    String[] tables = {"\"Typed \"\"x\"\" table\"", "keyless", "coded", "parent", "child"};
+    assertEqualTables(tables);
+
+    execute(
+        source,
+        insertTyped,
+        "UPDATE \"Typed \"\"x\"\" table\" SET amount = NULL WHERE id < 5",
+        "UPDATE \"Typed \"\"x\"\" table\" SET id = DEFAULT WHERE id = 2",
+        "DELETE FROM keyless WHERE amount::text = '1.00'",
+        "UPDATE keyless SET label = 'c' WHERE ctid = (SELECT min(ctid) FROM keyless WHERE label = 'b')",
+        "UPDATE coded SET id = id + 10, hits = 1; UPDATE coded SET code = 'z' WHERE code = 'x'; DELETE FROM coded WHERE code = 'y'",
+        "DELETE FROM parent WHERE id = 1");
+    waitUntilCaughtUp();
+    assertEqualTables(tables);
+
+    execute(target, "ALTER SUBSCRIPTION sub SET (binary = true)");
+    execute(source, "TRUNCATE parent, child; INSERT INTO parent VALUES (7)", insertTyped);
+    waitUntilCaughtUp();
+    assertEqualTables(tables);
+    waitForRows(
+        source,
+        "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots"
+            .formatted(queryValue(target, "SELECT latest_end_lsn FROM pg_stat_subscription")),
+        "t");
+  }
+
+  @Test
+  void mapsFiltersColumnListsAndPartitions() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE item (id int PRIMARY KEY, name text, secret text)",
+        "CREATE TABLE event (day int, id int, note text, PRIMARY KEY (day, id)) PARTITION BY HASH (id)",
+        "CREATE TABLE event_all PARTITION OF event FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+        "INSERT INTO item SELECT i, 'n' || i, 's' FROM generate_series(1, 4) i",
+        "INSERT INTO event VALUES (1, 1, 'a'), (20, 2, 'b')");
+    execute(
+        target,
+        "CREATE TABLE item (origin text DEFAULT 'local', name text, id bigint PRIMARY KEY)",
+        "CREATE TABLE event (day int, id int, note text, PRIMARY KEY (day, id)) PARTITION BY RANGE (day)",
+        "CREATE TABLE early PARTITION OF event FOR VALUES FROM (0) TO (10)",
+        "CREATE TABLE late (note text, id int NOT NULL, day int NOT NULL)",
+        "ALTER TABLE event ATTACH PARTITION late DEFAULT");
+    subscribe(
+        "FOR TABLE item (id, name) WHERE (id % 2 = 0), event WITH (publish_via_partition_root)",
+        "");
+    waitUntilCaughtUp();
+    execute(target, "UPDATE item SET origin = 'edited' WHERE id = 2");
+    execute(
+        source,
+        "INSERT INTO item VALUES (5, 'n5', 's'), (6, 'n6', 's')",
+        "UPDATE item SET name = 'new' WHERE id <= 2; UPDATE item SET id = 7 WHERE id = 4",
+        "UPDATE event SET day = 30 WHERE id = 1; UPDATE event SET note = 'c'",
+        "INSERT INTO event VALUES (2, 3, 'd'); DELETE FROM event WHERE id = 2");
+    waitUntilCaughtUp();
+    assertThat(queryRows(target, "TABLE item")).containsExactly("edited|new|2", "local|n6|6");
+    assertThat(queryRows(target, "TABLE early")).containsExactly("2|3|d");
+    assertThat(queryRows(target, "TABLE late")).containsExactly("c|1|30");
+  }
+
+  @Test
+  void firesOnlyReplicaRowTriggersAsTheTableOwner() throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY, name text)");
+    execute(
+        target,
+        """
+        CREATE ROLE keeper; GRANT USAGE ON SCHEMA public TO keeper;
+        CREATE TABLE audit (entry text); ALTER TABLE audit OWNER TO keeper;
+        ALTER TABLE item OWNER TO keeper;
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO public.audit VALUES (concat_ws(' ', TG_NAME, TG_OP, current_user));
+          NEW.name := upper(NEW.name); RETURN NEW; END $$;
+        CREATE TRIGGER plain AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TRIGGER replica BEFORE INSERT OR UPDATE ON item FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TRIGGER always AFTER DELETE ON item FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TRIGGER whole AFTER UPDATE OR TRUNCATE ON item EXECUTE FUNCTION note();
+        ALTER TABLE item ENABLE REPLICA TRIGGER replica, ENABLE ALWAYS TRIGGER always,
+          ENABLE ALWAYS TRIGGER whole
+        """);
+    execute(source, "INSERT INTO item VALUES (1, 'a')");
+    subscribe("FOR ALL TABLES", "");
+    waitUntilCaughtUp();
+    execute(
+        source,
+        "UPDATE item SET name = 'b'; DELETE FROM item; TRUNCATE item; INSERT INTO item VALUES (2, 'c')");
+    waitUntilCaughtUp();
+    assertThat(queryRows(target, "TABLE item")).containsExactly("2|C");
+    assertThat(queryRows(target, "TABLE audit"))
+        .containsExactly(
+            "always DELETE keeper",
+            "replica INSERT keeper",
+            "replica INSERT keeper",
+            "replica UPDATE keeper",
+            "whole TRUNCATE keeper");
+  }
+
+  @Test
+  void stopsExactlyBeforeAConflictUntilItIsSkipped() throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY, name text)");
+    execute(source, "INSERT INTO item VALUES (0, 'not copied')");
+    subscribe("FOR ALL TABLES", "WITH (copy_data = false, disable_on_error)");
+    execute(target, "ALTER SUBSCRIPTION sub DISABLE", "INSERT INTO item VALUES (3, 'local')");
+    execute(
+        source,
+        "UPDATE item SET name = 'missing'",
+        "DELETE FROM item",
+        "INSERT INTO item VALUES (1, 'a')",
+        "INSERT INTO item VALUES (2, 'b'), (3, 'c')",
+        "INSERT INTO item VALUES (4, 'd')");
+    execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+    waitForRows(target, "SELECT subenabled FROM pg_subscription", "f");
+    assertThat(queryRows(target, "TABLE item")).containsExactly("1|a", "3|local");
+    String error = queryValue(target, "SELECT last_error FROM pg_stat_subscription_stats");
+    assertThat(error).contains("item_pkey", "23505");
+    assertThat(queryRows(target, "SELECT apply_error_count FROM pg_stat_subscription_stats"))
+        .containsExactly("1");
+
+    execute(
+        target,
+        "ALTER SUBSCRIPTION sub SKIP (lsn = '" + error.replaceAll("(?s).* at ", "") + "')",
+        "ALTER SUBSCRIPTION sub ENABLE");
+    waitUntilCaughtUp();
+    assertThat(queryRows(target, "TABLE item")).containsExactly("1|a", "3|local", "4|d");
+    assertThat(queryRows(target, "SELECT subskiplsn FROM pg_subscription")).containsExactly("0/0");
+  }
+
+  /** The tables have no key, so a change that is applied twice leaves an extra row. */
+  @Test
+  void appliesEachChangeOnceThroughAddedTablesAndFailovers() throws Exception {
+    executeOnBoth("CREATE TABLE first (id int); CREATE TABLE second (id int)");
+    execute(source, "CREATE SEQUENCE ids", "CREATE PUBLICATION other FOR TABLE second");
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    try (var executor = Executors.newSingleThreadExecutor();
+        Connection writer = postgres.connect()) {
+      Future<?> writes =
+          executor.submit(() -> {
+            while (isWriting.get()) {
+              execute(
+                  writer,
+                  "INSERT INTO first VALUES (nextval('ids')); INSERT INTO second VALUES (lastval()); SELECT pg_sleep(0.001)");
+            }
+            return null;
+          });
+      try {
+        subscribe("FOR TABLE first", "");
+        waitUntilCaughtUp();
+        try (Connection blocker = cluster.connect(cluster.waitForCoordinator() % 3 + 1)) {
+          execute(blocker, "BEGIN", "LOCK TABLE second IN SHARE MODE");
+          execute(target, "ALTER SUBSCRIPTION sub ADD PUBLICATION other");
+          waitForRows(source, "SELECT count(*) FROM pg_replication_slots WHERE temporary", "1");
+          // The ready table advances while the copy waits.
+          waitForPosition();
+          execute(blocker, "COMMIT");
+        }
+        waitUntilCaughtUp();
+        for (int count = 0; count < 2; count++) {
+          int coordinatorId = cluster.waitForCoordinator();
+          target.close();
+          target = cluster.connect(coordinatorId % 3 + 1);
+          cluster.kill(coordinatorId);
+          waitUntilCaughtUp();
+          cluster.start(coordinatorId);
+          cluster.waitUntilCaughtUp();
+        }
+      } finally {
+        isWriting.set(false);
+      }
+      writes.get();
+    }
+    waitUntilCaughtUp();
+    assertEqualTables("first", "second");
+  }
+
+  @Test
+  void repeatsAFailedCopyWhileOtherTablesAdvance() throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE tag (id int PRIMARY KEY)");
+    executeOnBoth("INSERT INTO item VALUES (2)");
+    execute(source, "INSERT INTO item VALUES (1)");
+    subscribe("FOR ALL TABLES", "");
+    execute(source, "INSERT INTO tag VALUES (1)");
+    waitForRows(target, "TABLE tag", "1");
+    waitForRows(target, "SELECT sync_error_count > 0 FROM pg_stat_subscription_stats", "t");
+    execute(target, "DELETE FROM item");
+    waitUntilCaughtUp();
+    assertEqualTables("item", "tag");
+  }
+
+  @Test
+  void keepsThePasswordFromOtherRolesErrorsAndLogs() throws Exception {
+    execute(source, "CREATE PUBLICATION pub");
+    String uri =
+        "postgresql://postgres:" + PASSWORD + "@127.0.0.1:" + postgres.getPort() + "/postgres";
+    execute(target, "CREATE SUBSCRIPTION sub CONNECTION '" + uri + "' PUBLICATION pub");
+    assertRefused("CREATE SUBSCRIPTION bad '" + uri + "' PUBLICATION pub", "42601");
+    assertRefused("ALTER SUBSCRIPTION sub CONNECTION 'password=a " + PASSWORD + "'", "42601");
+    assertRefused("ALTER SUBSCRIPTION sub CONNECTION 'socketFactory=java.io.File'", "42601");
+    assertRefused("CREATE SUBSCRIPTION bad CONNECTION '" + uri + "x' PUBLICATION pub", "08006");
+    execute(target, "ALTER SUBSCRIPTION sub CONNECTION '" + uri + "x'");
+    waitForRows(target, "SELECT apply_error_count > 0 FROM pg_stat_subscription_stats", "t");
+    assertThat(queryValue(target, "SELECT last_error FROM pg_stat_subscription_stats"))
+        .contains("could not connect to the publisher")
+        .doesNotContain(PASSWORD);
+    assertRefused("DROP SUBSCRIPTION sub", "08006");
+    execute(target, "ALTER SUBSCRIPTION sub CONNECTION '" + uri + "'");
+
+    try (Connection observer = cluster.connect(cluster.waitForCoordinator() % 3 + 1)) {
+      for (String view : new String[] {"pg_stat_activity", "pg_stat_statements"}) {
+        assertThat(String.join("\n", queryRows(observer, "SELECT query FROM " + view)))
+            .contains("ALTER SUBSCRIPTION")
+            .doesNotContain(PASSWORD);
+      }
+    }
+    execute(target, "CREATE ROLE visitor", "SET ROLE visitor");
+    assertThat(queryRows(target, "SELECT subname, subconninfo FROM pg_subscription"))
+        .containsExactly("sub|null");
+    assertRefused("ALTER SUBSCRIPTION sub REFRESH PUBLICATION", "42501");
+    assertRefused("CREATE SUBSCRIPTION bad CONNECTION '" + uri + "' PUBLICATION pub", "42501");
+    for (int nodeId : cluster.getNodeIds()) {
+      assertThat(Files.readString(cluster.getLogFile(nodeId))).doesNotContain(PASSWORD);
+    }
+  }
+
+  @Test
+  void restoresFromADump() throws Exception {
+    subscribe("", "WITH (synchronous_commit = on, disable_on_error)");
+    execute(target, "COMMENT ON SUBSCRIPTION sub IS 'inbound'");
+    String dump =
+        CommandResult.run(
+                new ProcessBuilder(
+                    PostgresServer.findProgram("pg_dump"), cluster.getConnectionString(1)))
+            .assertSuccess();
+    String definition =
+        "SELECT subname, subconninfo, subslotname, subpublications, subsynccommit, subdisableonerr,"
+            + " obj_description(oid, 'pg_subscription') FROM pg_subscription";
+    String expected = queryValue(target, definition);
+    execute(target, "DROP SUBSCRIPTION sub");
+    execute(
+        target,
+        dump.lines()
+            .filter(line -> line.matches("[A-Z ]+ SUBSCRIPTION .*"))
+            .toArray(String[]::new));
+    assertThat(queryValue(target, definition)).isEqualTo(expected).endsWith("|inbound");
+  }
+
+  private void assertRefused(String sql, String sqlState) {
+    assertThatExceptionOfType(SQLException.class)
+        .isThrownBy(() -> execute(target, sql))
+        .withMessageNotContaining(PASSWORD)
+        .extracting(SQLException::getSQLState)
+        .isEqualTo(sqlState);
+  }
+
+  private void subscribe(String publishedTables, String options) throws SQLException {
+    execute(source, "CREATE PUBLICATION pub " + publishedTables);
+    execute(
+        target,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub %s"
+            .formatted(postgres.getConnectionString(), options));
+  }
+
+  private void waitUntilCaughtUp() throws Exception {
+    waitForRows(target, "SELECT srrelid FROM pg_subscription_rel WHERE srsubstate <> 'r'");
+    waitForPosition();
+  }
+
+  private void waitForPosition() throws Exception {
+    String lsn = queryValue(source, "SELECT pg_current_wal_flush_lsn()");
+    waitForRows(target, "SELECT latest_end_lsn >= '" + lsn + "' FROM pg_stat_subscription", "t");
+  }
+
+  private void executeOnBoth(String sql) throws SQLException {
+    execute(source, sql);
+    execute(target, sql);
+  }
+
+  private void assertEqualTables(String... names) throws SQLException {
+    for (String name : names) {
+      String sql = "SELECT t::text FROM " + name + " t";
+      assertThat(queryRows(target, sql)).as(name).isEqualTo(queryRows(source, sql));
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.quorate.server.subscription;
+
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Subscription;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DeferredTriggers;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.transaction.TableLockMode;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the row changes and truncations of one stream, each as a statement. */
+final class ChangeApplier {
+  private final WorkerSession session;
+  private final Subscription subscription;
+  private final IntPredicate needsChanges;
+  private final Map<Integer, StreamMessage.Relation> relationsById = new HashMap<>();
+  private final Map<Integer, Target> targetsById = new HashMap<>();
+
+  /** The local side of a relation in {@link #catalog}. */
+  private static final class Target {
+    final Catalog catalog;
+    final Table table;
+    final boolean isTrusted;
+
+    /** Null until a change is applied, since the table may not be subscribed. */
+    @Nullable TableMapping mapping;
+
+    Target(Catalog catalog, Table table, boolean isTrusted) {
+      this.catalog = catalog;
+      this.table = table;
+      this.isTrusted = isTrusted;
+    }
+  }
+
+  /** {@code needsChanges} tests whether the table with an OID lacks the current transaction. */
+  ChangeApplier(WorkerSession session, Subscription subscription, IntPredicate needsChanges) {
+    this.session = session;
+    this.subscription = subscription;
+    this.needsChanges = needsChanges;
+  }
+
+  void defineRelation(StreamMessage.Relation relation) {
+    if (!relation.equals(relationsById.put(relation.id(), relation))) {
+      targetsById.remove(relation.id());
+    }
+  }
+
+  void applyChange(StreamMessage.RowChange change) {
+    try {
+      session.runStatement(context -> {
+        Target target = getTarget(context, change.relationId());
+        if (!needsChanges.test(target.table.oid())) {
+          return;
+        }
+        context.getTransaction().lockTable(target.table.oid(), TableLockMode.WRITE);
+        if (target.isTrusted) {
+          writeRow(context, target, change);
+        } else {
+          context
+              .getSecurity()
+              .runRestrictedAction(target.table, () -> writeRow(context, target, change));
+        }
+      });
+    } catch (SqlException e) {
+      StreamMessage.Relation relation = relationsById.get(change.relationId());
+      throw relation == null
+          ? e
+          : e.addContext(change.getCommand() + " of relation \"" + relation.name() + "\"");
+    }
+  }
+
+  private void writeRow(ExecutionContext context, Target target, StreamMessage.RowChange change) {
+    if (target.mapping == null) {
+      target.mapping = new TableMapping(context, getRelation(change.relationId()), target.table);
+    }
+    target.mapping.applyChange(context, change);
+  }
+
+  void applyTruncate(StreamMessage.Truncate truncate) {
+    List<Target> targets =
+        session.evaluateStatement(context ->
+            truncate.relationIds().stream()
+                .map(id -> getTarget(context, id))
+                .filter(target -> needsChanges.test(target.table.oid()))
+                .toList());
+    boolean hasOneRole =
+        targets.stream()
+                .map(target -> target.isTrusted ? 0 : target.table.acl().ownerOid())
+                .distinct()
+                .count()
+            == 1;
+    if (hasOneRole && targets.size() == truncate.relationIds().size()) {
+      executeAsOwner(
+          targets.getFirst(),
+          targets.stream()
+              .map(ChangeApplier::quoteName)
+              .collect(
+                  Collectors.joining(
+                      ", ", "TRUNCATE ", truncate.restartsIdentity() ? " RESTART IDENTITY" : "")));
+    } else {
+      // TRUNCATE would refuse to separate tables that a foreign key connects.
+      targets.forEach(target -> executeAsOwner(target, "DELETE FROM " + quoteName(target)));
+    }
+  }
+
+  /** A restricted operation cannot run TRUNCATE, so this discards the owner's settings itself. */
+  private void executeAsOwner(Target target, String sql) {
+    session.runStatement(context -> {
+      Role role =
+          target.isTrusted
+              ? context.getCurrentRole()
+              : target.catalog.get(Role.class, target.table.acl().ownerOid());
+      SessionSettings settings = context.getSession().getSessionSettings();
+      context
+          .getSecurity()
+          .runAsRole(
+              role,
+              () -> {
+                session.executeSql(context, sql, InputStream.nullInputStream());
+                if (!target.isTrusted) {
+                  DeferredTriggers.fireAll(context);
+                }
+                return true;
+              });
+      context.getSession().setSessionSettings(settings);
+    });
+  }
+
+  private static String quoteName(Target target) {
+    return Identifiers.quote(TableMapping.getName(target.catalog, target.table));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A catalog is immutable.
+  private Target getTarget(ExecutionContext context, int relationId) {
+    Catalog catalog = context.getCatalog();
+    Target target = targetsById.get(relationId);
+    if (target == null || target.catalog != catalog) {
+      Table table = TableMapping.resolveTable(catalog, getRelation(relationId).name());
+      target = new Target(catalog, table, WorkerSession.isTrusted(catalog, subscription, table));
+      targetsById.put(relationId, target);
+    }
+    return target;
+  }
+
+  private StreamMessage.Relation getRelation(int id) {
+    StreamMessage.Relation relation = relationsById.get(id);
+    if (relation == null) {
+      throw StreamMessage.createViolation("relation " + id + " has not been described");
+    }
+    return relation;
+  }
+}

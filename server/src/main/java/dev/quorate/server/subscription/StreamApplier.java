@@ -1,0 +1,249 @@
+package dev.quorate.server.subscription;
+
+import dev.quorate.sql.catalog.Subscription;
+import dev.quorate.sql.catalog.SubscriptionState;
+import dev.quorate.sql.catalog.SubscriptionState.Phase;
+import dev.quorate.sql.catalog.SubscriptionState.Progress;
+import dev.quorate.sql.catalog.SubscriptionState.TableState;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.LsnFormat;
+import dev.quorate.transaction.Transaction;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one stream. Consecutive transactions of the publisher share a local transaction, which
+ * also stores the position after the last of them. See journal/subscriptions.md.
+ */
+final class StreamApplier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamApplier.class);
+
+  /** A local transaction ends at the first commit after this many changes. */
+  private static final int MAX_GROUP_CHANGES = 1_000;
+
+  private static final int MAX_PENDING_COMMITS = 32;
+
+  /** The subscription has been altered, so its state must be read again. */
+  static final class DefinitionChangedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final WorkerSession session;
+  private final Subscription subscription;
+  private final SubscriptionState state;
+  private final ChangeApplier changes;
+  private final boolean isCopying;
+  private final long isolatedLsn;
+
+  /** The tables that this stream writes. */
+  private final Map<Integer, TableState> tables = new HashMap<>();
+
+  /** The copied ones among them, by OID, with their snapshot LSNs. */
+  private final Map<Integer, Long> laggingTables = new HashMap<>();
+
+  private final ArrayDeque<CompletableFuture<?>> pendingCommits = new ArrayDeque<>();
+
+  // The parts of the next progress record
+  private long appliedLsn;
+  private long resumeLsn;
+  private long skipLsn;
+  private long sendTimestamp;
+
+  /** The commit of the publisher's transaction that is being applied, or 0 between those. */
+  private long commitLsn;
+
+  private int groupChangeCount;
+  private int groupTransactionCount;
+
+  /**
+   * Creates an applier that continues from {@code progress}.
+   *
+   * @param isCopying whether copies are running. Then only ready tables are written, and the resume
+   *     position stays.
+   * @param isolatedLsn the commit of a transaction that shares no local one with its predecessors
+   */
+  StreamApplier(
+      WorkerSession session,
+      Subscription subscription,
+      Progress progress,
+      Map<Integer, TableState> allTables,
+      boolean isCopying,
+      long isolatedLsn) {
+    this.session = session;
+    this.subscription = subscription;
+    this.isCopying = isCopying;
+    this.isolatedLsn = isolatedLsn;
+    state = new SubscriptionState(subscription.oid());
+    changes = new ChangeApplier(session, subscription, this::needsChanges);
+    allTables.forEach((oid, table) -> {
+      if (table.phase() == Phase.COPIED && !isCopying) {
+        laggingTables.put(oid, table.snapshotLsn());
+        tables.put(oid, table);
+      } else if (table.phase() == Phase.READY) {
+        tables.put(oid, table);
+      }
+    });
+    appliedLsn = progress.appliedLsn();
+    resumeLsn = progress.resumeLsn();
+    skipLsn = progress.skipLsn();
+    sendTimestamp = progress.sendTimestamp();
+  }
+
+  /**
+   * Applies the stream until {@code shouldStop} holds between transactions, and no table is still
+   * catching up. After an exception, the caller must roll the session back.
+   */
+  void run(Cancellation cancellation, BooleanSupplier shouldStop) throws SQLException {
+    long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
+    try (StreamReceiver receiver = StreamReceiver.start(subscription, startLsn, cancellation)) {
+      while (session.isInTransaction() || !laggingTables.isEmpty() || !shouldStop.getAsBoolean()) {
+        List<StreamMessage> chunk = receiver.pollChunk();
+        for (StreamMessage message : chunk) {
+          applyMessage(message, receiver);
+        }
+        if (session.isInTransaction() && commitLsn == 0) {
+          commitGroup(receiver);
+        } else if (chunk.isEmpty() && !session.isInTransaction()) {
+          // This notices a new table or a position to skip while the stream is idle.
+          beginGroup();
+          session.rollback();
+        }
+      }
+    }
+  }
+
+  /** Returns the commit LSN of the publisher's transaction that has failed, or 0. */
+  long getCommitLsn() {
+    return commitLsn;
+  }
+
+  /** Returns whether a failure has also discarded earlier transactions of the publisher. */
+  boolean hasDiscardedPredecessors() {
+    return commitLsn != 0 && groupTransactionCount > 0;
+  }
+
+  private void applyMessage(StreamMessage message, StreamReceiver receiver) {
+    switch (message) {
+      case StreamMessage.RowChange change -> {
+        requireTransaction();
+        changes.applyChange(change);
+        groupChangeCount++;
+      }
+      case StreamMessage.Begin begin -> {
+        if (commitLsn != 0) {
+          throw StreamMessage.createViolation("a transaction begins inside another");
+        }
+        if (begin.commitLsn() == isolatedLsn && session.isInTransaction()) {
+          commitGroup(receiver);
+        }
+        beginGroup();
+        commitLsn = begin.commitLsn();
+      }
+      case StreamMessage.Commit commit -> endTransaction(commit, receiver);
+      case StreamMessage.Position position -> {
+        beginGroup();
+        advancePosition(position.lsn());
+      }
+      case StreamMessage.Relation relation -> changes.defineRelation(relation);
+      case StreamMessage.Truncate truncate -> {
+        requireTransaction();
+        changes.applyTruncate(truncate);
+        // Its exclusive locks should not wait for further transactions.
+        groupChangeCount = MAX_GROUP_CHANGES;
+      }
+    }
+  }
+
+  private void endTransaction(StreamMessage.Commit commit, StreamReceiver receiver) {
+    requireTransaction();
+    if (commitLsn == skipLsn) {
+      LOGGER.info(
+          "subscription \"{}\" has skipped the transaction that finished at {}",
+          subscription.name(),
+          LsnFormat.formatLsn(commitLsn));
+    }
+    sendTimestamp = commit.timestamp();
+    advancePosition(commit.endLsn());
+    // Deferred checks and triggers must see the end of this transaction, and of no later one.
+    if (session.hasDeferredWork() || ++groupChangeCount >= MAX_GROUP_CHANGES) {
+      commitGroup(receiver);
+    } else {
+      groupTransactionCount++;
+    }
+    commitLsn = 0;
+  }
+
+  private void requireTransaction() {
+    if (commitLsn == 0) {
+      throw StreamMessage.createViolation("a change or a commit is outside a transaction");
+    }
+  }
+
+  private boolean needsChanges(int tableOid) {
+    TableState table = tables.get(tableOid);
+    return table != null
+        && commitLsn != skipLsn
+        && commitLsn >= table.snapshotLsn()
+        && commitLsn >= (table.phase() == Phase.READY ? appliedLsn : resumeLsn);
+  }
+
+  private void advancePosition(long lsn) {
+    appliedLsn = Math.max(appliedLsn, lsn);
+    if (!isCopying) {
+      resumeLsn = Math.max(resumeLsn, lsn);
+    }
+    if (skipLsn < resumeLsn) {
+      skipLsn = 0;
+    }
+  }
+
+  private void beginGroup() {
+    if (!session.isInTransaction()) {
+      if (!subscription.equals(session.lockSubscription(subscription.oid()))) {
+        throw new DefinitionChangedException();
+      }
+      session.runStatement(
+          context -> WorkerSession.requireSuperuserOwner(context.getCatalog(), subscription));
+    }
+  }
+
+  private void commitGroup(StreamReceiver receiver) {
+    Progress progress =
+        new Progress(appliedLsn, resumeLsn, skipLsn, sendTimestamp, DateTimes.readClock(), true);
+    List<Integer> readyOids =
+        laggingTables.entrySet().stream()
+            .filter(entry -> resumeLsn >= Math.max(appliedLsn, entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    for (int oid : readyOids) {
+      tables.put(
+          oid, new TableState(Phase.READY, Objects.requireNonNull(laggingTables.remove(oid))));
+    }
+    session.runStatement(context -> {
+      Transaction transaction = context.getTransaction();
+      state.updateProgress(transaction, _ -> progress);
+      readyOids.forEach(
+          oid -> state.writeTable(transaction, oid, Objects.requireNonNull(tables.get(oid))));
+    });
+    CompletableFuture<?> commit = session.commit();
+    groupChangeCount = 0;
+    groupTransactionCount = 0;
+    pendingCommits.add(commit.thenRun(() -> receiver.confirmLsn(progress.resumeLsn())));
+    // No later group may commit after one that has failed its validation.
+    if (commit.isCompletedExceptionally()) {
+      commit.join();
+    }
+    while (pendingCommits.size() > MAX_PENDING_COMMITS
+        || (!pendingCommits.isEmpty() && pendingCommits.getFirst().isDone())) {
+      pendingCommits.removeFirst().join();
+    }
+  }
+}

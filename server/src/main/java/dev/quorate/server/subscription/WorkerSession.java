@@ -1,0 +1,193 @@
+package dev.quorate.server.subscription;
+
+import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Subscription;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.ResultColumn;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.runtime.SideTransactions;
+import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.StatementMemory;
+import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.engine.Coordinator;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the local transactions of one thread of a subscription, at READ COMMITTED, as the
+ * subscription's owner and with {@code session_replication_role = replica}.
+ */
+final class WorkerSession implements AutoCloseable {
+  /** What the threads of one worker share. */
+  record Scope(SqlEngine engine, Coordinator coordinator, Cancellation cancellation) {}
+
+  private final Scope scope;
+  private final SessionSettings settings;
+  private final SessionState session;
+  private final Runnable interruptAction = this::interruptStatement;
+  private volatile @Nullable Transaction transaction;
+
+  WorkerSession(Scope scope, String userName) {
+    this.scope = scope;
+    settings =
+        SessionSettings.create(
+            userName, Map.of("session_replication_role", "replica", "search_path", ""));
+    session = new SessionState(Identifiers.DATABASE_NAME, 0, settings);
+    scope.cancellation().addAction(interruptAction);
+  }
+
+  /** Returns a session for the subscription's own state, which runs no code of users. */
+  static WorkerSession createInternal(Scope scope) {
+    return new WorkerSession(scope, Catalog.BOOTSTRAP_ROLE_NAME);
+  }
+
+  boolean isInTransaction() {
+    return transaction != null;
+  }
+
+  /** Runs {@code work} as a statement, which can take several attempts. It begins a transaction. */
+  <T extends @Nullable Object> T evaluateStatement(Function<ExecutionContext, T> work) {
+    Transaction current = transaction == null ? beginTransaction() : getTransaction();
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
+    return current.runStatement(() -> {
+      scope.cancellation().throwIfCanceled();
+      session.restore(checkpoint);
+      session.getVolatileValues().startAttempt(VolatileValues.NONE, false);
+      ExecutionContext context = scope.engine().createContext(session, current);
+      try {
+        return work.apply(context);
+      } finally {
+        context.close();
+        session.getVolatileValues().endAttempt();
+        StatementMemory.forgetScannedRows();
+      }
+    });
+  }
+
+  void runStatement(Consumer<ExecutionContext> work) {
+    evaluateStatement(context -> {
+      work.accept(context);
+      return true;
+    });
+  }
+
+  /** Executes {@code sql} in the statement of {@code context}. A COPY reads {@code copyInput}. */
+  void executeSql(ExecutionContext context, String sql, InputStream copyInput) {
+    scope.engine().execute(scope.engine().parse(sql).getFirst(), context, new Sink(copyInput));
+  }
+
+  /** Keeps the definition from changing until the transaction ends, and returns it, or null. */
+  @Nullable Subscription lockSubscription(int oid) {
+    runStatement(context -> context.getTransaction().lockTable(oid, TableLockMode.WRITE));
+    return evaluateStatement(context -> context.getCatalog().find(Subscription.class, oid));
+  }
+
+  /** Returns the owner of {@code subscription}, who must still be allowed to open connections. */
+  static Role requireSuperuserOwner(Catalog catalog, Subscription subscription) {
+    Role owner = catalog.get(Role.class, subscription.ownerOid());
+    if (!owner.superuser()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "role \"" + owner.name() + "\", which owns the subscription, is not a superuser");
+    }
+    return owner;
+  }
+
+  /** Returns whether the triggers, checks and defaults of {@code table} may run as a superuser. */
+  static boolean isTrusted(Catalog catalog, Subscription subscription, Table table) {
+    return subscription.options().runAsOwner()
+        || catalog.get(Role.class, table.acl().ownerOid()).superuser();
+  }
+
+  boolean hasDeferredWork() {
+    return scope.engine().hasDeferredWork(session, getTransaction());
+  }
+
+  /** Returns a future that completes when a quorum has the commit. */
+  CompletableFuture<?> commit() {
+    if (hasDeferredWork()) {
+      runStatement(context -> scope.engine().finishTransaction(session, context.getTransaction()));
+    }
+    CompletableFuture<?> commit = getTransaction().commit();
+    transaction = null;
+    return commit;
+  }
+
+  void rollback() {
+    if (transaction != null) {
+      SideTransactions.abandon(getTransaction());
+      transaction = null;
+    }
+  }
+
+  private Transaction beginTransaction() {
+    session.releaseResources();
+    session.setSessionSettings(settings);
+    session.beginTransaction(DateTimes.readClock());
+    session.setTransactionModes("read committed", false, true);
+    Transaction begun = scope.coordinator().begin(Isolation.READ_COMMITTED);
+    transaction = begun;
+    return begun;
+  }
+
+  private Transaction getTransaction() {
+    return Objects.requireNonNull(transaction);
+  }
+
+  private void interruptStatement() {
+    Transaction current = transaction;
+    if (current != null) {
+      current.interrupt(new CancellationException());
+    }
+  }
+
+  @Override
+  public void close() {
+    scope.cancellation().removeAction(interruptAction);
+    rollback();
+    session.releaseResources();
+  }
+
+  /** Discards all output. */
+  private record Sink(InputStream copyInput) implements ResultSink {
+    @Override
+    public InputStream startCopyInput(boolean binary, int columnCount) {
+      return copyInput;
+    }
+
+    @Override
+    public void startRows(List<ResultColumn> columns, TypeContext context) {}
+
+    @Override
+    public void addRow(Object[] values) {}
+
+    @Override
+    public void addNotice(Notice notice) {}
+
+    @Override
+    public void startCopyOutput(boolean binary, int columnCount) {}
+
+    @Override
+    public void addCopyData(byte[] data, int length) {}
+  }
+}

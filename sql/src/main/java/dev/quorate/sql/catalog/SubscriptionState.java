@@ -1,0 +1,218 @@
+package dev.quorate.sql.catalog;
+
+import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.KeyReader;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.Transaction;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored state of one subscription. It consists of ordinary keys, so it commits together with
+ * the rows that it describes, and needs no schema lock. All LSNs are the publisher's.
+ */
+public record SubscriptionState(int subscriptionOid) {
+  private static final byte FORMAT_VERSION = 1;
+
+  // The IDs after the subscription's prefix. All higher ones are the OIDs of tables.
+  private static final int PROGRESS_ID = 0;
+  private static final int ERRORS_ID = 1;
+
+  /**
+   * The position in the publisher's log.
+   *
+   * @param appliedLsn the ready tables have every transaction that committed before it
+   * @param resumeLsn the same for the copied tables. It is at most {@code appliedLsn}, and is what
+   *     the slot is told
+   * @param skipLsn the commit of the transaction to skip, or 0
+   * @param sendTimestamp the publisher's time of the last applied commit, or 0
+   * @param receiptTimestamp the time of the last update, or 0
+   * @param isStreaming whether a stream has advanced since the last error or definition change
+   */
+  public record Progress(
+      long appliedLsn,
+      long resumeLsn,
+      long skipLsn,
+      long sendTimestamp,
+      long receiptTimestamp,
+      boolean isStreaming) {
+    /** Returns this for a stream that has ended, and must next skip {@code newSkipLsn}. */
+    public Progress asStopped(long newSkipLsn) {
+      return new Progress(
+          appliedLsn, resumeLsn, newSkipLsn, sendTimestamp, receiptTimestamp, false);
+    }
+  }
+
+  /** The failed attempts. {@code lastTimestamp} is 0 if there was none. */
+  public record Errors(long applyCount, long copyCount, long lastTimestamp, String lastMessage) {}
+
+  public enum Phase {
+    /** The table waits for its copy, or is being copied. */
+    INITIAL('i'),
+    /** The copy has committed, and the table lacks changes that the ready ones have. */
+    COPIED('f'),
+    READY('r');
+
+    private final char code;
+
+    Phase(char code) {
+      this.code = code;
+    }
+
+    /** Returns {@code pg_subscription_rel.srsubstate}. */
+    public char getCode() {
+      return code;
+    }
+  }
+
+  /** The table's copy has the transactions that committed before {@code snapshotLsn}. */
+  public record TableState(Phase phase, long snapshotLsn) {}
+
+  public Progress readProgress(KeyReader reader) {
+    return decodeProgress(readValue(reader, PROGRESS_ID));
+  }
+
+  public void updateProgress(Transaction transaction, UnaryOperator<Progress> change) {
+    Progress progress = change.apply(decodeProgress(lockValue(transaction, PROGRESS_ID)));
+    writeValue(
+        transaction,
+        PROGRESS_ID,
+        allocateValue(5 * Long.BYTES + 1)
+            .putLong(progress.appliedLsn())
+            .putLong(progress.resumeLsn())
+            .putLong(progress.skipLsn())
+            .putLong(progress.sendTimestamp())
+            .putLong(progress.receiptTimestamp())
+            .put((byte) (progress.isStreaming() ? 1 : 0)));
+  }
+
+  public Errors readErrors(KeyReader reader) {
+    return decodeErrors(readValue(reader, ERRORS_ID));
+  }
+
+  public void addError(Transaction transaction, boolean isCopy, long timestamp, String message) {
+    Errors errors = decodeErrors(lockValue(transaction, ERRORS_ID));
+    byte[] text = message.getBytes(StandardCharsets.UTF_8);
+    writeValue(
+        transaction,
+        ERRORS_ID,
+        allocateValue(3 * Long.BYTES + text.length)
+            .putLong(errors.applyCount() + (isCopy ? 0 : 1))
+            .putLong(errors.copyCount() + (isCopy ? 1 : 0))
+            .putLong(timestamp)
+            .put(text));
+  }
+
+  /** Returns the states by table OID. Those of tables that {@code catalog} lacks are omitted. */
+  public SortedMap<Integer, TableState> readTables(KeyReader reader, Catalog catalog) {
+    SortedMap<Integer, TableState> tables = new TreeMap<>();
+    try (KeyCursor cursor =
+        reader.scanWithoutValidation(createKey(ERRORS_ID + 1), getEndKey(), false)) {
+      while (cursor.next()) {
+        int tableOid = ByteBuffer.wrap(cursor.getKey()).getInt(KeySpace.PREFIX_LENGTH);
+        if (catalog.find(Table.class, tableOid) != null) {
+          tables.put(tableOid, decodeTable(cursor.getValue()));
+        }
+      }
+    }
+    return tables;
+  }
+
+  /** Locks the state of a table, and returns it, or null if the table is not subscribed. */
+  public @Nullable TableState lockTable(Transaction transaction, int tableOid) {
+    byte[] value = lockValue(transaction, tableOid);
+    return value == null ? null : decodeTable(value);
+  }
+
+  public void writeTable(Transaction transaction, int tableOid, TableState table) {
+    writeValue(
+        transaction,
+        tableOid,
+        allocateValue(1 + Long.BYTES)
+            .put((byte) table.phase().ordinal())
+            .putLong(table.snapshotLsn()));
+  }
+
+  public void removeTable(Transaction transaction, int tableOid) {
+    transaction.delete(createKey(tableOid));
+  }
+
+  /** Frees all keys at commit. */
+  public void discard(Transaction transaction) {
+    transaction.discardRange(KeySpace.SUBSCRIPTION.getPrefix(subscriptionOid), getEndKey());
+  }
+
+  private static Progress decodeProgress(byte @Nullable [] value) {
+    if (value == null) {
+      return new Progress(0, 0, 0, 0, 0, false);
+    }
+    ByteBuffer input = openValue(value);
+    return new Progress(
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.get() != 0);
+  }
+
+  private static Errors decodeErrors(byte @Nullable [] value) {
+    if (value == null) {
+      return new Errors(0, 0, 0, "");
+    }
+    ByteBuffer input = openValue(value);
+    return new Errors(
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        StandardCharsets.UTF_8.decode(input).toString());
+  }
+
+  private static TableState decodeTable(byte[] value) {
+    ByteBuffer input = openValue(value);
+    return new TableState(Phase.values()[input.get()], input.getLong());
+  }
+
+  private static ByteBuffer openValue(byte[] value) {
+    if (value[0] != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "subscription state format version is " + value[0] + "; expected " + FORMAT_VERSION);
+    }
+    return ByteBuffer.wrap(value).position(1);
+  }
+
+  private static ByteBuffer allocateValue(int length) {
+    return ByteBuffer.allocate(1 + length).put(FORMAT_VERSION);
+  }
+
+  private byte @Nullable [] readValue(KeyReader reader, int id) {
+    try (KeyCursor cursor = reader.scanWithoutValidation(createKey(id), createKey(id + 1), false)) {
+      return cursor.next() ? cursor.getValue() : null;
+    }
+  }
+
+  private byte @Nullable [] lockValue(Transaction transaction, int id) {
+    return transaction.getForUpdate(createKey(id), LockMode.UPDATE, ColumnMasks.NONE);
+  }
+
+  private void writeValue(Transaction transaction, int id, ByteBuffer value) {
+    transaction.put(createKey(id), value.array(), ColumnMasks.ALL);
+  }
+
+  private byte[] createKey(int id) {
+    return ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Integer.BYTES)
+        .put(KeySpace.SUBSCRIPTION.getPrefix(subscriptionOid))
+        .putInt(id)
+        .array();
+  }
+
+  private byte[] getEndKey() {
+    return KeySpace.SUBSCRIPTION.getPrefix(subscriptionOid + 1);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.quorate.sql.dml;
+
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.table.TableLayout;
+import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.LockedRow;
+import dev.quorate.transaction.Transaction;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the row of an unpartitioned table that a publisher's replica identity names. */
+final class IdentityLookup {
+  private final TableLayout layout;
+
+  /** Null if each lookup scans the table. */
+  private final @Nullable Index index;
+
+  private final KeyCodec keyCodec;
+  private final int[] keyPositions;
+
+  /** The columns to compare, if {@link #index} can have several rows for one key. */
+  private final int[] comparedPositions;
+
+  /**
+   * Plans lookups by {@code identityColumns}.
+   *
+   * @param isFullIdentity whether those are all the publisher's columns, and so need not be unique
+   */
+  IdentityLookup(Table table, BitSet identityColumns, boolean isFullIdentity) {
+    layout = new TableLayout(table);
+    index =
+        table.indexes().stream()
+            .filter(candidate ->
+                candidate.valid()
+                    && !candidate.isInverted()
+                    && !candidate.isExclusion()
+                    && candidate.coversPlainColumns()
+                    && candidate.keys().stream()
+                        .allMatch(key -> identityColumns.get(key.position())))
+            .max(
+                Comparator.comparing(Index::isPrimary)
+                    .thenComparing(Index::isUnique)
+                    .thenComparingInt(candidate -> candidate.keys().size()))
+            .orElse(null);
+    if (!isFullIdentity && (index == null || index.kind() == Index.Kind.NON_UNIQUE)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "logical replication target relation \""
+              + table.name()
+              + "\" has no primary key or unique index within the publisher's replica identity, and the published relation does not have REPLICA IDENTITY FULL");
+    }
+    keyCodec = index == null ? layout.getKeyCodec() : TableLayout.createKeyCodec(index);
+    keyPositions =
+        index == null ? new int[0] : index.keys().stream().mapToInt(Index.Key::position).toArray();
+    boolean isKey =
+        index != null
+            && index.isUnique()
+            && Arrays.stream(keyPositions).allMatch(key -> table.columns().get(key).notNull());
+    comparedPositions = isKey ? new int[0] : identityColumns.stream().toArray();
+  }
+
+  /** Locks and returns one row that has the identity columns of {@code identity}, or null. */
+  @Nullable LockedRow lockRow(Transaction transaction, Object[] identity, LockMode mode) {
+    byte[] prefix = keyCodec.encodeRow(identity, keyPositions);
+    if (index != null && index.isPrimary() && index.isUnique()) {
+      byte[] value = transaction.findForUpdate(prefix, mode, ColumnMasks.NONE);
+      return value == null ? null : new LockedRow(prefix, value);
+    }
+    boolean readsRows = index == null || index.isPrimary();
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(prefix, KeyCodec.getSuccessor(prefix), false)) {
+      while (cursor.next()) {
+        byte[] key = readsRows ? cursor.getKey() : layout.toRowKey(cursor.getValue());
+        byte[] value = readsRows ? cursor.getValue() : transaction.getWithoutValidation(key);
+        if (value != null && hasIdentity(value, identity, prefix)) {
+          LockedRow row = transaction.lockRow(key, value, mode, ColumnMasks.NONE, _ -> true);
+          // A local transaction can have changed the row during the wait.
+          if (row != null && hasIdentity(row.value(), identity, prefix)) {
+            return row;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean hasIdentity(byte[] value, Object[] identity, byte[] prefix) {
+    Object[] row = layout.getRowCodec().decode(value);
+    return layout.getRowCodec().hasIdenticalColumns(row, identity, comparedPositions)
+        && Arrays.equals(keyCodec.encodeRow(row, keyPositions), prefix);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.quorate.sql.runtime;
+
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Subscription;
+import java.util.List;
+
+/** What the statements about subscriptions need from the server: its network and its workers. */
+public interface SubscriptionHost {
+  /** Throws for a malformed connection string, with a message that has none of its values. */
+  void validateConnectionString(String connection);
+
+  /**
+   * Returns the tables of the publications of {@code subscription}, and warns of publications that
+   * do not exist. Like the next two, it blocks until it ends or the statement is interrupted.
+   */
+  List<QualifiedName> listPublishedTables(ExecutionContext context, Subscription subscription);
+
+  void createSlot(ExecutionContext context, Subscription subscription);
+
+  void dropSlot(ExecutionContext context, Subscription subscription);
+
+  /** Ends the worker's transactions and connections. It starts again if it is still enabled. */
+  void stopWorker(int subscriptionOid);
+}

@@ -66,4 +66,13 @@ public final class FileDescriptorBudget {
   public void releaseDescriptor() {
     pool.release();
   }
+
+  /** Takes {@code count} descriptors until {@link #releaseDescriptors}, if that many are free. */
+  public boolean tryAcquireDescriptors(int count) {
+    return pool.tryAcquire(count);
+  }
+
+  public void releaseDescriptors(int count) {
+    pool.release(count);
+  }
 }

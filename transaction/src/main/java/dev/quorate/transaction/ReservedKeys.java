@@ -22,6 +22,9 @@ public final class ReservedKeys {
   public static final byte[] REPLICATION_SLOTS = {0, 'P'};
   public static final byte[] SCHEMA_VERSION = {0, 'V'};
 
+  /** The first byte of the keys of advisory locks, which are never written. */
+  public static final byte ADVISORY_LOCK_MARKER = 5;
+
   private ReservedKeys() {}
 
   public static boolean isReserved(byte[] key) {

@@ -21,6 +21,10 @@ public final class TransactionException extends RuntimeException {
     OUT_OF_MEMORY("53200"),
     /** The transaction has held a node's log past its limit. */
     LOG_FULL("53100"),
+    /** The coordinator's disk cannot hold the transaction's spilled locks and writes. */
+    DISK_FULL("53100"),
+    INSUFFICIENT_RESOURCES("53000"),
+    IO_ERROR("58030"),
     SEQUENCE_EXHAUSTED("2200H");
 
     private final String sqlState;

@@ -214,6 +214,7 @@ public final class LocalReplica {
     if (version.isAtLeast(ClusterVersion.V4)) {
       // No earlier release can now open this directory or receive a snapshot of it.
       storage.database().enableSeparatorRows();
+      storage.database().enableSpilling();
       // Disaster recovery shows the time of the last commit.
       storage.database().enableCommitTimes();
     }

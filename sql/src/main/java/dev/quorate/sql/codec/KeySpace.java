@@ -1,6 +1,7 @@
 package dev.quorate.sql.codec;
 
 import dev.quorate.transaction.ExpiringKeys;
+import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
 
 /** The regions of the key space. Every key starts with its region's byte and a 4-byte ID. */
@@ -14,7 +15,7 @@ public enum KeySpace {
   /** Storage IDs that a build is filling and no catalog refers to yet. */
   PENDING_STORAGE(4),
   /** Keys that are only ever locked. */
-  ADVISORY_LOCK(5),
+  ADVISORY_LOCK(ReservedKeys.ADVISORY_LOCK_MARKER),
   IDEMPOTENCY(ExpiringKeys.MARKER),
   /** The storage IDs of temporary objects, by the process ID of their session. */
   TEMPORARY_STORAGE(7),

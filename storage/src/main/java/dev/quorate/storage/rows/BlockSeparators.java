@@ -92,6 +92,11 @@ final class BlockSeparators {
     return key;
   }
 
+  /** Returns a key at one end of a table that neither a SQL key nor a separator row can have. */
+  static byte[] encodeTombstoneKey(long prefix, boolean isUpper) {
+    return Arrays.copyOf(encodeRowKey(prefix, isUpper), ROW_KEY_BYTES - 1);
+  }
+
   static boolean isSeparatorRow(byte[] key, byte[] value) {
     return key.length == ROW_KEY_BYTES
         && Arrays.equals(value, ROW_VALUE)

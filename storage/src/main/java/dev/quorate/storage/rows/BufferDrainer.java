@@ -42,9 +42,10 @@ final class BufferDrainer implements AutoCloseable {
 
   /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
   void drain(WriteBuffer buffer) throws RocksDBException, IOException, InterruptedException {
-    if (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes) {
+    if (buffer.sortedFiles != null
+        || (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes)) {
       List<RowBatch.KeyRange> deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
-      ingester.ingestRuns(buffer.getRuns(), deletedRanges);
+      ingester.ingestRuns(buffer.sortedFiles, buffer.getRuns(), deletedRanges);
       PendingDeletions.applyRecord(rocksDb);
       separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
       return;

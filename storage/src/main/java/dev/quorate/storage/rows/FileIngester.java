@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -62,20 +63,33 @@ final class FileIngester {
 
   /**
    * Writes the newest entry of each key, and {@code deletedRanges} as {@link PendingDeletions}.
-   * {@code runs} is ordered oldest first, and has a key.
+   * {@code runs} is ordered oldest first, and has a key. It replaces the keys of {@code earlier},
+   * whose files move in the same step.
    */
-  void ingestRuns(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+  void ingestRuns(
+      @Nullable SortedFiles earlier, SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
       throws RocksDBException, IOException, InterruptedException {
     DurableFiles.deleteRecursively(directory);
     Files.createDirectory(directory);
-    List<String> files = writeRanges(runs, deletedRanges);
+    List<String> files = new ArrayList<>();
+    if (earlier != null) {
+      files.addAll(earlier.paths);
+      earlier
+          .wideRowBytesByPrefix
+          .keySet()
+          .forEach(prefix -> separators.onWideRow(Keys.encodeTablePrefix(prefix)));
+    }
+    files.addAll(writeRanges(runs, deletedRanges));
     if (!deletedRanges.isEmpty()) {
       byte[] record = PendingDeletions.encodeRecord(deletedRanges);
       files.add(writeFile(writer -> writer.put(PendingDeletions.KEY, record)));
     }
 
     separators.writePendingRows(rocksDb);
-    awaitLevel0Capacity();
+    // With earlier files, the applier waits for this step.
+    if (earlier == null) {
+      awaitLevel0Capacity();
+    }
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true);
         IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
       // The files are durable at once, and a crash must leave a prefix of the batches.

@@ -62,6 +62,9 @@ public final class RowBatch {
   private long sizeBytes;
   private int bulkWriteCount;
 
+  /** Changes that precede all others. */
+  @Nullable SortedFiles sortedFiles;
+
   public RowBatch() {
     stagedSegments = List.of();
     cachesStagedWrites = false;
@@ -76,6 +79,12 @@ public final class RowBatch {
   public RowBatch(StagedWrites staged, boolean cachesStagedWrites) {
     this.cachesStagedWrites = cachesStagedWrites;
     stagedSegments = staged.segments;
+  }
+
+  /** Makes {@code files} the first changes. The caller discards them after the batch's write. */
+  public void setSortedFiles(SortedFiles files) {
+    files.finish();
+    sortedFiles = files;
   }
 
   /** The caller must not modify {@code key} or {@code value} until the batch is written. */
@@ -123,7 +132,7 @@ public final class RowBatch {
   }
 
   public boolean hasStagedWrites() {
-    return !stagedSegments.isEmpty();
+    return !stagedSegments.isEmpty() || sortedFiles != null;
   }
 
   /** Returns the size of the keys and values that are not staged. */
@@ -153,6 +162,9 @@ public final class RowBatch {
   /** Passes the highest key that the batch puts in each table or index, and some staged keys. */
   void forEachLastPutOfTable(Consumer<byte[]> action) {
     stagedSegments.forEach(segment -> segment.lastPuts.forEach(action));
+    if (sortedFiles != null) {
+      sortedFiles.rangesByPrefix.values().forEach(range -> action.accept(range.lastKey));
+    }
     long lastPrefix = -1;
     for (int index = writes.size() - 1; index >= 0; index--) {
       Write write = writes.get(index);
@@ -167,6 +179,9 @@ public final class RowBatch {
   /** Passes the prefix of each table in which the batch puts wide rows, with the largest size. */
   void forEachWideTable(BiConsumer<Long, Integer> action) {
     stagedSegments.forEach(segment -> segment.wideRowBytesByPrefix.forEach(action));
+    if (sortedFiles != null) {
+      sortedFiles.wideRowBytesByPrefix.forEach(action);
+    }
     wideRowBytesByPrefix.forEach(action);
   }
 
@@ -185,6 +200,11 @@ public final class RowBatch {
       if (runIndex < run.size && (first == null || run.compare(runIndex, first) < 0)) {
         first = new SearchKey(run.pages.getKey(run.getAddress(runIndex)));
       }
+    }
+    byte[] firstInFiles = sortedFiles == null ? null : sortedFiles.findCeiling(from);
+    if (firstInFiles != null
+        && (first == null || new SearchKey(firstInFiles).compareTo(first) < 0)) {
+      return firstInFiles;
     }
     return first == null ? null : first.bytes;
   }

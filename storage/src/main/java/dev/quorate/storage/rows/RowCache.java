@@ -131,6 +131,12 @@ final class RowCache implements AutoCloseable {
         segment.tableSlots.stream().forEach(slot -> lastInvalidations.set(slot, batchNumber));
       }
     }
+    if (batch.sortedFiles != null) {
+      for (SortedFiles.TableRange range : batch.sortedFiles.rangesByPrefix.values()) {
+        lastInvalidations.set(
+            getTableSlot(ByteStringCodec.readWord(range.firstKey, 0)), batchNumber);
+      }
+    }
     update(batch.writes, batchNumber);
   }
 

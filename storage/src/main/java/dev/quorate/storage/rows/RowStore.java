@@ -1,13 +1,18 @@
 package dev.quorate.storage.rows;
 
 import dev.quorate.storage.log.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -34,6 +39,12 @@ public final class RowStore extends ReferenceCounted {
   /** An iterator keeps open a file of each level, and every file of level 0. */
   private static final int FILES_PER_ITERATOR = 16;
 
+  /** Holds the files of undecided transactions, none of which survive a restart. */
+  private static final String TEMPORARY_DIRECTORY_NAME = "undecided";
+
+  /** An ingestion first flushes the memtable. This much takes about a fifth of a second. */
+  private static final long MAX_MEMTABLE_BYTES_BEFORE_INGESTION = 32 << 20;
+
   final EmptyRanges emptyRanges;
   final MaxKeyCache maxKeyCache;
   final WideRows wideRows;
@@ -53,6 +64,10 @@ public final class RowStore extends ReferenceCounted {
   private final RocksDB rocksDb;
   private final RowCache cache;
   private final Runnable onFreed;
+  private final Path temporaryDirectory;
+  private final AtomicLong lastTemporaryNumber = new AtomicLong();
+  private final ExecutorService fileRemover =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("file-remover").daemon().factory());
   private volatile @Nullable RowStoreException readCorruption;
 
   private long lastBatchNumber;
@@ -80,6 +95,7 @@ public final class RowStore extends ReferenceCounted {
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
+    temporaryDirectory = directory.resolve(TEMPORARY_DIRECTORY_NAME);
   }
 
   /**
@@ -107,8 +123,10 @@ public final class RowStore extends ReferenceCounted {
     try {
       RocksDB rocksDb = RocksDB.open(options.get(), directory.toString());
       try {
+        // The open store holds the directory's lock.
+        DurableFiles.deleteRecursively(directory.resolve(TEMPORARY_DIRECTORY_NAME));
         PendingDeletions.applyRecord(rocksDb);
-      } catch (RocksDBException e) {
+      } catch (RocksDBException | IOException e) {
         rocksDb.close();
         throw e;
       }
@@ -122,6 +140,9 @@ public final class RowStore extends ReferenceCounted {
           minGroupBytes,
           onFreed);
     } catch (RocksDBException e) {
+      options.close();
+      throw new RowStoreException(e);
+    } catch (IOException e) {
       options.close();
       throw new RowStoreException(e);
     }
@@ -151,6 +172,48 @@ public final class RowStore extends ReferenceCounted {
    */
   public @Nullable CompletableFuture<?> getBackpressure() {
     return pipeline.getBackpressure();
+  }
+
+  /**
+   * Only the thread that writes may use the result. It must be discarded before the store closes.
+   */
+  public SortedFiles createSortedFiles() {
+    return new SortedFiles(this, allocateTemporaryPath());
+  }
+
+  /** The result holds a reference to this store until it is closed. */
+  public ScratchStore openScratchStore() {
+    return ScratchStore.open(this, allocateTemporaryPath(), options.createScratchOptions());
+  }
+
+  /** Returns the options of a file that follows {@code pendingBytes} which are not ingested yet. */
+  Options getFileOptions(long pendingBytes) {
+    return options.getFileOptions(StoredSnapshot.getFileBytes(rocksDb) + pendingBytes);
+  }
+
+  private Path allocateTemporaryPath() {
+    return temporaryDirectory.resolve(Long.toString(lastTemporaryNumber.incrementAndGet()));
+  }
+
+  /** Deleting gigabytes can take a second, which a takeover must not wait for. */
+  void removeInBackground(Path path) {
+    fileRemover.execute(() -> {
+      try {
+        DurableFiles.deleteRecursively(path);
+      } catch (IOException _) {
+        // The next start removes it.
+      }
+    });
+  }
+
+  /** Bounds the flush for which the next ingestion, and so the writing thread, will wait. */
+  void startFlushOfLargeMemtable() throws RocksDBException {
+    if (StoredSnapshot.getProperty(rocksDb, "rocksdb.cur-size-active-mem-table")
+        > MAX_MEMTABLE_BYTES_BEFORE_INGESTION) {
+      try (FlushOptions flush = new FlushOptions()) {
+        rocksDb.flush(flush.setWaitForFlush(false).setAllowWriteStall(true));
+      }
+    }
   }
 
   /** Throws if any read has met a damaged block, or a buffered write has failed. */
@@ -240,6 +303,7 @@ public final class RowStore extends ReferenceCounted {
   @Override
   protected void free() {
     pipeline.close();
+    fileRemover.close();
     rocksDb.close();
     cache.close();
     options.close();

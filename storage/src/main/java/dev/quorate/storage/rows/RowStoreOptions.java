@@ -7,13 +7,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
 
 /**
  * RocksDB's settings, derived from one memory budget. See journal/row-store.md,
@@ -51,7 +56,16 @@ final class RowStoreOptions implements AutoCloseable {
           CompressionType.LZ4_COMPRESSION,
           CompressionType.ZSTD_COMPRESSION);
 
+  private static final long SCRATCH_MEMTABLE_BYTES = 16 * MIB;
+
+  /** Above the jobs of one store, so that it and the scratch stores do not queue for a thread. */
+  private static final int BACKGROUND_THREAD_COUNT = 8;
+
   private final Cache blockCache;
+
+  /** Charges the memtables of scratch stores to the block cache. It has no limit of its own. */
+  private final WriteBufferManager scratchMemory;
+
   private final BloomFilter bloomFilter = new BloomFilter(10);
 
   /**
@@ -83,6 +97,7 @@ final class RowStoreOptions implements AutoCloseable {
         ThreadLocalRandom.current().nextLong(maxMemtableBytes * 2 / 3, maxMemtableBytes);
     long cacheBytes = Math.max(8 * MIB, memoryBytes - memtableCount * memtableBytes);
     blockCache = new HyperClockCache(cacheBytes, 0, -1, false);
+    scratchMemory = new WriteBufferManager(Long.MAX_VALUE / 8, blockCache);
     BlockBasedTableConfig tableConfig =
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
@@ -165,8 +180,51 @@ final class RowStoreOptions implements AutoCloseable {
     return storedBytes > options.maxBytesForLevelBase() ? options : fileOptions;
   }
 
+  /** Returns the options of a {@link ScratchStore}, which the caller must close. */
+  Options createScratchOptions() {
+    Env.getDefault().incBackgroundThreadsIfNeeded(BACKGROUND_THREAD_COUNT, Priority.LOW);
+    Env.getDefault().incBackgroundThreadsIfNeeded(BACKGROUND_THREAD_COUNT / 2, Priority.HIGH);
+    try (CompactionOptionsUniversal tiers = new CompactionOptionsUniversal()) {
+      // Keys are rarely overwritten, so merging serves only to bound the number of runs.
+      tiers.setMaxSizeAmplificationPercent(Integer.MAX_VALUE).setMinMergeWidth(6).setSizeRatio(50);
+      return new Options()
+          .setCreateIfMissing(true)
+          .setTableFormatConfig(
+              new BlockBasedTableConfig()
+                  .setBlockCache(blockCache)
+                  .setBlockSize(BLOCK_BYTES)
+                  .setFilterPolicy(bloomFilter)
+                  .setCacheIndexAndFilterBlocks(true)
+                  .setIndexType(IndexType.kTwoLevelIndexSearch)
+                  .setPartitionFilters(true))
+          .setWriteBufferManager(scratchMemory)
+          .setWriteBufferSize(SCRATCH_MEMTABLE_BYTES)
+          .setMaxWriteBufferNumber(2)
+          .setMemtableWholeKeyFiltering(true)
+          .setMemtablePrefixBloomSizeRatio(0.03)
+          .setAllowConcurrentMemtableWrite(false)
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setCompactionOptionsUniversal(tiers)
+          .setNumLevels(1)
+          .setLevel0FileNumCompactionTrigger(14)
+          .setLevel0SlowdownWritesTrigger(26)
+          .setLevel0StopWritesTrigger(26)
+          .setSoftPendingCompactionBytesLimit(PENDING_COMPACTION_LIMIT_BYTES)
+          .setHardPendingCompactionBytesLimit(PENDING_COMPACTION_LIMIT_BYTES)
+          .setMaxBackgroundJobs(4)
+          .setBytesPerSync(MIB)
+          .setMaxOpenFiles(ScratchStore.MAX_OPEN_FILE_COUNT)
+          .setAvoidFlushDuringShutdown(true)
+          .setAvoidUnnecessaryBlockingIO(true)
+          .setStatsDumpPeriodSec(0)
+          .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL);
+    }
+  }
+
   @Override
   public void close() {
+    scratchMemory.close();
     fileOptions.close();
     options.close();
     deletionCollector.close();

@@ -62,6 +62,9 @@ final class WriteBuffer {
   private long bulkBytes;
   private boolean isStaged;
 
+  /** Changes that precede the runs. No reader sees the buffer before they are in RocksDB. */
+  @Nullable SortedFiles sortedFiles;
+
   /**
    * Returns a sealed buffer of one sorted batch with staged writes. Addresses in different pages
    * have no order, so it has a single boundary.
@@ -78,6 +81,7 @@ final class WriteBuffer {
     buffer.runs = runs.toArray(NO_RUNS);
     buffer.bulkBytes = buffer.sizeBytes;
     buffer.isStaged = true;
+    buffer.sortedFiles = batch.sortedFiles;
     buffer.lastBatchNumber = batchNumber;
     buffer.addBoundary(batch.deletedRanges, null);
     return buffer;
@@ -122,10 +126,11 @@ final class WriteBuffer {
 
   /** Returns whether RocksDB must pass through a state inside it, or at its end. */
   boolean needsBoundary() {
-    return boundaries.stream()
-        .anyMatch(boundary ->
-            !boundary.deletedRanges().isEmpty()
-                || (boundary.snapshot() != null && !boundary.isObsolete()));
+    return sortedFiles != null
+        || boundaries.stream()
+            .anyMatch(boundary ->
+                !boundary.deletedRanges().isEmpty()
+                    || (boundary.snapshot() != null && !boundary.isObsolete()));
   }
 
   /** Returns the boundaries in the order of their batches. */

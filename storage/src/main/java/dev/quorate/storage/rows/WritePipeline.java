@@ -114,8 +114,20 @@ final class WritePipeline implements AutoCloseable {
         requestedDrainCount = sealedCount + 1;
       }
       sealIfDue();
+      if (batch.sortedFiles != null) {
+        // Readers merge only the runs, so no snapshot may have the batch until it is drained.
+        requestedDrainCount = Math.max(requestedDrainCount, sealedCount);
+        awaitDrainCount(sealedCount);
+        checkNoFailure();
+      }
     } finally {
       lock.unlock();
+    }
+  }
+
+  private void awaitDrainCount(long targetCount) {
+    while (failure == null && drainedCount < targetCount) {
+      drainEnded.awaitUninterruptibly();
     }
   }
 
@@ -216,9 +228,7 @@ final class WritePipeline implements AutoCloseable {
       long targetCount = sealedCount + 1;
       requestedDrainCount = targetCount;
       sealIfDue();
-      while (failure == null && drainedCount < targetCount) {
-        drainEnded.awaitUninterruptibly();
-      }
+      awaitDrainCount(targetCount);
     } finally {
       lock.unlock();
     }
@@ -314,6 +324,7 @@ final class WritePipeline implements AutoCloseable {
       return 1;
     }
     ingester.ingestRuns(
+        null,
         group.stream().flatMap(buffer -> Stream.of(buffer.getRuns())).toArray(SortedRun[]::new),
         List.of());
     return group.size();

@@ -485,7 +485,7 @@ class WriteBufferTest {
       batch.put(new byte[] {2}, encodeInt(2));
       batch.deleteRange(new byte[] {1}, new byte[] {2});
       new FileIngester(rocksDb, new BlockSeparators(), options, directory.resolve("ingestion"))
-          .ingestRuns(WriteBuffer.createSealed(batch, 1).getRuns(), batch.deletedRanges);
+          .ingestRuns(null, WriteBuffer.createSealed(batch, 1).getRuns(), batch.deletedRanges);
     }
 
     try (RowStore store = RowStore.open(directory, 0)) {

@@ -5,6 +5,7 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
+import dev.quorate.storage.rows.SortedFiles;
 import dev.quorate.storage.rows.StagedWrites;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
@@ -71,6 +72,10 @@ public final class Applier {
   private boolean bypassesCache;
 
   private RowBatch batch = new RowBatch();
+
+  /** Those of {@link #batch}. */
+  private @Nullable SortedFiles sortedFiles;
+
   private AppliedSnapshot snapshot;
   private long lastLsn;
   private long lastTerm;
@@ -131,7 +136,7 @@ public final class Applier {
         event.getStatus() == EventStatus.COMMITTED
             ? assembler.findBuffer(event.getTransactionId())
             : null;
-    return buffer != null && buffer.getStaged() != null;
+    return buffer != null && (buffer.getStaged() != null || buffer.getSortedFiles() != null);
   }
 
   /** Adds the next event to the batch; returns whether it requests a checksum of the rows. */
@@ -193,6 +198,10 @@ public final class Applier {
     outcomes.drainTo(batch);
     batch.put(ReservedKeys.APPLIED_STATE, state.encode());
     store.write(batch);
+    if (sortedFiles != null) {
+      sortedFiles.discard();
+      sortedFiles = null;
+    }
     RowSnapshot rows = store.createSnapshot();
     if (batch.hasStagedWrites()) {
       schemaVersion = decodeSchemaVersion(rows.get(ReservedKeys.SCHEMA_VERSION));
@@ -200,6 +209,11 @@ public final class Applier {
     batch = new RowBatch();
     snapshot = new AppliedSnapshot(rows, state, schemaVersion, commitCount);
     return true;
+  }
+
+  /** Removes the files of the undecided transactions. No event may follow. */
+  public void close() {
+    assembler.getBuffers().forEach(ChangeBuffer::discardSortedFiles);
   }
 
   private boolean isUnapplied(LogEvent event) {
@@ -237,16 +251,21 @@ public final class Applier {
                   buffer.logged.getChecksum()));
     }
     StagedWrites staged = buffer.getStaged();
+    SortedFiles files = buffer.getSortedFiles();
+    if ((staged != null || files != null) && lastLsn != snapshot.state().appliedLsn()) {
+      throw new IllegalStateException("the batch before " + event + " has not been written");
+    }
     if (staged != null) {
-      if (lastLsn != snapshot.state().appliedLsn()) {
-        throw new IllegalStateException("the batch before " + event + " has not been written");
-      }
       bypassesCache |=
           buffer.getStagedCost() + sumStagedCosts() > CACHED_STAGING_FACTOR * maxUnstagedCost;
       batch = new RowBatch(staged, !bypassesCache);
-      if (buffer.hasStagedDeletion()) {
-        deletions.addUnknownDeletions(event.getLsn());
-      }
+    }
+    if (files != null) {
+      batch.setSortedFiles(files);
+      sortedFiles = files;
+    }
+    if (buffer.hasStagedDeletion()) {
+      deletions.addUnknownDeletions(event.getLsn());
     }
     int firstWriteIndex = batch.getWriteCount();
     buffer.forEachUnstagedChange(changeWriter);
@@ -290,6 +309,10 @@ public final class Applier {
 
     @Override
     public void addChanges(ChangeBuffer buffer, ByteBuffer payload) {
+      if (Payload.getType(payload) == Payload.SORTED) {
+        buffer.addSorted(payload, store);
+        return;
+      }
       unstagedCost -= buffer.getUnstagedCost();
       buffer.add(payload);
       unstagedCost += buffer.getUnstagedCost();
@@ -305,14 +328,17 @@ public final class Applier {
 
     @Override
     public void commitBuffer(ChangeBuffer buffer, LogEvent commit) {
-      discardBuffer(buffer);
       if (isUnapplied(commit)) {
+        unstagedCost -= buffer.getUnstagedCost();
         redo(commit, buffer);
+      } else {
+        discardBuffer(buffer);
       }
     }
 
     @Override
     public void discardBuffer(ChangeBuffer buffer) {
+      buffer.discardSortedFiles();
       unstagedCost -= buffer.getUnstagedCost();
     }
   }

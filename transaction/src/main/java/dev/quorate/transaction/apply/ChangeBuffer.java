@@ -1,6 +1,8 @@
 package dev.quorate.transaction.apply;
 
 import dev.quorate.storage.rows.RowBatch;
+import dev.quorate.storage.rows.RowStore;
+import dev.quorate.storage.rows.SortedFiles;
 import dev.quorate.storage.rows.StagedWrites;
 import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
@@ -32,6 +34,7 @@ final class ChangeBuffer {
    */
   private final List<PostponedChange> postponedChanges = new ArrayList<>();
 
+  private @Nullable SortedFiles sortedFiles;
   private @Nullable StagedWrites staged;
   private int stagedChangeCount;
   private int stagedEventCount;
@@ -49,6 +52,33 @@ final class ChangeBuffer {
     payloads.add(payload);
     logged.add(payload);
     unstagedCost += getCost(payload);
+  }
+
+  /** Adds a SORTED payload, whose changes go to files of {@code store} at once. */
+  void addSorted(ByteBuffer payload, RowStore store) {
+    if (sortedFiles == null) {
+      sortedFiles = store.createSortedFiles();
+    }
+    SortedFiles files = sortedFiles;
+    Payload.decodeChanges(
+        payload,
+        change -> {
+          if (!ReservedKeys.isReserved(change.key())) {
+            files.add(change.key(), change.value());
+          }
+          hasStagedDeletion |= change.kind() == Change.Kind.DELETE;
+        });
+    logged.add(payload);
+  }
+
+  @Nullable SortedFiles getSortedFiles() {
+    return sortedFiles;
+  }
+
+  void discardSortedFiles() {
+    if (sortedFiles != null) {
+      sortedFiles.discard();
+    }
   }
 
   /** Drops all but the first {@code keptCount} changes. */

@@ -13,12 +13,17 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * CHANGES   type, count (4), changes
+ * SORTED    as CHANGES; from cluster version 4
  * ROLLBACK  type, number of changes to keep (4)
  * COMMIT    type, count (4) and checksum (8) of the changes logged before, changes
  * CHECKSUM  as COMMIT; each replica also takes a checksum of its rows at this LSN
  * SNAPSHOT  as COMMIT; each replica also offers a snapshot at this LSN (cluster version 4)
  * change    kind (1), key, value unless the kind is DELETE
  * </pre>
+ *
+ * <p>The SORTED events of a transaction precede its other changes, and are never rolled back. They
+ * hold puts and deletions whose keys ascend strictly across all of them, except for reserved keys,
+ * which only readers of the log use.
  *
  * <p>From cluster version 2, the type of a COMMIT or CHECKSUM may have the TIMED bit. The commit
  * time (8), in microseconds since the Unix epoch, then follows the checksum.
@@ -32,6 +37,7 @@ public final class Payload {
   public static final byte COMMIT = 3;
   public static final byte CHECKSUM = 4;
   public static final byte SNAPSHOT = 5;
+  static final byte SORTED = 6;
 
   public static final byte[] EMPTY = {};
 
@@ -47,8 +53,16 @@ public final class Payload {
   private Payload() {}
 
   public static byte[] encodeChanges(List<Change> changes) {
+    return encodeActive(CHANGES, changes);
+  }
+
+  public static byte[] encodeSortedChanges(List<Change> changes) {
+    return encodeActive(SORTED, changes);
+  }
+
+  private static byte[] encodeActive(byte type, List<Change> changes) {
     return putChanges(
-        allocate(ACTIVE_HEADER_BYTES, changes).put(CHANGES).putInt(changes.size()), changes);
+        allocate(ACTIVE_HEADER_BYTES, changes).put(type).putInt(changes.size()), changes);
   }
 
   public static byte[] encodeRollback(int keptCount) {
@@ -104,7 +118,7 @@ public final class Payload {
     return (int) crc.getValue();
   }
 
-  /** Passes each change of a CHANGES, COMMIT or CHECKSUM payload to {@code consumer}. */
+  /** Passes each change of a CHANGES, SORTED, COMMIT or CHECKSUM payload to {@code consumer}. */
   public static void decodeChanges(ByteBuffer payload, Consumer<Change> consumer) {
     ByteBuffer stored = payload.duplicate().position(getHeaderSize(payload));
     ByteBuffer buffer = isCompressed(payload) ? CompressedChanges.decode(stored) : stored;

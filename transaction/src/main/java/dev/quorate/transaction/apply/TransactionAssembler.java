@@ -74,7 +74,7 @@ public final class TransactionAssembler<B> {
             event.getTransactionId(), _ -> handler.createBuffer(event));
     ByteBuffer payload = event.getPayload();
     switch (Payload.getType(payload)) {
-      case Payload.CHANGES -> handler.addChanges(buffer, payload);
+      case Payload.CHANGES, Payload.SORTED -> handler.addChanges(buffer, payload);
       case Payload.ROLLBACK -> handler.truncateChanges(buffer, Payload.getCount(payload));
       default -> throw new IllegalStateException("unknown payload type in " + event);
     }

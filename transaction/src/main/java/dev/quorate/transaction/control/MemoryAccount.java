@@ -1,5 +1,6 @@
 package dev.quorate.transaction.control;
 
+import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
@@ -19,8 +20,14 @@ public final class MemoryAccount {
   private long readBytes;
   private long reservedBytes;
 
+  /** Up to this value of {@link #usedBytes}, no spill is considered. */
+  private long spillCheckBytes;
+
+  private boolean hasSpilled;
+
   public MemoryAccount(MemoryLimits limits) {
     this.limits = limits;
+    spillCheckBytes = limits.getSpillIntervalBytes();
   }
 
   /** Lets the budget shed the transaction. It must precede the first statement. */
@@ -57,6 +64,30 @@ public final class MemoryAccount {
 
   public void add(long deltaBytes) {
     usedBytes += deltaBytes;
+  }
+
+  public long getSpillIntervalBytes() {
+    return limits.getSpillIntervalBytes();
+  }
+
+  /** Returns whether the locks and writes should move to disk now. */
+  public boolean isSpillDue() {
+    if (usedBytes <= spillCheckBytes) {
+      return false;
+    }
+    MemoryBudget budget = limits.budget();
+    if (hasSpilled
+        || usedBytes > limits.spillBytes()
+        || budget.getUsedBytes(MemoryUse.TRANSACTIONS) > budget.getCapacityBytes() / 2) {
+      return true;
+    }
+    spillCheckBytes = usedBytes + getSpillIntervalBytes() / 16;
+    return false;
+  }
+
+  public void recordSpill() {
+    hasSpilled = true;
+    spillCheckBytes = usedBytes + getSpillIntervalBytes();
   }
 
   /** Refuses further growth if a limit has been passed. */

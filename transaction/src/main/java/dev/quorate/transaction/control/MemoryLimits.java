@@ -11,12 +11,44 @@ import java.time.Duration;
  * @param budget what all open transactions share with other consumers
  * @param historyBytes the applied commits that are kept so that old snapshots can be validated
  * @param historyAge how long an applied commit is kept for a snapshot, whatever its size
+ * @param spillBytes the locks and writes beyond which a transaction moves them to disk
  */
 public record MemoryLimits(
-    long transactionBytes, MemoryBudget budget, long historyBytes, Duration historyAge) {
+    long transactionBytes,
+    MemoryBudget budget,
+    long historyBytes,
+    Duration historyAge,
+    long spillBytes) {
+  /** A spill of this much is short, and its objects die young. */
+  private static final long MAX_SPILL_INTERVAL_BYTES = 16 << 20;
+
+  /** Bounds the work of an unspilled commit, and of its release. */
+  private static final long MAX_SPILL_BYTES = 512 << 20;
+
+  /** Creates limits under which no transaction spills. */
+  public MemoryLimits(
+      long transactionBytes, MemoryBudget budget, long historyBytes, Duration historyAge) {
+    this(transactionBytes, budget, historyBytes, historyAge, Long.MAX_VALUE);
+  }
+
   public static MemoryLimits forHeap(long heapBytes) {
     return new MemoryLimits(
-        heapBytes * 27 / 50, MemoryBudget.PROCESS, heapBytes / 16, Duration.ofSeconds(1));
+        heapBytes * 27 / 50,
+        MemoryBudget.PROCESS,
+        heapBytes / 16,
+        Duration.ofSeconds(1),
+        Math.min(heapBytes / 8, MAX_SPILL_BYTES));
+  }
+
+  public MemoryLimits withSpillBytes(long newSpillBytes) {
+    return new MemoryLimits(transactionBytes, budget, historyBytes, historyAge, newSpillBytes);
+  }
+
+  /** Returns the growth after which a transaction spills again, or first if memory is scarce. */
+  long getSpillIntervalBytes() {
+    return spillBytes == Long.MAX_VALUE
+        ? spillBytes
+        : Math.min(spillBytes / 2, MAX_SPILL_INTERVAL_BYTES);
   }
 
   /**

@@ -70,11 +70,16 @@ public final class StatementControl implements DiskPolicy {
     this.throttle = throttle;
   }
 
-  public void startAttempt() {
+  /** Makes a statement that is not running yet interruptible. It does not throw. */
+  public void startStatement() {
     if (!running) {
       interruptReason = null;
       running = true;
     }
+  }
+
+  public void startAttempt() {
+    startStatement();
     remainingRows = NON_BLOCKING_ROW_BUDGET;
     remainingResidentReads = RESIDENT_READ_BUDGET;
     checkInterrupt();

@@ -2,9 +2,9 @@ package dev.quorate.transaction.cursors;
 
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.KeyReader;
+import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.versions.Overlay;
 import dev.quorate.transaction.versions.RangeRead;
-import dev.quorate.transaction.versions.Version;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,8 @@ public final class MergingCursor implements KeyCursor {
   // tombstones and LIMIT may not need it.
   private byte @Nullable [] storedKey;
   private boolean storedKeyConsumed = true;
-  private @Nullable Version recentVersion;
-  private @Nullable Version ownVersion;
+  private @Nullable Change recentVersion;
+  private @Nullable Change ownVersion;
 
   /** Whether the current row is that of {@link #storedRows}, and {@link #key} is not set. */
   private boolean isKeyDeferred;
@@ -102,7 +102,7 @@ public final class MergingCursor implements KeyCursor {
 
   /** Moves every source past {@code nextKey}; returns false if the key is deleted. */
   private boolean consume(byte[] nextKey) {
-    Version version = null;
+    Change version = null;
     if (recentVersion != null && Arrays.equals(recentVersion.key(), nextKey)) {
       version = recentVersion;
       recentVersion = recentCommits.next();
@@ -117,7 +117,7 @@ public final class MergingCursor implements KeyCursor {
     return version == null || value != null;
   }
 
-  private byte @Nullable [] getFirst(byte @Nullable [] candidate, @Nullable Version version) {
+  private byte @Nullable [] getFirst(byte @Nullable [] candidate, @Nullable Change version) {
     if (version == null || candidate == null) {
       return version == null ? candidate : version.key();
     }

@@ -141,11 +141,7 @@ final class AccessLog {
           && LOCK_MODES[mode] != LockMode.KEY_SHARE) {
         LockContention contention =
             findContention(
-                transaction.coordinator.lockStamps,
-                new Key(key),
-                value == null,
-                snapshotLsn,
-                knownLsn);
+                transaction.coordinator, new Key(key), value == null, snapshotLsn, knownLsn);
         if (contention != null && !acceptsContention.test(contention)) {
           return false;
         }
@@ -155,9 +151,12 @@ final class AccessLog {
   }
 
   private static @Nullable LockContention findContention(
-      LockStamps stamps, Key key, boolean wasAbsent, long snapshotLsn, long knownLsn) {
+      Coordinator coordinator, Key key, boolean wasAbsent, long snapshotLsn, long knownLsn) {
+    LockStamps stamps = coordinator.lockStamps;
     // Every stamp is later than a snapshot of another term.
-    if (knownLsn >= 0 && !stamps.mayBeLockedAfter(key, knownLsn)) {
+    if (knownLsn >= 0
+        && !stamps.mayBeLockedAfter(key, knownLsn)
+        && !coordinator.rows.spilledCommits.mayBeLockedAfter(key.bytes, knownLsn)) {
       return null;
     }
     return wasAbsent && stamps.hasHolderAfter(key, snapshotLsn)

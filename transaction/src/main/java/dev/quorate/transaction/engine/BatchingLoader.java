@@ -81,6 +81,6 @@ final class BatchingLoader implements StorageLoader {
   }
 
   private void awaitApplied(Commit commit) {
-    control.awaitShared(coordinator.history.awaitView(commit.sequence));
+    coordinator.history.waitForView(commit.sequence, control);
   }
 }

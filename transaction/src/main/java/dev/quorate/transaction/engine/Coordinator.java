@@ -44,6 +44,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,12 +67,13 @@ public final class Coordinator implements AutoCloseable {
   final FencedIds fencedIds = new FencedIds();
   final LockStamps lockStamps;
   final LostLocks lostLocks;
+  final RowStore store;
 
   /** Makes a bulk writer's check for capacity and its append one step. */
   final Object bulkLogMutex = new Object();
 
   private final long term;
-  private final RowStore store;
+  private final BooleanSupplier isSpillingEnabled;
   private final MemoryLimits limits;
 
   private final AtomicLong nextIdCounter = new AtomicLong(1);
@@ -94,7 +96,9 @@ public final class Coordinator implements AutoCloseable {
       AppliedSnapshot applied,
       DeletionStamps deletions,
       long previousTerm,
-      MemoryLimits limits) {
+      MemoryLimits limits,
+      BooleanSupplier isSpillingEnabled) {
+    this.isSpillingEnabled = isSpillingEnabled;
     this.log = log;
     this.commitClock = commitClock;
     this.store = store;
@@ -283,7 +287,8 @@ public final class Coordinator implements AutoCloseable {
   /** Starts to fail and roll back a transaction, if it is open. It does not block. */
   public void shedTransaction(long transactionId, TransactionException reason) {
     ReadWriteTransaction transaction = transactions.get(transactionId);
-    if (transaction != null && !transaction.memory.shedConsumer(reason)) {
+    if (transaction != null
+        && (!transaction.memory.shedConsumer(reason) || transaction.isLoggingSpilledWrites())) {
       transaction.interrupt(reason);
     }
   }
@@ -383,6 +388,10 @@ public final class Coordinator implements AutoCloseable {
       control.awaitShared(backpressure);
       checkOpen();
     }
+  }
+
+  boolean isSpillingEnabled() {
+    return isSpillingEnabled.getAsBoolean();
   }
 
   MemoryAccount createMemoryAccount() {

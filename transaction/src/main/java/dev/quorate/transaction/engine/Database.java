@@ -112,6 +112,7 @@ public final class Database implements AutoCloseable {
   private volatile ChecksumListener checksumListener = (lsn, rows) -> rows.close();
   private volatile SnapshotListener snapshotListener = (_, applied) -> applied.rows().close();
   private volatile boolean writesSeparatorRows;
+  private volatile boolean isSpillingEnabled;
   private volatile boolean closed;
   private final List<MessageListener> messageListeners = new CopyOnWriteArrayList<>();
 
@@ -254,7 +255,8 @@ public final class Database implements AutoCloseable {
             snapshot,
             applier.getDeletionStamps(),
             applier.getPreviousTerm(),
-            limits);
+            limits,
+            () -> isSpillingEnabled);
     return coordinator;
   }
 
@@ -274,6 +276,11 @@ public final class Database implements AutoCloseable {
     try (RowSnapshot rows = acquireSnapshot().rows()) {
       rows.get(key, NARROW_ROWS);
     }
+  }
+
+  /** Lets large transactions of this node move to disk. It needs cluster version 4. */
+  public void enableSpilling() {
+    isSpillingEnabled = true;
   }
 
   /** Gives a time to each later commit record of this node. It needs cluster version 2. */
@@ -368,6 +375,7 @@ public final class Database implements AutoCloseable {
     closeCoordinator();
     RowStore previous = store;
     store = directory.install(checkpoint);
+    applier.close();
     if (writesSeparatorRows) {
       store.enableSeparatorRows();
     }
@@ -402,6 +410,7 @@ public final class Database implements AutoCloseable {
     if (!closed) {
       closed = true;
       closeCoordinator();
+      applier.close();
       snapshot.rows().close();
       store.close();
     }

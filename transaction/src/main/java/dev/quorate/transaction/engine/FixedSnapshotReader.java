@@ -4,9 +4,9 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.SnapshotReader;
+import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
-import dev.quorate.transaction.versions.Version;
 import org.jspecify.annotations.Nullable;
 
 /** A second snapshot of a read-write transaction. It stays readable after its view is frozen. */
@@ -23,7 +23,7 @@ final class FixedSnapshotReader implements SnapshotReader {
   public byte @Nullable [] get(byte[] key) {
     transaction.countWork(1);
     RowEntry entry = transaction.coordinator.rows.find(new Key(key));
-    Version own = entry == null ? null : transaction.writes.findExposed(entry);
+    Change own = transaction.writes.findExposed(key, entry);
     return own == null ? snapshot.get(key, entry, ColumnMasks.ALL) : own.value();
   }
 

@@ -22,7 +22,6 @@ import dev.quorate.transaction.versions.RangeRead;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.SkippingRead;
 import dev.quorate.transaction.versions.Snapshot;
-import dev.quorate.transaction.versions.Version;
 import dev.quorate.transaction.versions.WriteSet;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +39,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   final ReplyBarrier replies;
   private final Isolation isolation;
 
+  /** Null until the transaction first spills. */
+  @Nullable TransactionSpiller spiller;
+
   KeyAccessTransaction(Coordinator coordinator, long id, Isolation isolation, LockGroup lockGroup) {
     this.coordinator = coordinator;
     this.id = id;
@@ -48,10 +50,31 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     locks = new LockOwner(id, lockGroup, coordinator.rows, control, memory);
     locks.setBatchEndFinder(this::findBatchEnd);
     replies = new ReplyBarrier(coordinator);
-    writes = new WriteSet(id, coordinator.log, memory);
+    writes = new WriteSet(id, coordinator.log, memory, coordinator.rows);
   }
 
   abstract StatementRunner getStatements();
+
+  /**
+   * Starts an operation that may add a lock or a write, before which the earlier ones may spill.
+   */
+  private Snapshot startLockingOperation() {
+    Snapshot current = getStatements().startOperation();
+    if (memory.isSpillDue() && coordinator.isSpillingEnabled()) {
+      control.requireBlockingForSharedWork();
+      if (spiller == null) {
+        spiller = new TransactionSpiller(this);
+      }
+      spiller.spill();
+    }
+    return current;
+  }
+
+  final void checkSpillIntact() {
+    if (spiller != null) {
+      spiller.checkNoFailure();
+    }
+  }
 
   private byte @Nullable [] findBatchEnd(byte[] key) {
     byte[] end = cursors.findForwardScanEnd(key);
@@ -73,7 +96,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     replies.noteRevealedColumns(columnMask);
     Key hashedKey = new Key(key);
     RowEntry entry = coordinator.rows.find(hashedKey);
-    Version own = entry == null ? null : writes.findExposed(entry);
+    Change own = writes.findExposed(key, entry);
     if (own != null) {
       current.dependOnAll();
       return own.value();
@@ -150,7 +173,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   @Override
   public byte @Nullable [] lockAndReread(
       byte[] key, byte[] snapshotValue, LockMode mode, long revealedMask) {
-    Snapshot current = getStatements().startOperation();
+    Snapshot current = startLockingOperation();
     RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode));
     return readLocked(current, entry, snapshotValue, mode, revealedMask);
   }
@@ -159,7 +182,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   byte @Nullable [] repeatRead(
       byte[] key, long columnMask, byte @Nullable [] knownValue, long knownLsn) {
     Key hashedKey = new Key(key);
-    if (!coordinator.rows.isUnchangedSince(hashedKey, coordinator.rows.find(hashedKey), knownLsn)) {
+    if (spiller != null
+        || !coordinator.rows.isUnchangedSince(
+            hashedKey, coordinator.rows.find(hashedKey), knownLsn)) {
       return get(key, columnMask);
     }
     getStatements().startOperation().recordKey(hashedKey, columnMask);
@@ -172,11 +197,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
    */
   byte @Nullable [] repeatLock(
       byte[] key, LockMode mode, long revealedMask, byte @Nullable [] knownValue, long knownLsn) {
-    Snapshot current = getStatements().startOperation();
+    Snapshot current = startLockingOperation();
     RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode));
-    if (coordinator.rows.isUnchangedSince(entry.key, entry, knownLsn)) {
-      entry.offerBaseValue(knownValue);
-    }
+    coordinator.rows.offerValue(entry, knownValue, knownLsn);
     return readLocked(current, entry, RowEntry.UNKNOWN, mode, revealedMask);
   }
 
@@ -184,8 +207,8 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
       Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
     replies.noteRevealedColumns(revealedMask);
     replies.noteLock(entry.key);
-    Version newest = entry.newest;
-    if (newest != null && writes.isOwn(newest)) {
+    Change newest = writes.findNewest(entry.key.bytes, entry);
+    if (newest != null) {
       // The write may be derived from undurable commits that no reply has revealed yet.
       if (revealedMask != ColumnMasks.NONE || newest.value() == null) {
         current.dependOnAll();
@@ -232,7 +255,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   @Override
   public boolean tryLock(byte[] key, LockMode mode) {
-    getStatements().startOperation();
+    startLockingOperation();
     return locks.tryAcquire(new Key(key), LockModes.of(mode));
   }
 
@@ -252,7 +275,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   @Override
   public void put(byte[] key, byte[] value, long changedMask) {
-    getStatements().startOperation();
+    startLockingOperation();
     if (ReservedKeys.isAnnotation(key)) {
       writes.add(Change.put(key, value));
       return;
@@ -263,7 +286,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   @Override
   public void delete(byte[] key) {
-    getStatements().startOperation();
+    startLockingOperation();
     writes.write(
         coordinator.rows.acquire(locks, new Key(key), LockModes.EXCLUSIVE), ColumnMasks.ALL, null);
   }

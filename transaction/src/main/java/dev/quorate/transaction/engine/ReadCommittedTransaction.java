@@ -200,7 +200,9 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   public byte @Nullable [] findConflictingValue(byte[] key) {
     Snapshot current = statements.startOperation();
     RowEntry entry = findEntry(key);
-    return entry != null && entry.hasUncommittedWrite()
+    // In this order, because a write is on disk before it leaves its entry.
+    return (entry != null && entry.hasUncommittedWrite())
+            || coordinator.rows.hasSpilledWrite(key, control)
         ? null
         : current.peekNewest(key, entry, RowEntry.UNKNOWN, ColumnMasks.NONE);
   }

@@ -1,6 +1,7 @@
 package dev.quorate.transaction.engine;
 
 import dev.quorate.replication.TransactionIds;
+import dev.quorate.storage.rows.Keys;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
@@ -19,8 +20,12 @@ import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.locks.HeldLocks;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.locks.LockModes;
+import dev.quorate.transaction.spill.KeyBounds;
+import dev.quorate.transaction.spill.SpilledKeys;
+import dev.quorate.transaction.spill.SpilledTable;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.RangeRead;
+import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.View;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,6 +58,9 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   private boolean hasReadWholeCatalog;
   private boolean idRevealed;
   private boolean ended;
+
+  /** The result of {@link #commit} if the transaction has spilled, since another thread runs it. */
+  private volatile @Nullable CompletableFuture<?> spilledCommit;
 
   ReadWriteTransaction(Coordinator coordinator, long id, Isolation isolation, LockGroup lockGroup) {
     super(coordinator, id, isolation, lockGroup);
@@ -455,6 +463,16 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
     savepoints.subList(savepoint, savepoints.size()).clear();
     undoTo(target.writeCount());
     // What was read under a lock needs validation once the lock is gone.
+    SpilledKeys spilled = writes.getSpilledKeys();
+    if (spilled != null && locks.held.hasSpilledAfter(target.lockPosition())) {
+      for (SpilledTable table : spilled.getTablesByPrefix().values()) {
+        KeyBounds keys = table.lockedKeys();
+        statements
+            .getSnapshot()
+            .recordRange(
+                new RangeRead(keys.first(), Keys.getSuccessor(keys.last()), ColumnMasks.ALL, null));
+      }
+    }
     locks.held.rollBackTo(
         target.lockPosition(), key -> statements.getSnapshot().recordKey(key, ColumnMasks.ALL));
     statements.keepReadsAfterUnlock();
@@ -480,6 +498,47 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
       return end(false, Objects.requireNonNullElse(barrier, COMPLETED));
     }
     schema.checkCommittable();
+    return spiller == null ? appendCommit() : startSpilledCommit(spiller);
+  }
+
+  private CompletableFuture<?> startSpilledCommit(TransactionSpiller source) {
+    control.setBlocking(true);
+    control.setThrottle(() -> {});
+    control.startStatement();
+    CompletableFuture<?> result =
+        CompletableFuture.supplyAsync(() -> commitSpilled(source), Cleanup.EXECUTOR)
+            .thenCompose(committed -> committed);
+    spilledCommit = result;
+    return result;
+  }
+
+  private CompletableFuture<?> commitSpilled(TransactionSpiller source) {
+    try {
+      Snapshot snapshot = statements.getSnapshot();
+      // A conflict that exists already should not cost the logging.
+      if (writes.size() > 0 && !snapshot.tryCommitAfter(coordinator.history.getLast())) {
+        throw Snapshot.createSerializationFailure();
+      }
+      source.logWrites(
+          statements.logger,
+          () -> {
+            coordinator.checkOpen();
+            snapshot.catchUpIfLagging();
+          });
+    } catch (RuntimeException | Error e) {
+      return abort().thenCompose(_ -> CompletableFuture.failedFuture(e));
+    } finally {
+      control.endStatement();
+    }
+    return appendCommit();
+  }
+
+  /** Returns whether no session can interrupt the transaction, although it may still abort. */
+  boolean isLoggingSpilledWrites() {
+    return spilledCommit != null;
+  }
+
+  private CompletableFuture<?> appendCommit() {
     Commit commit = writes.commit;
     commit.alteredTableIds = schema.getAlteredTableIds();
     try {
@@ -490,7 +549,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
           writes.encodeCommitRecord(coordinator.commitClock.readMicros()),
           memory.getUsedBytes());
     } catch (TransactionException e) {
-      return rollback().thenCompose(done -> CompletableFuture.failedFuture(e));
+      return abort().thenCompose(done -> CompletableFuture.failedFuture(e));
     }
     forgetDroppedSequences();
     return end(false, commit.durability)
@@ -504,9 +563,14 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   @Override
   public CompletableFuture<?> rollback() {
     assertNotShared();
-    if (ended) {
-      return COMPLETED;
+    CompletableFuture<?> committing = spilledCommit;
+    if (committing != null) {
+      return committing.handle((_, _) -> null);
     }
+    return ended ? COMPLETED : abort();
+  }
+
+  private CompletableFuture<?> abort() {
     closeCursors();
     forgetAllocatedObjects();
     CompletableFuture<?> logged =
@@ -527,12 +591,40 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
    */
   private CompletableFuture<?> end(boolean undoesWrites, CompletableFuture<?> outcome) {
     ended = true;
+    if (spiller != null) {
+      return CompletableFuture.allOf(outcome, releaseSpilled(spiller, undoesWrites));
+    }
     if (locks.held.getLockCount() <= MAX_INLINE_RELEASE_COUNT) {
       release(undoesWrites);
       return outcome;
     }
     return CompletableFuture.allOf(
         outcome, CompletableFuture.runAsync(() -> release(undoesWrites), Cleanup.EXECUTOR));
+  }
+
+  /**
+   * Spilled locks get no stamps, for which the replies to their next holders would wait. They are
+   * held instead until the commit, or the revocation, is applied.
+   */
+  private CompletableFuture<?> releaseSpilled(TransactionSpiller source, boolean undoesWrites) {
+    if (undoesWrites && revocationStartMicros != 0) {
+      coordinator.lostLocks.logRevocation(locks, revocationStartMicros);
+    }
+    Commit last = coordinator.history.getLast();
+    boolean isCommitted = !undoesWrites && !writes.commit.spilledTables.isEmpty();
+    CompletableFuture<?> applied =
+        last.durability.thenCompose(_ -> coordinator.history.awaitView(last.sequence));
+    return (undoesWrites && revocationStartMicros == 0 ? COMPLETED : applied)
+        .handleAsync(
+            (_, failure) -> {
+              if (isCommitted && failure == null) {
+                coordinator.rows.spilledCommits.markApplied(coordinator.history.getAppliedLsn());
+              }
+              release(undoesWrites);
+              source.close();
+              return null;
+            },
+            Cleanup.EXECUTOR);
   }
 
   private void checkNotEnded() {

@@ -11,9 +11,7 @@ import dev.quorate.transaction.cursors.OpenCursors;
 import dev.quorate.transaction.engine.StatementAttempt.State;
 import dev.quorate.transaction.locks.LockOwner;
 import dev.quorate.transaction.sequences.SequenceDraws;
-import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
-import dev.quorate.transaction.versions.Version;
 import dev.quorate.transaction.versions.WriteSet;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +46,7 @@ final class StatementRunner {
   private final WriteSet writes;
   private final MemoryAccount memory;
   private final StatementControl control;
-  private final WriteLogger logger;
+  final WriteLogger logger;
   private final LockOwner locks;
   private final ReplyBarrier replies;
 
@@ -162,6 +160,9 @@ final class StatementRunner {
   }
 
   private void startAttempt(boolean followsWait) {
+    // The snapshot may wait for a spilled commit.
+    control.startStatement();
+    transaction.checkSpillIntact();
     if (!followsWait) {
       strongTableLockMark = coordinator.rows.getStrongTableLockMark();
     }
@@ -411,12 +412,8 @@ final class StatementRunner {
     if (!getFrame().hasNestedWrites()) {
       return false;
     }
-    RowEntry entry = writes.size() == firstIndex ? null : coordinator.rows.find(new Key(key));
-    Version newest = entry == null ? null : entry.newest;
-    return newest != null
-        && writes.isOwn(newest)
-        && newest.index >= firstIndex
-        && getFrame().isNestedWrite(newest.index);
+    int position = writes.size() == firstIndex ? -1 : findWritePosition(key);
+    return position >= firstIndex && getFrame().isNestedWrite(position);
   }
 
   void clearNestedWrites(int index) {
@@ -425,12 +422,11 @@ final class StatementRunner {
 
   boolean hasWritten(byte[] key) {
     int firstWriteIndex = getFrame().firstWriteIndex;
-    if (writes.size() == firstWriteIndex) {
-      return false;
-    }
-    RowEntry entry = coordinator.rows.find(new Key(key));
-    Version newest = entry == null ? null : entry.newest;
-    return newest != null && writes.isOwn(newest) && newest.index >= firstWriteIndex;
+    return writes.size() != firstWriteIndex && findWritePosition(key) >= firstWriteIndex;
+  }
+
+  private int findWritePosition(byte[] key) {
+    return writes.findNewestPosition(key, coordinator.rows.find(new Key(key)));
   }
 
   void close() {

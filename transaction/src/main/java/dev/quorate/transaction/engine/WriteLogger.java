@@ -47,7 +47,7 @@ final class WriteLogger {
   void logWrites() {
     while (writes.hasUnloggedChanges()) {
       if (control.isBlocking() && memory.getUsedBytes() > BULK_BYTES) {
-        logBulkEvent();
+        logBulkEvent(writes.encodeEvent());
       } else {
         writes.logEvent(writes.encodeEvent());
         if (writes.hasUnloggedChanges()) {
@@ -67,9 +67,9 @@ final class WriteLogger {
   }
 
   /** Checks for capacity and appends in one step, or all that a gate releases would append. */
-  private void logBulkEvent() {
+  void logBulkEvent(byte[] encoded) {
     awaitStoreCapacity();
-    byte[] encoded = writes.encodeEvent();
+
     byte[] payload =
         coordinator.compressPayload(encoded, Payload.getCount(ByteBuffer.wrap(encoded)));
     while (true) {
@@ -89,7 +89,8 @@ final class WriteLogger {
 
   /** A small transaction that others wait for does not queue with the large ones. */
   private boolean isBulk() {
-    return memory.getUsedBytes() > BULK_BYTES && !(locks.hasBlockedOthers() && memory.isSmall());
+    return writes.getSpilledKeys() != null
+        || (memory.getUsedBytes() > BULK_BYTES && !(locks.hasBlockedOthers() && memory.isSmall()));
   }
 
   /** A waiter for one of this transaction's locks may arrive meanwhile, so the wait is short. */

@@ -3,6 +3,7 @@ package dev.quorate.transaction.locks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.control.MemoryAccount;
+import dev.quorate.transaction.spill.SpillOffsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,13 @@ public final class HeldLocks {
     public static final Position START = new Position(0, 0);
   }
 
+  /**
+   * A row lock that is about to spill.
+   *
+   * @param isRestored whether it is on disk already, possibly with weaker modes
+   */
+  public record RowLock(Lock entry, int modes, long address, boolean isRestored) {}
+
   private record Upgrade(Lock entry, int previousModes) {}
 
   private static final int ENTRY_OVERHEAD_BYTES = 160;
@@ -33,6 +41,15 @@ public final class HeldLocks {
   private final List<Upgrade> upgrades = new ArrayList<>();
 
   private Position statementStart = Position.START;
+
+  /** Null until the transaction spills. */
+  @Nullable SpilledLocks spilled;
+
+  private SpillOffsets entryOffsets = SpillOffsets.NONE;
+  private SpillOffsets upgradeOffsets = SpillOffsets.NONE;
+
+  /** The memory of the spilled locks that this transaction has restored since the last spill. */
+  private long restoredBytes;
 
   /** For each lock that is stronger than the running attempt needs, the modes that it needs. */
   private @Nullable Map<Lock, Integer> neededModes;
@@ -66,16 +83,80 @@ public final class HeldLocks {
     }
   }
 
-  public int getLockCount() {
-    return entries.size();
+  void addRestoredLock(Lock entry) {
+    restoredBytes += getHeapSize(entry);
+    memory.add(getHeapSize(entry));
   }
 
+  public int getLockCount() {
+    return entryOffsets.toPosition(entries.size());
+  }
+
+  /** Returns the row locks on the heap, in key order. */
+  public List<RowLock> listRowLocksToSpill() {
+    SpilledLocks target = Objects.requireNonNull(spilled);
+    List<RowLock> locks = new ArrayList<>();
+    target
+        .copyRestoredAddresses()
+        .forEach((entry, address) -> locks.add(new RowLock(entry, getModes(entry), address, true)));
+    for (int index = entryOffsets.toListIndex(entryOffsets.getEnd());
+        index < entries.size();
+        index++) {
+      Lock entry = entries.get(index);
+      int modes = isSpillable(entry) ? getModes(entry) : 0;
+      if (modes != 0) {
+        long address = target.keys.createLockAddress(entryOffsets.toPosition(index));
+        locks.add(new RowLock(entry, modes, address, false));
+      }
+    }
+    locks.sort((left, right) -> left.entry().key.compareTo(right.entry().key));
+    return locks;
+  }
+
+  /**
+   * Follows the spill of {@code locks}. Those that only a discarded attempt needed, and the modes
+   * that upgrades added, now last as long as the key's first lock.
+   */
+  public void removeSpilledLocks(List<RowLock> locks) {
+    SpilledLocks target = Objects.requireNonNull(spilled);
+    table.publishSpilledLocks(target);
+    locks.forEach(lock -> target.evict(lock.entry(), lock.address(), table));
+    entryOffsets =
+        entryOffsets.removeSpilled(
+            entries,
+            entry -> {
+              memory.add(isSpillable(entry) ? -getHeapSize(entry) : 0);
+              return !isSpillable(entry);
+            });
+    upgradeOffsets =
+        upgradeOffsets.removeSpilled(upgrades, upgrade -> !isSpillable(upgrade.entry()));
+    memory.add(-restoredBytes);
+    restoredBytes = 0;
+    neededModes = null;
+    lastEntry = null;
+  }
+
+  /** Returns whether a rollback to {@code position} releases locks whose keys it does not pass. */
+  public boolean hasSpilledAfter(Position position) {
+    return position.lockCount() < entryOffsets.getEnd();
+  }
+
+  private int getModes(Lock entry) {
+    synchronized (entry) {
+      return entry.getHeldModes(owner);
+    }
+  }
+
+  /** Omits the spilled locks. */
   public void forEachKey(Consumer<Key> action) {
     entries.forEach(entry -> action.accept(entry.key));
   }
 
   /** See {@link LockOwner#mayHaveOtherHolderAfter}. */
   boolean mayHaveOtherHolderAfter(int epoch) {
+    if (spilled != null) {
+      return true;
+    }
     for (Lock entry : entries) {
       synchronized (entry) {
         int modes = entry.getHeldModes(owner);
@@ -88,23 +169,29 @@ public final class HeldLocks {
   }
 
   public Position getPosition() {
-    return new Position(entries.size(), upgrades.size());
+    return new Position(getLockCount(), upgradeOffsets.toPosition(upgrades.size()));
   }
 
   /** Keeps the locks of a discarded attempt for the rerun, which may not request them again. */
   public void discardAttempt() {
     for (Upgrade upgrade :
-        upgrades.subList(statementStart.upgradeCount(), upgrades.size()).reversed()) {
+        upgrades
+            .subList(upgradeOffsets.toListIndex(statementStart.upgradeCount()), upgrades.size())
+            .reversed()) {
       setNeededModes(upgrade.entry(), upgrade.previousModes());
     }
-    for (Lock entry : entries.subList(statementStart.lockCount(), entries.size())) {
+    for (Lock entry :
+        entries.subList(entryOffsets.toListIndex(statementStart.lockCount()), entries.size())) {
       setNeededModes(entry, 0);
     }
   }
 
   /** Undoes the last request at the statement's end, unless another one needs its mode. */
   public void discardLastRequest() {
-    setNeededModes(Objects.requireNonNull(lastEntry), lastNeededModes);
+    // It is null if the lock has spilled since.
+    if (lastEntry != null) {
+      setNeededModes(lastEntry, lastNeededModes);
+    }
   }
 
   /** Releases or weakens the row locks of the statement that its last attempt did not need. */
@@ -119,7 +206,9 @@ public final class HeldLocks {
         }
       });
       releaseRowLocks(
-          statementStart.lockCount(), entry -> needed.getOrDefault(entry, -1) == 0, _ -> {});
+          Math.max(statementStart.lockCount(), entryOffsets.getEnd()),
+          entry -> needed.getOrDefault(entry, -1) == 0,
+          _ -> {});
     }
     statementStart = getPosition();
   }
@@ -133,18 +222,28 @@ public final class HeldLocks {
           table.recordRelease(entry, owner);
           onReleased.accept(entry.key);
         };
-    while (upgrades.size() > position.upgradeCount()) {
+    upgradeOffsets = upgradeOffsets.truncate(position.upgradeCount());
+    while (upgradeOffsets.toPosition(upgrades.size()) > position.upgradeCount()) {
       Upgrade upgrade = upgrades.removeLast();
       if (isRowLock(upgrade.entry())) {
         releaseListener.accept(upgrade.entry());
         table.downgrade(upgrade.entry(), owner, upgrade.previousModes());
       }
     }
+    if (spilled != null && hasSpilledAfter(position)) {
+      table.lockHistory.recordUnlistedRelease();
+      spilled.truncate(position.lockCount(), table);
+      entryOffsets = entryOffsets.truncate(position.lockCount());
+    }
     releaseRowLocks(position.lockCount(), _ -> true, releaseListener);
     statementStart = getPosition();
   }
 
   void releaseAll() {
+    if (spilled != null) {
+      table.lockHistory.recordUnlistedRelease();
+      spilled.releaseAll(table);
+    }
     for (Lock entry : entries) {
       table.recordRelease(entry, owner);
       table.release(entry, owner);
@@ -162,8 +261,9 @@ public final class HeldLocks {
     neededModes.put(entry, modes);
   }
 
-  private void releaseRowLocks(int firstIndex, Predicate<Lock> filter, Consumer<Lock> onReleased) {
-    List<Lock> later = entries.subList(firstIndex, entries.size());
+  private void releaseRowLocks(
+      int firstPosition, Predicate<Lock> filter, Consumer<Lock> onReleased) {
+    List<Lock> later = entries.subList(entryOffsets.toListIndex(firstPosition), entries.size());
     List<Lock> kept = new ArrayList<>();
     for (Lock entry : later) {
       if (isRowLock(entry) && filter.test(entry)) {
@@ -180,6 +280,11 @@ public final class HeldLocks {
 
   private static boolean isRowLock(Lock entry) {
     return !ReservedKeys.isReserved(entry.key.bytes);
+  }
+
+  /** An advisory lock can be released by itself, and its key belongs to no table. */
+  private static boolean isSpillable(Lock entry) {
+    return isRowLock(entry) && entry.key.bytes[0] != ReservedKeys.ADVISORY_LOCK_MARKER;
   }
 
   private static int getHeapSize(Lock entry) {

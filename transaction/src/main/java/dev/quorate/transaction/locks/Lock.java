@@ -298,6 +298,11 @@ public abstract class Lock {
   }
 
   @GuardedBy("this")
+  final boolean hasWaiters() {
+    return queue != null;
+  }
+
+  @GuardedBy("this")
   final List<Request> getWaiters() {
     return queue == null ? List.of() : List.copyOf(queue);
   }

@@ -38,6 +38,11 @@ public final class LockHistory {
     }
   }
 
+  /** Precedes a release of locks that are not listed, so that any lock may have had a holder. */
+  void recordUnlistedRelease() {
+    released = null;
+  }
+
   boolean isRecording() {
     return released != null;
   }

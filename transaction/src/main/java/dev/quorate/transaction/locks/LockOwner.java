@@ -7,6 +7,8 @@ import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.control.MemoryAccount;
 import dev.quorate.transaction.control.StatementControl;
+import dev.quorate.transaction.spill.SpilledKey;
+import dev.quorate.transaction.spill.SpilledKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +40,8 @@ public final class LockOwner {
 
   /** A transaction with fewer locks is no batch. */
   private static final int MIN_LOCKS_TO_CLAIM = 16;
+
+  private record SpilledHolder(SpilledLocks locks, SpilledKey record) {}
 
   public final HeldLocks held;
 
@@ -213,20 +217,69 @@ public final class LockOwner {
 
   /** Weakens the lock on {@code key}, which must be held, to at most {@code mode}. */
   public void downgrade(Key key, int mode) {
-    table.downgrade(Objects.requireNonNull(table.find(key)), this, mode);
+    Lock entry = table.find(key);
+    // A spilled lock keeps its modes.
+    if (held.spilled == null || (entry != null && !held.spilled.isRestored(entry))) {
+      table.downgrade(Objects.requireNonNull(entry), this, mode);
+    }
+  }
+
+  /** Lets {@link #held} move row locks to {@code keys}. */
+  public void startSpilling(SpilledKeys keys) {
+    held.spilled = new SpilledLocks(this, keys);
+  }
+
+  /** Returns this owner's spilled lock on {@code key}, and the others' that block {@code mode}. */
+  private List<SpilledHolder> findSpilledHolders(SpilledLocks[] spilled, Key key, int mode) {
+    int heldModes = 0;
+    Lock entry = table.find(key);
+    if (entry != null) {
+      synchronized (entry) {
+        heldModes = entry.getHeldModes(this);
+      }
+    }
+    List<SpilledHolder> holders = new ArrayList<>(0);
+    for (SpilledLocks locks : spilled) {
+      boolean isOwn = locks.owner.equals(this);
+      if (heldModes == 0 || (!isOwn && !LockModes.cover(heldModes, mode))) {
+        SpilledKey record =
+            isOwn ? locks.keys.findOwnLock(key.bytes) : locks.keys.findLock(key.bytes, control);
+        if (record != null && (isOwn || LockModes.conflict(record.lockModes(), mode))) {
+          holders.add(new SpilledHolder(locks, record));
+        }
+      }
+    }
+    return holders;
   }
 
   /** Returns the entry if the lock is granted at once, and otherwise null. */
+  @SuppressWarnings("ReferenceEquality") // A spill replaces the array.
   private @Nullable Lock request(Key key, int mode, boolean mayWait) {
     memory.check();
     boolean maySpin = mayWait && isCommitting;
     long spinDeadline = 0;
     while (true) {
+      SpilledLocks[] spilled = table.spilledLocks;
+      List<SpilledHolder> spilledHolders =
+          spilled.length == 0 ? List.of() : findSpilledHolders(spilled, key, mode);
+      if (!mayWait
+          && !spilledHolders.isEmpty()
+          && spilledHolders.stream().anyMatch(other -> other.locks().owner != this)) {
+        return null;
+      }
       Lock entry = table.findOrCreate(key);
       LockOwner holder;
       synchronized (entry) {
-        if (entry.removed) {
+        if (entry.removed || table.spilledLocks != spilled) {
+          table.removeIfUnused(entry);
           continue;
+        }
+        for (int index = 0; index < spilledHolders.size(); index++) {
+          SpilledHolder restored = spilledHolders.get(index);
+          restored.locks().restore(entry, restored.record());
+          if (restored.locks().owner == this) {
+            held.addRestoredLock(entry);
+          }
         }
         int heldModes = entry.getHeldModes(this);
         boolean granted = entry.tryGrant(this, mode);

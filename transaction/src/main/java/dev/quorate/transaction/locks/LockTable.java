@@ -1,7 +1,9 @@
 package dev.quorate.transaction.locks;
 
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockInfo;
+import dev.quorate.transaction.spill.SpilledKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -53,6 +55,13 @@ public abstract class LockTable<E extends Lock> {
 
   private final AtomicLong lastWaitNumber = new AtomicLong();
 
+  /**
+   * Those of the open transactions. Each spill replaces the array before its locks leave their
+   * entries, so a request that still finds the same array has missed none of them.
+   */
+  @SuppressWarnings("VolatileArrayField") // An array is never modified.
+  volatile SpilledLocks[] spilledLocks = {};
+
   protected LockTable(Supplier<Stream<LockOwner>> openOwners) {
     this.openOwners = openOwners;
   }
@@ -72,6 +81,31 @@ public abstract class LockTable<E extends Lock> {
   /** Returns whether {@link #hasStrongTableLocker} has held at any time since {@code mark}. */
   public boolean hasHadStrongTableLockerSince(long mark) {
     return hasStrongTableLocker() || endedStrongTableLockerCount.get() != mark;
+  }
+
+  synchronized void publishSpilledLocks(SpilledLocks changed) {
+    spilledLocks =
+        Stream.concat(Stream.of(spilledLocks), Stream.of(changed))
+            .distinct()
+            .toArray(SpilledLocks[]::new);
+  }
+
+  synchronized void removeSpilledLocks(SpilledLocks removed) {
+    spilledLocks =
+        Stream.of(spilledLocks)
+            .filter(locks -> !locks.equals(removed))
+            .toArray(SpilledLocks[]::new);
+  }
+
+  /** Returns whether an open transaction has spilled a write of {@code key}, undone or not. */
+  public boolean hasSpilledWrite(byte[] key, DiskPolicy policy) {
+    for (SpilledLocks locks : spilledLocks) {
+      SpilledKey record = locks.keys.findLock(key, policy);
+      if (record != null && record.newestWrite() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long allocateWaitNumber() {

@@ -1,10 +1,12 @@
 package dev.quorate.transaction.versions;
 
 import dev.quorate.transaction.apply.Change;
+import dev.quorate.transaction.spill.SpilledTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -45,6 +47,15 @@ public final class Commit {
   public long minViewSequence;
 
   public Set<Long> alteredTableIds = Set.of();
+
+  /** By table prefix, the keys that the commit has spilled. Its writes there have no versions. */
+  public Map<Long, SpilledTable> spilledTables = Map.of();
+
+  /**
+   * The last commit, up to this one, that has spilled. A snapshot at this commit needs a view that
+   * includes it, and may have to wait for one.
+   */
+  long spilledSequence;
 
   /** The estimated heap size of the term's commits up to this one. */
   long cumulativeBytes;

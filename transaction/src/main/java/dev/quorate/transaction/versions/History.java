@@ -5,6 +5,7 @@ import dev.quorate.transaction.apply.AppliedSnapshot;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.control.MemoryLimits;
+import dev.quorate.transaction.control.StatementControl;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,7 @@ public final class History {
 
   private int oldViewLimit = MIN_OLD_VIEW_LIMIT;
 
+  private volatile boolean isClosed;
   private volatile Commit last;
   private volatile View currentView;
 
@@ -94,7 +96,26 @@ public final class History {
 
   /** Returns whether every version after {@code snapshot} has been in its chain until now. */
   boolean isCompleteAfter(Commit snapshot) {
-    return prunedSequence <= snapshot.sequence;
+    return !isPrunedAfter(snapshot) && last.spilledSequence <= snapshot.sequence;
+  }
+
+  boolean isPrunedAfter(Commit snapshot) {
+    return prunedSequence > snapshot.sequence;
+  }
+
+  /** Waits until the current view includes the commit {@code sequence}. */
+  public void waitForView(long sequence, StatementControl control) {
+    while (currentView.base.sequence < sequence) {
+      if (isClosed) {
+        throw TransactionException.createTermEnded();
+      }
+      control.awaitShared(awaitView(sequence));
+    }
+  }
+
+  /** Returns an LSN at or after every commit of the current view. */
+  public long getAppliedLsn() {
+    return currentView.applied.state().appliedLsn();
   }
 
   /** Returns the successor of {@code commit}, which must have one, or a later pruned commit. */
@@ -139,7 +160,7 @@ public final class History {
     }
   }
 
-  /** Completes when the current view includes the commit {@code sequence}. */
+  /** Completes when the current view includes the commit {@code sequence}, or never will. */
   public CompletableFuture<?> awaitView(long sequence) {
     ViewWaiter waiter = new ViewWaiter(sequence, new CompletableFuture<>());
     viewWaiters.add(waiter);
@@ -172,6 +193,11 @@ public final class History {
     commit.schemaSequence = changesSchema ? previous.sequence + 1 : previous.schemaSequence;
     commit.minViewSequence = Math.max(commit.minViewSequence, previous.minViewSequence);
     commit.cumulativeBytes = previous.cumulativeBytes + sizeBytes;
+    commit.spilledSequence = previous.spilledSequence;
+    if (!commit.spilledTables.isEmpty()) {
+      commit.spilledSequence = previous.sequence + 1;
+      rows.spilledCommits.addCommit(commit.spilledSequence, commit.spilledTables);
+    }
     commit.sequence = previous.sequence + 1;
     if (!commit.alteredTableIds.isEmpty()) {
       for (long tableId : commit.alteredTableIds) {
@@ -212,7 +238,9 @@ public final class History {
 
   /** Drops the history's reference to the row store. Called by the apply thread. */
   public void close() {
+    isClosed = true;
     currentView.close();
+    wakeViewWaiters();
   }
 
   /** Prunes every commit. Any thread may call it after {@link #close}, once no snapshot is open. */
@@ -241,7 +269,7 @@ public final class History {
 
   private void wakeViewWaiters() {
     if (!viewWaiters.isEmpty()) {
-      long sequence = currentView.base.sequence;
+      long sequence = isClosed ? Long.MAX_VALUE : currentView.base.sequence;
       viewWaiters.removeIf(
           waiter -> waiter.sequence() <= sequence && waiter.published().complete(null));
     }
@@ -275,7 +303,7 @@ public final class History {
       prunedWrites.skipCommits(horizon);
     }
 
-    long appliedLsn = currentView.applied.state().appliedLsn();
+    long appliedLsn = getAppliedLsn();
     while (lastPruned.sequence < horizon.sequence) {
       Commit previous = lastPruned;
       Commit commit = Objects.requireNonNull(previous.next);

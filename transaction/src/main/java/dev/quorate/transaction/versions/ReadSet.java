@@ -143,10 +143,21 @@ final class ReadSet {
         return false;
       }
     }
+    if (to.spilledSequence > from.sequence && conflictsWithSpilledCommits(from, rows)) {
+      return false;
+    }
     boolean needsCommits = !rangeReads.isEmpty() || from.schemaVersion != to.schemaVersion;
     return !(needsCommits && conflictsWithCommits(from, to, history))
         // Last, because a commit enters the summary before it leaves the history.
-        && (history.isCompleteAfter(from) || !conflictsWithPrunedCommits(from, history));
+        && (!history.isPrunedAfter(from) || !conflictsWithPrunedCommits(from, history));
+  }
+
+  private boolean conflictsWithSpilledCommits(Commit from, RowTable rows) {
+    SpilledCommits spilled = rows.spilledCommits;
+    return keyReads.stream()
+            .anyMatch(read -> spilled.findWriter(read.key().bytes, from.sequence) != 0)
+        || rangeReads.stream()
+            .anyMatch(read -> spilled.mayBeWrittenAfter(from.sequence, read.from, read.to));
   }
 
   private boolean conflictsWithPrunedCommits(Commit from, History history) {

@@ -28,7 +28,7 @@ public final class ReplyDependency {
       long columnMask,
       @Nullable RowPredicate givesSameReply) {
     Version version = entry == null ? null : entry.newest;
-    boolean readsOwnWrite = false;
+    boolean readsOwnWrite = writes.getSpilledKeys() != null;
     for (; version != null && writes.isOwn(version); version = version.older) {
       readsOwnWrite |= version.conflictsWith(columnMask);
     }

@@ -21,6 +21,10 @@ public final class RowEntry extends Lock {
   @GuardedBy("this")
   private byte @Nullable [] baseValue = UNKNOWN;
 
+  /** No spilled commit up to this one has made {@link #baseValue} obsolete. */
+  @GuardedBy("this")
+  private long baseSequence;
+
   RowEntry(Key key) {
     super(key);
   }
@@ -64,22 +68,29 @@ public final class RowEntry extends Lock {
     return version;
   }
 
-  synchronized byte @Nullable [] getBaseValue() {
-    return baseValue;
+  /** Returns {@link #UNKNOWN} too if one of {@code spilled} may have replaced the value. */
+  synchronized byte @Nullable [] getBaseValue(SpilledCommits spilled) {
+    return spilled.findWriter(key.bytes, baseSequence) == 0 ? baseValue : UNKNOWN;
   }
 
-  public synchronized void offerBaseValue(byte @Nullable [] value) {
+  /** {@code value} reflects the spilled commits up to {@code sequence}. */
+  synchronized void offerBaseValue(byte @Nullable [] value, long sequence) {
     if (isUnknown(baseValue)) {
       baseValue = value;
+      baseSequence = sequence;
     }
   }
 
   /** Adds an uncommitted version. The caller's transaction holds a write lock. */
-  synchronized Version push(Commit commit, long changedMask, byte @Nullable [] value) {
+  synchronized Version push(
+      Commit commit, int index, long changedMask, byte @Nullable [] value, SpilledCommits spilled) {
     Version older = newest;
-    byte[] oldValue = older == null ? baseValue : older.value();
+    byte[] oldValue =
+        older == null
+            ? getBaseValue(spilled)
+            : spilled.findWriter(key.bytes, older.commit.sequence) == 0 ? older.value() : UNKNOWN;
     long mask = oldValue == null ? ColumnMasks.ALL : changedMask;
-    Version version = new Version(this, commit, commit.changes.size(), mask, oldValue, value);
+    Version version = new Version(this, commit, index, mask, oldValue, value);
     version.isExclusive = isHeldExclusively();
     if (older != null) {
       version.older = older;
@@ -102,6 +113,7 @@ public final class RowEntry extends Lock {
   @GuardedBy("this")
   void prune(Version version) {
     baseValue = version.value();
+    baseSequence = version.commit.sequence;
     if (version.newer == null) {
       newest = null;
     } else {

@@ -18,6 +18,8 @@ public final class RowTable extends LockTable<RowEntry> {
    */
   private final AtomicLongArray writeStamps = new AtomicLongArray(STAMP_COUNT);
 
+  public final SpilledCommits spilledCommits = new SpilledCommits();
+
   public RowTable(Supplier<Stream<LockOwner>> openOwners) {
     super(openOwners);
   }
@@ -39,7 +41,18 @@ public final class RowTable extends LockTable<RowEntry> {
    */
   public boolean isUnchangedSince(Key key, @Nullable RowEntry entry, long lsn) {
     // In this order, because a version is stamped before it leaves its chain.
-    return (entry == null || entry.newest == null) && writeStamps.get(getStampIndex(key)) <= lsn;
+    return (entry == null || entry.newest == null)
+        && writeStamps.get(getStampIndex(key)) <= lsn
+        && !spilledCommits.mayHaveCommitAfter(lsn);
+  }
+
+  /** Saves a read of a locked {@code entry}, if it still has {@code value} of {@code lsn}. */
+  public void offerValue(RowEntry entry, byte @Nullable [] value, long lsn) {
+    // Read first, so that a spilled commit that the check misses makes the value obsolete.
+    long spilledSequence = spilledCommits.getLastSequence();
+    if (isUnchangedSince(entry.key, entry, lsn)) {
+      entry.offerBaseValue(value, spilledSequence);
+    }
   }
 
   /** Removes {@code version}, which the row store holds as of {@code appliedLsn}. */

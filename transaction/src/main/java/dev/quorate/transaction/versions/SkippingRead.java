@@ -25,7 +25,11 @@ public record SkippingRead(RangeRead range, long transactionId, LockMode mode) {
         return false;
       }
     }
-    return history.isCompleteAfter(from);
+    return !history.isPrunedAfter(from)
+        && scans.stream()
+            .noneMatch(scan ->
+                rows.spilledCommits.mayBeWrittenAfter(
+                    from.sequence, scan.range.from, scan.range.to));
   }
 
   /**

@@ -100,6 +100,7 @@ public final class Snapshot {
    * it would have to move. The caller passes it to {@link #adoptReads}, and must close it.
    */
   public Snapshot openFixedCopy() {
+    requireSpilledCommits();
     Snapshot copy = new Snapshot(this, pinned.openCopy(), position);
     copy.isFixed = true;
     copy.mayCatchUp = false;
@@ -321,6 +322,7 @@ public final class Snapshot {
 
   /** Reads {@code key}, whose {@code entry} the caller has looked up. */
   public byte @Nullable [] get(byte[] key, @Nullable RowEntry entry, long columnMask) {
+    requireSpilledCommits();
     Version version = entry == null ? null : entry.findCommitted(position);
     // Checked after the chain was read: a view is frozen before its versions are pruned.
     if (getView().frozenCommits != null) {
@@ -328,7 +330,16 @@ public final class Snapshot {
       return versions.isEmpty() ? getView().rows.get(key, control) : versions.getLast().value();
     }
     replies.dependOnChanges(version, columnMask, null);
-    return version == null ? getView().rows.get(key, control) : version.value();
+    return version == null || version.commit.sequence < position.spilledSequence
+        ? getView().rows.get(key, control)
+        : version.value();
+  }
+
+  /** Takes a view that has the spilled commits up to the position, which have no versions. */
+  private void requireSpilledCommits() {
+    if (position.spilledSequence > getView().base.sequence) {
+      requireView(0);
+    }
   }
 
   /**
@@ -343,13 +354,27 @@ public final class Snapshot {
       return peekNewest(entry.key.bytes, entry, readValue, revealedMask);
     }
     while (true) {
+
       Version version = entry.findCommitted(history.getLast());
       if (version != null && version.commit.sequence > position.sequence) {
         advance();
         // Under a KEY_SHARE lock, the row may have changed again before the new position.
         version = entry.findCommitted(position);
       }
-      byte[] value = version == null ? entry.getBaseValue() : version.value();
+      version = filterObsolete(version);
+      byte[] value = version == null ? entry.getBaseValue(rows.spilledCommits) : version.value();
+      // Checked last, so that it covers the commit that made the entry obsolete.
+      long spilledSequence =
+          rows.spilledCommits.findWriter(entry.key.bytes, getView().base.sequence);
+      if (spilledSequence != 0) {
+        history.waitForView(spilledSequence, control);
+        if (position.sequence < spilledSequence) {
+          advance();
+        }
+        requireView(0);
+        continue;
+      }
+
       if (getView().frozenCommits != null) {
         // This only catches up, so an unrelated schema change need not rerun the statement.
         advancePastSchemaChanges();
@@ -366,27 +391,42 @@ public final class Snapshot {
    */
   public byte @Nullable [] peekNewest(
       byte[] key, @Nullable RowEntry entry, byte @Nullable [] readValue, long revealedMask) {
-    Version version = entry == null ? null : entry.findCommitted(history.getLast());
+    Version version = entry == null ? null : filterObsolete(entry.findCommitted(history.getLast()));
     if (version != null) {
       replies.dependOnChanges(version, revealedMask, null);
       return version.value();
     }
-    byte[] value = entry == null ? RowEntry.UNKNOWN : entry.getBaseValue();
+    byte[] value = entry == null ? RowEntry.UNKNOWN : entry.getBaseValue(rows.spilledCommits);
     if (!RowEntry.isUnknown(value)) {
       return value;
     }
-    if (getView().frozenCommits == null) {
+    long spilledSequence = rows.spilledCommits.findWriter(key, getView().base.sequence);
+    if (getView().frozenCommits == null && spilledSequence == 0) {
       return readUnchanged(key, entry, readValue);
     }
+    history.waitForView(spilledSequence, control);
     try (View newest = history.acquireView()) {
       return newest.rows.get(key, control);
     }
   }
 
+  /** Returns null if a spilled commit may have replaced {@code version}. */
+  private @Nullable Version filterObsolete(@Nullable Version version) {
+    return version == null
+            || rows.spilledCommits.findWriter(version.key(), version.commit.sequence) != 0
+        ? null
+        : version;
+  }
+
   /** Returns a snapshot at the newest commit, which the caller must close. */
   public Snapshot openNewest() {
     Snapshot newest = new Snapshot(history, rows, isolation, control);
-    newest.requireView(0);
+    try {
+      newest.requireView(0);
+    } catch (RuntimeException e) {
+      newest.close();
+      throw e;
+    }
     return newest;
   }
 
@@ -503,12 +543,18 @@ public final class Snapshot {
 
   /**
    * Takes the newest view that the position allows. If that is before {@code minSequence}, which
-   * must be applied, or before the position's {@link Commit#minViewSequence}, it advances.
+   * must be applied, or before the position's {@link Commit#minViewSequence}, it advances. It waits
+   * for a view of the spilled commits up to the position.
    */
   public void requireView(long minSequence) {
     pinned.update(position);
-    while (getView().base.sequence < Math.max(minSequence, position.minViewSequence)) {
-      advance();
+    while (getView().base.sequence
+        < Math.max(Math.max(minSequence, position.minViewSequence), position.spilledSequence)) {
+      if (history.peekView().base.sequence < position.spilledSequence) {
+        history.waitForView(position.spilledSequence, control);
+      } else {
+        advance();
+      }
       pinned.update(position);
     }
   }
@@ -539,18 +585,20 @@ public final class Snapshot {
         !RowEntry.isUnknown(readValue) && getView().base.sequence <= oldestReadSequence;
     byte[] value = isCurrent ? readValue : pinned.readLocked(key);
     if (entry != null) {
-      entry.offerBaseValue(value);
+      entry.offerBaseValue(value, getView().base.sequence);
     }
     return value;
   }
 
   /** Returns the versions in a range that the view lacks, oldest first. */
   private List<Version> collectVersions(byte[] from, byte[] to, long columnMask) {
+    requireSpilledCommits();
     KeyWords.Range range = KeyWords.Range.of(from, to);
     List<Commit> commits = getView().findWritersUpTo(position, range);
     while (commits == null) {
       advance();
       pinned.update(position);
+      requireSpilledCommits();
       commits = getView().findWritersUpTo(position, range);
     }
     List<Version> versions = new ArrayList<>();

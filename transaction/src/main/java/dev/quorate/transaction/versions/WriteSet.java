@@ -1,6 +1,7 @@
 package dev.quorate.transaction.versions;
 
 import dev.quorate.replication.EventStatus;
+import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
@@ -8,11 +9,15 @@ import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.LoggedChanges;
 import dev.quorate.transaction.apply.Payload;
 import dev.quorate.transaction.control.MemoryAccount;
+import dev.quorate.transaction.spill.SpillOffsets;
+import dev.quorate.transaction.spill.SpilledKeys;
+import dev.quorate.transaction.spill.SpilledWrite;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +33,7 @@ public final class WriteSet {
   /** A commit reaches RocksDB as one write batch, which this keeps under 2 GiB. */
   private static final long MAX_ENCODED_BYTES = 1536 << 20;
 
-  private static final int EVENT_TARGET_BYTES = 256 << 10;
+  public static final int EVENT_TARGET_BYTES = 256 << 10;
 
   /** The objects of one write, here and in the applier. */
   private static final long WRITE_OVERHEAD_BYTES = 96;
@@ -38,6 +43,7 @@ public final class WriteSet {
   private final List<Change> changes;
   private final TermLog log;
   private final MemoryAccount memory;
+  private final SpilledCommits spilledCommits;
   private final LoggedChanges logged = new LoggedChanges();
   private boolean hasLoggedEvent;
   private long encodedBytes;
@@ -50,26 +56,42 @@ public final class WriteSet {
 
   private int indexedCount;
 
-  public WriteSet(long transactionId, TermLog log, MemoryAccount memory) {
+  /** Null until the transaction spills. From then on, nothing is logged before its commit. */
+  private @Nullable SpilledKeys spilled;
+
+  /** Maps positions to {@link #changes}. */
+  private SpillOffsets offsets = SpillOffsets.NONE;
+
+  private int spillCount;
+
+  /** How many of the logged changes came from disk, or -1 while the spilled ones are unlogged. */
+  private int loggedSpilledCount;
+
+  public WriteSet(long transactionId, TermLog log, MemoryAccount memory, RowTable rows) {
+    spilledCommits = rows.spilledCommits;
     commit = new Commit(transactionId);
     changes = commit.changes;
     this.log = log;
     this.memory = memory;
   }
 
+  /** Returns the position of the next change. */
   public int size() {
-    return changes.size();
+    return offsets.toPosition(changes.size());
   }
 
   /** Estimates the keys in [{@code from}, {@code to}) that have been written, from a sample. */
   public long estimateKeyCount(byte[] from, byte[] to) {
-    if (exposedCount < SAMPLE_SIZE) {
-      return 0;
+    long spilledCount =
+        spilled == null || exposedCount == 0 ? 0 : spilled.estimatePutCount(from, to);
+    int residentCount = offsets.toListIndex(exposedCount);
+    if (residentCount < SAMPLE_SIZE) {
+      return spilledCount;
     }
     int matchCount = 0;
     for (int sample = 0; sample < SAMPLE_SIZE; sample++) {
       // A fixed stride could select the entries of one index alone.
-      int position = (int) (sample * GOLDEN_RATIO % 1 * exposedCount);
+      int position = (int) (sample * GOLDEN_RATIO % 1 * residentCount);
       if (changes.get(position) instanceof Version version
           && version.value() != null
           && Arrays.compareUnsigned(version.key(), from) >= 0
@@ -77,7 +99,7 @@ public final class WriteSet {
         matchCount++;
       }
     }
-    return (long) matchCount * exposedCount / SAMPLE_SIZE;
+    return spilledCount + (long) matchCount * residentCount / SAMPLE_SIZE;
   }
 
   public boolean hasLoggedEvent() {
@@ -105,7 +127,7 @@ public final class WriteSet {
     if (!changes.isEmpty() && changes.getLast() instanceof Version last && last.isMove) {
       last.movedKey = entry.key.bytes;
     }
-    add(entry.push(commit, changedMask, value));
+    add(entry.push(commit, size(), changedMask, value, spilledCommits));
   }
 
   /** Marks the last change, a deletion, as that of a row whose key changes. */
@@ -120,7 +142,7 @@ public final class WriteSet {
   }
 
   public void expose() {
-    exposedCount = changes.size();
+    exposedCount = size();
   }
 
   public int getExposedCount() {
@@ -129,20 +151,35 @@ public final class WriteSet {
 
   /** Lets snapshot reads see only the changes before {@code endIndex}. */
   public void exposeUpTo(int endIndex) {
-    exposedCount = Math.min(endIndex, changes.size());
+    exposedCount = Math.min(endIndex, size());
   }
 
   public boolean isOwn(@Nullable Version version) {
     return version != null && version.commit.equals(commit);
   }
 
+  /** Returns whether the key of {@code entry} has been written. A spill keeps reserved entries. */
   public boolean hasWritten(@Nullable RowEntry entry) {
-    return entry != null && isOwn(entry.newest);
+    return entry != null && findNewest(entry.key.bytes, entry) != null;
   }
 
-  /** Returns this transaction's newest version of the entry that snapshot reads see, if any. */
-  public @Nullable Version findExposed(RowEntry entry) {
-    return findBefore(entry, exposedCount);
+  /** Returns this transaction's newest write of {@code key}, whose {@code entry} is looked up. */
+  public @Nullable Change findNewest(byte[] key, @Nullable RowEntry entry) {
+    return findBefore(key, entry, Integer.MAX_VALUE);
+  }
+
+  /** Returns the position of {@link #findNewest}, or -1 if there is no such write. */
+  public int findNewestPosition(byte[] key, @Nullable RowEntry entry) {
+    return switch (findNewest(key, entry)) {
+      case Version version -> version.index;
+      case SpilledWrite write -> write.getPosition();
+      case null, default -> -1;
+    };
+  }
+
+  /** Returns this transaction's newest write of {@code key} that snapshot reads see, if any. */
+  public @Nullable Change findExposed(byte[] key, @Nullable RowEntry entry) {
+    return findBefore(key, entry, exposedCount);
   }
 
   /** Returns the exposed versions in [{@code from}, {@code to}), as they are now. */
@@ -150,31 +187,21 @@ public final class WriteSet {
     if (exposedCount == 0 || Arrays.compareUnsigned(from, to) >= 0) {
       return Overlay.EMPTY;
     }
-    NavigableMap<byte[], RowEntry> ascending = updateIndex().subMap(from, true, to, false);
-    if (ascending.isEmpty()) {
-      return Overlay.EMPTY;
-    }
-    NavigableMap<byte[], RowEntry> range = reverse ? ascending.descendingMap() : ascending;
-    int visibleCount = exposedCount;
-    // An iterator would fail when another scan extends the index.
-    return new Overlay() {
-      private Map.@Nullable Entry<byte[], RowEntry> position = range.firstEntry();
-
-      @Override
-      public @Nullable Version next() {
-        Version version = null;
-        while (version == null && position != null) {
-          version = findBefore(position.getValue(), visibleCount);
-          position = range.higherEntry(position.getKey());
-        }
-        return version;
-      }
-    };
+    boolean mayHaveWrite =
+        !updateIndex(exposedCount).subMap(from, true, to, false).isEmpty()
+            || (spilled != null && spilled.mayHaveWrite(from, to, exposedCount));
+    return mayHaveWrite
+        ? new OwnWritesOverlay(this, from, to, reverse, exposedCount)
+        : Overlay.EMPTY;
   }
 
   /** Undoes all but the first {@code keptCount} changes, in the log too. */
   public void truncate(int keptCount) {
     undo(keptCount);
+    truncateLog(keptCount);
+  }
+
+  private void truncateLog(int keptCount) {
     if (logged.getCount() > keptCount) {
       logged.truncate(keptCount);
       log.append(commit.transactionId, EventStatus.ACTIVE, Payload.encodeRollback(keptCount));
@@ -183,35 +210,132 @@ public final class WriteSet {
 
   /** Undoes all but the first {@code keptCount} changes, in memory alone. */
   public void undo(int keptCount) {
-    while (changes.size() > keptCount) {
-      Change change = changes.removeLast();
-      memory.add(-getHeapSize(change));
-      encodedBytes -= Payload.getEncodedSize(change);
-      if (change instanceof Version version) {
-        version.entry.pop(version);
-        if (index != null && !hasWritten(version.entry)) {
-          index.remove(version.key());
-        }
-      }
+    if (spilled != null) {
+      spilled.truncateChanges(keptCount);
+      offsets = offsets.truncate(keptCount);
+    }
+    while (size() > keptCount) {
+      release(changes.removeLast());
     }
     exposedCount = Math.min(exposedCount, keptCount);
-    indexedCount = Math.min(indexedCount, keptCount);
+    indexedCount = Math.min(indexedCount, changes.size());
+  }
+
+  /** Removes {@code change}, which must be its key's newest, from everything but the list. */
+  private void release(Change change) {
+    memory.add(-getHeapSize(change));
+    encodedBytes -= Payload.getEncodedSize(change);
+    if (change instanceof Version version) {
+      version.entry.pop(version);
+      if (index != null && !isOwn(version.entry.newest)) {
+        index.remove(version.key());
+      }
+    }
+  }
+
+  /** Withdraws the logged changes, since the commit will log all from {@code keys}. */
+  public void startSpilling(SpilledKeys keys) {
+    truncateLog(0);
+    spilled = keys;
+    loggedSpilledCount = -1;
+  }
+
+  public @Nullable SpilledKeys getSpilledKeys() {
+    return spilled;
+  }
+
+  int getSpillCount() {
+    return spillCount;
+  }
+
+  /**
+   * Adds the versions of a locked {@code entry} to the running spill, and returns the key's newest
+   * write. Only a restored lock can have earlier writes on disk.
+   */
+  public @Nullable SpilledWrite spillVersions(RowEntry entry, boolean isRestored) {
+    SpilledKeys keys = Objects.requireNonNull(spilled);
+    SpilledWrite write = isRestored ? keys.findWrite(entry.key.bytes, Integer.MAX_VALUE) : null;
+    for (Version version = findOldestOwn(entry); version != null; version = version.newer) {
+      write = keys.createWrite(version, version.index, write);
+    }
+    return write;
+  }
+
+  /**
+   * Returns the position of the first write of {@code entry} since the last spill, or the maximum.
+   */
+  public int findFirstResidentPosition(RowEntry entry) {
+    Version oldest = findOldestOwn(entry);
+    return oldest == null ? Integer.MAX_VALUE : oldest.index;
+  }
+
+  private @Nullable Version findOldestOwn(RowEntry entry) {
+    Version oldest = null;
+    for (Version version = entry.newest;
+        version != null && isOwn(version);
+        version = version.older) {
+      oldest = version;
+    }
+    return oldest;
+  }
+
+  /** Adds the puts that have no version to the running spill. */
+  public void spillLogOnlyChanges() {
+    for (int listIndex = offsets.toListIndex(offsets.getEnd());
+        listIndex < changes.size();
+        listIndex++) {
+      Change change = changes.get(listIndex);
+      if (!(change instanceof Version) && isSpillable(change)) {
+        Objects.requireNonNull(spilled).putLogOnlyChange(change, offsets.toPosition(listIndex));
+      }
+    }
+  }
+
+  /** Follows a complete spill. */
+  public void removeSpilledChanges() {
+    index = null;
+    indexedCount = 0;
+    for (Change change : changes.reversed()) {
+      if (isSpillable(change)) {
+        release(change);
+      }
+    }
+    offsets = offsets.removeSpilled(changes, change -> !isSpillable(change));
+    spillCount++;
+  }
+
+  /** The applier treats range deletions and the versions of reserved keys specially. */
+  private static boolean isSpillable(Change change) {
+    return change instanceof Version
+        ? !ReservedKeys.isReserved(change.key())
+        : change.kind() == Change.Kind.PUT;
+  }
+
+  /** Lets {@link #logEvent} continue with the changes on the heap. */
+  public void finishLoggingSpilledChanges() {
+    loggedSpilledCount = logged.getCount();
+    commit.spilledTables = Objects.requireNonNull(spilled).getTablesByPrefix();
+  }
+
+  /** Returns the index in {@link #changes} of the first unlogged change. */
+  private int getUnloggedIndex() {
+    return logged.getCount() - loggedSpilledCount;
   }
 
   public boolean hasUnloggedChanges() {
-    return logged.getCount() < changes.size();
+    return loggedSpilledCount >= 0 && getUnloggedIndex() < changes.size();
   }
 
   /** Returns the next of the unlogged changes as one payload of bounded size. */
   public byte[] encodeEvent() {
-    int end = logged.getCount();
+    int end = getUnloggedIndex();
     for (int sizeBytes = 0; end < changes.size() && sizeBytes < EVENT_TARGET_BYTES; end++) {
       sizeBytes += Payload.getEncodedSize(changes.get(end));
     }
-    return Payload.encodeChanges(changes.subList(logged.getCount(), end));
+    return Payload.encodeChanges(changes.subList(getUnloggedIndex(), end));
   }
 
-  /** Logs the last result of {@link #encodeEvent}, which may have been compressed. */
+  /** Logs spilled changes, or the last result of {@link #encodeEvent}, compressed or not. */
   public void logEvent(byte[] payload) {
     logged.add(ByteBuffer.wrap(payload));
     hasLoggedEvent = true;
@@ -220,10 +344,34 @@ public final class WriteSet {
 
   public byte[] encodeCommitRecord(long commitMicros) {
     return Payload.encodeCommit(
-        Payload.COMMIT, logged, changes.subList(logged.getCount(), changes.size()), commitMicros);
+        Payload.COMMIT, logged, changes.subList(getUnloggedIndex(), changes.size()), commitMicros);
   }
 
-  private @Nullable Version findBefore(RowEntry entry, int endIndex) {
+  private @Nullable Change findBefore(byte[] key, @Nullable RowEntry entry, int endIndex) {
+    Version version = entry == null ? null : findResidentBefore(entry, endIndex);
+    return version != null || spilled == null ? version : spilled.findWrite(key, endIndex);
+  }
+
+  /** Returns the first version on the heap, in scan order, that is before {@code endIndex}. */
+  @Nullable Version findFirstResident(byte[] from, byte[] to, boolean reverse, int endIndex) {
+    // An iterator would fail when another scan extends the index.
+    NavigableMap<byte[], RowEntry> keys = updateIndex(endIndex);
+    Map.Entry<byte[], RowEntry> candidate = reverse ? keys.lowerEntry(to) : keys.ceilingEntry(from);
+    while (candidate != null
+        && (reverse
+            ? Arrays.compareUnsigned(candidate.getKey(), from) >= 0
+            : Arrays.compareUnsigned(candidate.getKey(), to) < 0)) {
+      Version version = findResidentBefore(candidate.getValue(), endIndex);
+      if (version != null) {
+        return version;
+      }
+      candidate =
+          reverse ? keys.lowerEntry(candidate.getKey()) : keys.higherEntry(candidate.getKey());
+    }
+    return null;
+  }
+
+  private @Nullable Version findResidentBefore(RowEntry entry, int endIndex) {
     for (Version version = entry.newest; version != null && isOwn(version); ) {
       if (version.index < endIndex) {
         return version;
@@ -233,11 +381,13 @@ public final class WriteSet {
     return null;
   }
 
-  private NavigableMap<byte[], RowEntry> updateIndex() {
+  private NavigableMap<byte[], RowEntry> updateIndex(int endIndex) {
     if (index == null) {
       index = new TreeMap<>(Arrays::compareUnsigned);
     }
-    for (; indexedCount < exposedCount; indexedCount++) {
+    for (int end = Math.min(offsets.toListIndex(endIndex), changes.size());
+        indexedCount < end;
+        indexedCount++) {
       if (changes.get(indexedCount) instanceof Version version) {
         index.put(version.key(), version.entry);
       }

@@ -35,8 +35,10 @@ public final class EmbeddedDatabase implements AutoCloseable {
   private volatile Coordinator coordinator;
 
   private EmbeddedDatabase(Path directory, MemoryLimits limits) throws IOException {
-    this.limits = limits;
+    long spillBytes = Long.getLong("quorate.test.spillBytes", limits.spillBytes());
+    this.limits = limits.withSpillBytes(spillBytes);
     database = Database.open(directory, 128 << 20, () -> readRound.thenApply(_ -> commitLsn));
+    database.enableSpilling();
     commitLsn = database.getAppliedState().appliedLsn();
     restartTerm();
   }

@@ -70,23 +70,32 @@ class SimulatedRecoveryTest {
     }
   }
 
-  /** Writes to a few keys, and sometimes rolls back to a savepoint. */
+  /** Writes to a few keys, and sometimes rolls back to a savepoint or logs in key order. */
   private static final class Writer implements Application.TransactionWriter {
     private final SplittableRandom random;
     private final LoggedChanges logged = new LoggedChanges();
 
+    /** Whether the transaction logs as a spilled one does, which never rolls back. */
+    private final boolean isSpilled;
+
+    private int nextSortedKey;
+
     Writer(SplittableRandom random) {
       this.random = random;
+      isSpilled = random.nextInt(12) == 0;
     }
 
     @Override
     public byte[] encodeWrite() {
-      if (logged.getCount() > 0 && random.nextInt(10) == 0) {
+      if (!isSpilled && logged.getCount() > 0 && random.nextInt(10) == 0) {
         int keptCount = random.nextInt(logged.getCount());
         logged.truncate(keptCount);
         return Payload.encodeRollback(keptCount);
       }
-      byte[] payload = Payload.encodeChanges(List.of(drawChange()));
+      byte[] payload =
+          isSpilled && nextSortedKey < KEY_COUNT
+              ? Payload.encodeSortedChanges(List.of(drawSortedChange()))
+              : Payload.encodeChanges(List.of(drawChange()));
       logged.add(ByteBuffer.wrap(payload));
       return payload;
     }
@@ -96,6 +105,14 @@ class SimulatedRecoveryTest {
       // Half of the records have a commit time.
       return Payload.encodeCommit(
           Payload.COMMIT, logged, List.of(drawChange()), logged.getCount() % 2);
+    }
+
+    private Change drawSortedChange() {
+      byte[] key = {1, 0, 0, 0, 1, (byte) nextSortedKey};
+      nextSortedKey += random.nextInt(1, KEY_COUNT / 2);
+      return random.nextInt(4) == 0
+          ? new Change.Unversioned(Change.Kind.DELETE, key, null)
+          : Change.put(key, new byte[] {(byte) random.nextInt()});
     }
 
     private Change drawChange() {

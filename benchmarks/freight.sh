@@ -5,7 +5,7 @@
 #   freight.sh [TRIAL...]    steady, kill, pause or kill-follower; default: steady kill
 #   freight.sh load          only fills DATA_DIRECTORY
 #
-# A fault begins in the first batch after the warm-up. README.md describes the variables and the figures.
+# All trials share the clients and one warm-up. A fault begins in a batch. README.md describes the variables and the figures.
 set -euo pipefail
 benchmark_directory=$(dirname "$(readlink -f "$0")")
 # shellcheck source=benchmarks/nodes.sh
@@ -25,32 +25,46 @@ export QUORATE_PASSWORD=benchmark
 declare -a client_pids=() monitor_pids=()
 trap 'kill "${client_pids[@]}" "${monitor_pids[@]}" 2>/dev/null || true; stop_nodes; rm -rf "$work_directory"' EXIT
 
-# start_clients SECONDS FAULT_COMMAND: returns when all have connected. They then wait for the start file.
+# Returns when all have connected. They then wait for the start file.
 start_clients() {
-    local process options hosts
-    hosts=$(list_client_hosts "$coordinator")
+    local process hosts
+    hosts=$(list_client_hosts "$(get_status_field 1 coordinator_id)")
     for ((process = 1; process <= process_count; process++)); do
-        options=(--batch-rate $((process == 1)) ${2:+--expect-failover})
-        ((process > 1)) || options+=(${2:+--fault-command "$2"})
-        run_client run --hosts "$hosts" --shared --skip-invariants --reconnect-idle \
+        run_client run --hosts "$hosts" --shared --skip-invariants --reconnect-idle --batch-rate $((process == 1)) \
             --clients $((connection_count / process_count)) --rate $((write_rate * 5 / 4 / process_count)) \
-            --start-file "$trial_directory/start" --warmup "$warmup_seconds" --ramp $((warmup_seconds / 2)) --seconds "$1" \
-            "${options[@]}" "${bench_options[@]}" >"$trial_directory/client$process.log" 2>"$trial_directory/progress$process.log" &
+            --start-file "$work_directory/start" --warmup "$warmup_seconds" --ramp $((warmup_seconds / 2)) \
+            --phase-file "$work_directory/phase" --seconds 1000000 -p socketTimeout=0 \
+            "${bench_options[@]}" >"$work_directory/client$process.log" 2>"$work_directory/progress$process.log" &
         client_pids+=($!)
     done
+    wait_for_clients progress '^Connected'
+}
+
+# wait_for_clients client|progress PATTERN: until that log of each client process has a matching line.
+wait_for_clients() {
+    local process
     for ((process = 1; process <= process_count; process++)); do
-        until grep -qs '^Connected' "$trial_directory/progress$process.log"; do
-            kill -0 "${client_pids[process - 1]}" || { cat "$trial_directory/progress$process.log" >&2 && exit 1; }
-            sleep 0.2
+        until grep -qs "$2" "$work_directory/$1$process.log"; do
+            kill -0 "${client_pids[process - 1]}" 2>/dev/null || grep -qs "$2" "$work_directory/$1$process.log" ||
+                { tail "$work_directory"/{client,progress}"$process.log" >&2 && exit 1; }
+            sleep 0.1
         done
     done
 }
 
-# A node remembers its longest wait for 15 s, so the first sample also covers the end of the warm-up.
+# write_phase NAME [FAULT_COMMAND]: an empty NAME stops the clients.
+write_phase() {
+    printf '%s\n' "$@" >"$work_directory/phase.new"
+    mv "$work_directory/phase.new" "$work_directory/phase"
+}
+
+# A node remembers its longest wait for 15 s, so the first sample also covers the end of the phase before.
 poll_request_waits() {
-    until [[ -e $trial_directory/stop ]]; do
-        get_metric "$1" quorate_request_wait_max_seconds
-        sleep 2
+    local tick
+    for ((tick = 0; ; tick++)); do
+        [[ ! -e $phase_directory/stop ]] || break
+        ((tick % 4 > 0)) || get_metric "$1" quorate_request_wait_max_seconds
+        sleep 0.5
     done
     get_metric "$1" quorate_request_wait_max_seconds
 }
@@ -79,52 +93,76 @@ print_timeline() {
     echo "writes/p99 in ms, for each second from the start of the warm-up:"
     awk '$2 == "s" { writes[$1] += $3; if ($11 > p99[$1]) p99[$1] = $11; if ($1 > last) last = $1 }
         END { for (second = 1; second <= last; second++) printf "%d/%.0f ", writes[second], p99[second]; print "" }' \
-        "$trial_directory"/progress*.log
+        "$work_directory"/progress*.log
 }
 
-run_trial() {
-    local coordinator follower first_term trial_directory faulty_node=0 fault_command='' seconds=${FAULT_SECONDS:-20} node pid summary
-    coordinator=$(get_status_field 1 coordinator_id) first_term=$(get_status_field 1 term)
-    follower=$((coordinator % 5 + 1)) trial_directory=$(mktemp -d -p "$work_directory")
-    case $1 in
-    steady) seconds=${STEADY_SECONDS:-600} ;;
-    kill | pause) faulty_node=$coordinator ;;&
-    kill-follower) faulty_node=$follower ;;&
-    kill*) fault_command="kill -KILL ${node_pids[faulty_node]}" ;;
-    pause) fault_command="kill -STOP ${node_pids[faulty_node]}; (sleep ${PAUSE_SECONDS:-5}; kill -CONT ${node_pids[faulty_node]}) &" ;;
-    esac
-    start_clients "$seconds" "$fault_command"
-    touch "$trial_directory/start"
-    sleep "$warmup_seconds"
-
+# run_phase NAME FAULTY_NODE FAULT_COMMAND COMMAND...: lasts as long as COMMAND, and prints a line of figures.
+run_phase() {
+    local phase_directory name=$((++phase_count))-$1 node pid process first_term summary observer=$(($2 % 5 + 1))
+    phase_directory=$(mktemp -d -p "$work_directory") first_term=$(get_status_field "$observer" term)
+    write_phase "$name" "$3"
     for node in "${nodes[@]}"; do
-        ((node == faulty_node)) || { poll_request_waits "$node" >"$trial_directory/waits$node.log" & monitor_pids+=($!); }
+        ((node == $2)) || { poll_request_waits "$node" >"$phase_directory/waits$node.log" & monitor_pids+=($!); }
     done
-    [[ $1 != steady ]] || { sample_usage "$seconds" & monitor_pids+=($!); }
-    COORDINATOR_PID=${node_pids[coordinator]} FOLLOWER_PID=${node_pids[follower]} CLIENT_PID=${client_pids[0]} \
-        bash -c "${PROFILE_COMMAND:-}" &
-    monitor_pids+=($!)
-    # The clients close their connections at the end of the last second.
-    measure_cpu $((seconds - 1)) >"$trial_directory/cpu.log"
-    for pid in "${client_pids[@]}"; do wait "$pid" || exit_code=1; done
-    touch "$trial_directory/stop"
+    "${@:4}"
+    write_phase "$name-ended"
+    touch "$phase_directory/stop"
     for pid in "${monitor_pids[@]}"; do
         wait "$pid" || { echo "PROFILE_COMMAND failed, or a node reported no metrics, so that longest_node_wait_ms may be too low." >&2 && exit_code=1; }
     done
-    client_pids=() monitor_pids=()
+    monitor_pids=()
 
-    print_timeline
-    cat "$trial_directory"/client*.log "$trial_directory/cpu.log"
-    summary=$("$benchmark_directory/summarize-failover.sh" "$trial_directory"/client*.log) || { tail "$trial_directory"/progress*.log && exit 1; }
-    acknowledged_count=$((acknowledged_count + $(grep -oP 'acknowledged=\K[0-9]+' <<<"$summary")))
+    [[ ! -e $phase_directory/cpu.log ]] || cat "$phase_directory/cpu.log"
+    wait_for_clients client "^phase=$name "
+    for ((process = 1; process <= process_count; process++)); do
+        sed -n "s/^phase=$name //p" "$work_directory/client$process.log" >"$phase_directory/client$process.log"
+    done
+    summary=$("$benchmark_directory/summarize-failover.sh" "$phase_directory"/client*.log)
     echo "trial=$1 $summary" \
-        "longest_node_wait_ms=$(awk '$1 > longest { longest = $1 } END { printf "%.0f", longest * 1000 }' "$trial_directory"/waits*.log)" \
-        "new_terms=$(($(get_status_field $((follower % 5 + 1)) term) - first_term))" >>"$work_directory/results"
-    if [[ $1 == kill* ]]; then
-        kill_node "$faulty_node"
-        start_node "$faulty_node"
+        "longest_node_wait_ms=$(awk '$1 > longest { longest = $1 } END { printf "%.0f", longest * 1000 }' "$phase_directory"/waits*.log)" \
+        "new_terms=$(($(get_status_field "$observer" term) - first_term))"
+}
+
+# measure_trial NAME SECONDS
+measure_trial() {
+    [[ $1 != steady ]] || { sample_usage "$2" & monitor_pids+=($!); }
+    COORDINATOR_PID=${node_pids[coordinator]} FOLLOWER_PID=${node_pids[follower]} CLIENT_PID=${client_pids[0]} \
+        bash -c "${PROFILE_COMMAND:-}" &
+    monitor_pids+=($!)
+    measure_cpu "$2" >"$phase_directory/cpu.log"
+}
+
+# recover_node TRIAL NODE: restarts it, and gives it back the coordination if the clients keep off the coordinator.
+recover_node() {
+    [[ $1 == pause ]] || { kill_node "$2" && start_node "$2"; }
+    wait_until_ready "$2"
+    if [[ $1 != kill-follower && ${CLIENT_NODES:-all} != all ]]; then
+        # The cluster does that by itself, but at intervals that double.
+        local deadline=$((SECONDS + ${RETURN_SECONDS:-40}))
+        while [[ $(get_status_field "$2" coordinator_id) != "$2" ]]; do
+            ((SECONDS < deadline)) || "$quorate" switchover --hosts "$(get_address "$2")" --to "$2" >/dev/null || true
+            ((SECONDS < deadline + 60)) || { echo "node $2 has not become the coordinator" >&2 && exit 1; }
+            sleep 0.5
+        done
+        RETURN_SECONDS=${LATER_RETURN_SECONDS:-10}
     fi
-    for node in "${nodes[@]}"; do wait_until_ready "$node"; done
+    sleep "${RECOVERY_SECONDS:-10}"
+}
+
+run_trial() {
+    local coordinator follower faulty_node=0 fault_command='' seconds=${FAULT_SECONDS:-20}
+    coordinator=$(get_status_field 1 coordinator_id)
+    # A follower that has been killed has no clients, so each trial takes the next.
+    follower=$(((coordinator + follower_kill_count % 4) % 5 + 1))
+    case $1 in
+    steady) seconds=${STEADY_SECONDS:-600} ;;
+    kill | pause) faulty_node=$coordinator ;;&
+    kill-follower) faulty_node=$follower follower_kill_count=$((follower_kill_count + 1)) ;;&
+    kill*) fault_command="kill -KILL ${node_pids[faulty_node]}" ;;
+    pause) fault_command="kill -STOP ${node_pids[faulty_node]}; (sleep ${PAUSE_SECONDS:-5}; kill -CONT ${node_pids[faulty_node]}) &" ;;
+    esac
+    run_phase "$1" "$faulty_node" "$fault_command" measure_trial "$1" "$seconds"
+    [[ $1 == steady ]] || run_phase recovery "$faulty_node" '' recover_node "$1" "$faulty_node"
 }
 
 run_sql_file() { PGPASSWORD=$QUORATE_PASSWORD psql -X -q -At -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$first_port" -U quorate -f "$1"; }
@@ -139,9 +177,20 @@ else
 fi
 [[ $1 != load ]] || exit 0
 
-exit_code=0 acknowledged_count=0
+exit_code=0 acknowledged_count=0 phase_count=0 follower_kill_count=0
 [[ -n ${SKIP_INVARIANTS:-} ]] || acknowledged_count=$(run_sql_file "$benchmark_directory/ledger/count.sql")
+write_phase warm-up
+start_clients
+touch "$work_directory/start"
+sleep "$warmup_seconds"
 for trial in "$@"; do run_trial "$trial"; done
+write_phase ''
+print_timeline
+for pid in "${client_pids[@]}"; do wait "$pid" || exit_code=1; done
+client_pids=()
+grep -hE 'SQLSTATE|^(Every|VIOLATION|FAILED)' "$work_directory"/client*.log || true
+summary=$("$benchmark_directory/summarize-failover.sh" "$work_directory"/client*.log) || { tail "$work_directory"/progress*.log && exit 1; }
+acknowledged_count=$((acknowledged_count + $(grep -oP 'acknowledged=\K[0-9]+' <<<"$summary")))
 [[ -n ${SKIP_INVARIANTS:-} ]] || (run_client check --hosts "$(list_hosts)" --acknowledged "$acknowledged_count") || exit_code=1
-cat "$work_directory/results"
+echo "total: $summary"
 exit "$exit_code"

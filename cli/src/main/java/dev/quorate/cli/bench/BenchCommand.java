@@ -89,12 +89,28 @@ public final class BenchCommand {
             "Run this shell command in the first batch after the warm-up, before its commit.")
     @Nullable String faultCommand;
 
+    @Option(
+        names = "--phase-file",
+        paramLabel = "FILE",
+        description = {
+          "After the warm-up, print a summary whenever FILE changes, and stop when it is empty. Its"
+              + " first line names the phase, and any further lines are a --fault-command."
+        })
+    @Nullable Path phaseFile;
+
     @Override
     public Integer call() throws SQLException, IOException, InterruptedException {
       LedgerRun run =
           new LedgerRun(
               target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
       run.setStartFile(startFile);
+      if (phaseFile != null) {
+        if (expectsFailover || faultCommand != null) {
+          throw new IllegalArgumentException(
+              "--phase-file excludes --expect-failover and --fault-command");
+        }
+        run.setPhaseFile(phaseFile, System.out);
+      }
       LedgerVerifier verifier = new LedgerVerifier(target);
       long initialCount = shared ? 0 : verifier.countStoredRows();
       if (expectsFailover) {

@@ -15,6 +15,27 @@ record FailoverResult(
     WriteAttempts.Counts openAtFault,
     WriteAttempts.Counts openInOutage) {
 
+  /**
+   * Takes the start of the longest write outage as the time of the fault. {@code startNanos} and
+   * {@code endNanos} count from {@code originNanos}, the {@link System#nanoTime} of the run's start.
+   */
+  static FailoverResult analyze(
+      RunResult result,
+      WriteAttempts writeAttempts,
+      long longestAttemptNanos,
+      long originNanos,
+      long startNanos,
+      long endNanos) {
+    WriteAttempts.Outage outage =
+        writeAttempts.findLongestOutage(originNanos + startNanos, originNanos + endNanos);
+    return new FailoverResult(
+        result.getLongestDelayMillis(),
+        longestAttemptNanos / 1e6,
+        result.timeline().measureRecoveryMillis(outage.startNanos() - originNanos),
+        writeAttempts.countOpen(outage.startNanos(), outage.startNanos()),
+        writeAttempts.countOpen(outage.startNanos(), outage.endNanos()));
+  }
+
   String formatSummary() {
     return String.format(
         Locale.ROOT,

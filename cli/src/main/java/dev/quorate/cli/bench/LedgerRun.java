@@ -39,7 +39,7 @@ final class LedgerRun {
   private final Target target;
   private final Workload workload;
   private final long warmupNanos;
-  private final long endNanos;
+  private volatile long endNanos;
   private final Measurements measurements = new Measurements();
   private final WriteAttempts writeAttempts = new WriteAttempts();
   private final List<Worker> workers = new ArrayList<>();
@@ -49,6 +49,7 @@ final class LedgerRun {
   private volatile Runnable batchListener = () -> {};
   private BiConsumer<Long, Long> writeListener = (_, _) -> {};
   private @Nullable Path startFile;
+  private @Nullable PhaseReporter phaseReporter;
 
   LedgerRun(Target target, Workload workload, Duration warmup, Duration duration) {
     workload.validate();
@@ -80,17 +81,22 @@ final class LedgerRun {
     measurements.setWriteAttempts(writeAttempts);
   }
 
-  /** Takes the start of the longest write outage after the warm-up as the time of the fault. */
   FailoverResult analyzeFailover(RunResult result) {
-    WriteAttempts.Outage outage =
-        writeAttempts.findLongestOutage(originNanos + warmupNanos, originNanos + endNanos);
-    long faultNanos = outage.startNanos() - originNanos;
-    return new FailoverResult(
-        result.getLongestDelayMillis(),
-        measurements.takeLongestAttemptNanos() / 1e6,
-        result.timeline().measureRecoveryMillis(faultNanos),
-        writeAttempts.countOpen(outage.startNanos(), outage.startNanos()),
-        writeAttempts.countOpen(outage.startNanos(), outage.endNanos()));
+    return FailoverResult.analyze(
+        result,
+        writeAttempts,
+        measurements.takeLongestAttemptNanos(),
+        originNanos,
+        warmupNanos,
+        endNanos);
+  }
+
+  /** Makes the run report each phase of {@code phaseFile}, which can also end it early. */
+  void setPhaseFile(Path phaseFile, PrintStream output) {
+    PhaseReporter reporter =
+        new PhaseReporter(phaseFile, measurements, workload.batchRate > 0, output);
+    phaseReporter = reporter;
+    batchListener = reporter::injectFault;
   }
 
   long getElapsedNanos() {
@@ -185,6 +191,9 @@ final class LedgerRun {
       long arrivalNanos;
       while ((arrivalNanos = worker.schedule().takeArrival(getElapsedNanos())) < endNanos) {
         long startNanos = idleUntil(worker.client(), arrivalNanos);
+        if (arrivalNanos >= endNanos) {
+          return;
+        }
         if (startNanos > endNanos + DRAIN_NANOS) {
           measurements.recordDropped();
           continue;
@@ -214,7 +223,7 @@ final class LedgerRun {
     while (true) {
       client.reconnectIfHostFailed();
       long nowNanos = getElapsedNanos();
-      if (nowNanos >= arrivalNanos) {
+      if (nowNanos >= arrivalNanos || arrivalNanos >= endNanos) {
         return nowNanos;
       }
       LockSupport.parkNanos(arrivalNanos - nowNanos);
@@ -255,17 +264,28 @@ final class LedgerRun {
       timeline.add(nowNanos, sample);
       total = tickNanos > warmupNanos ? total.absorb(sample) : total;
       second = second.absorb(sample);
+      if (phaseReporter != null && tickNanos >= warmupNanos) {
+        phaseReporter.addSample(nowNanos, sample);
+        if (nowNanos < endNanos && !phaseReporter.pollFile(originNanos, nowNanos)) {
+          endNanos = nowNanos;
+          workerThreads.values().forEach(LockSupport::unpark);
+        }
+      }
       if (tickNanos % (10 * INTERVAL_NANOS) == 0) {
         printProgress(progress, tickNanos, second);
         second = Sample.createEmpty();
       }
     }
     workersDone.join();
+    long lastNanos = Math.max(finishNanos.join(), endNanos);
+    if (phaseReporter != null) {
+      phaseReporter.endPhase(originNanos, lastNanos);
+    }
     CommitHistory history = new CommitHistory();
     workers.forEach(worker -> history.addAll(worker.client().getHistory()));
     return new RunResult(
         total,
-        (Math.max(finishNanos.join(), endNanos) - warmupNanos) / 1e9,
+        (lastNanos - warmupNanos) / 1e9,
         CpuTimes.read().getStealPercentSince(startTimes),
         timeline,
         history,

@@ -64,7 +64,7 @@ final class Measurements {
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestAttemptNanos = new LongAccumulator(Math::max, 0);
   private final Map<String, ErrorGroup> errors = new ConcurrentSkipListMap<>();
-  private @Nullable WriteAttempts writeAttempts;
+  private volatile @Nullable WriteAttempts writeAttempts;
 
   void recordTransaction(
       LedgerTransaction transaction,
@@ -90,14 +90,15 @@ final class Measurements {
   }
 
   /** Makes {@link #recordWriteAttempt} keep every attempt, which takes memory. */
-  void setWriteAttempts(WriteAttempts writeAttempts) {
+  void setWriteAttempts(@Nullable WriteAttempts writeAttempts) {
     this.writeAttempts = writeAttempts;
   }
 
   /** Records an attempt that began at {@code startNanos} of {@link System#nanoTime}. */
   void recordWriteAttempt(long startNanos, boolean isSerializationFailure) {
-    if (writeAttempts != null) {
-      writeAttempts.add(startNanos, System.nanoTime(), isSerializationFailure);
+    WriteAttempts attempts = writeAttempts;
+    if (attempts != null) {
+      attempts.add(startNanos, System.nanoTime(), isSerializationFailure);
     }
   }
 

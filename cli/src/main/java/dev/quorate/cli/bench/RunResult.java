@@ -75,11 +75,15 @@ record RunResult(
 
   /** Returns one line for scripts, which starts with the same fields as that of ledger.sh. */
   String formatSummary() {
+    return formatFigures() + " acknowledged=" + history.getRowCount();
+  }
+
+  /** Returns the fields of {@link #formatSummary} that omit the warm-up. */
+  String formatFigures() {
     return String.format(
         Locale.ROOT,
         "write_tps=%.0f p50_ms=%.2f p99_ms=%.2f p999_ms=%.2f read_tps=%.0f read_p99_ms=%.2f"
-            + " batch_max_ms=%.0f outage_ms=%.0f interrupted=%d failed=%d steal_percent=%.1f"
-            + " acknowledged=%d",
+            + " batch_max_ms=%.0f outage_ms=%.0f interrupted=%d failed=%d steal_percent=%.1f",
         total.writes().getTotalCount() / seconds,
         getPercentileMillis(total.writes(), 50),
         getPercentileMillis(total.writes(), 99),
@@ -90,7 +94,6 @@ record RunResult(
         getOutageMillis(),
         total.interruptedCount(),
         total.failedCount(),
-        stealPercent,
-        history.getRowCount());
+        stealPercent);
   }
 }

@@ -24,11 +24,7 @@ public final class AdmissionGate {
   private static final int TICK_MILLIS = 100;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
 
-  /**
-   * Of the 3 s that a client may wait in a failover, the election and the transaction need the
-   * rest. A refusal costs a retry, so a shorter timeout would let retries sustain an overload.
-   */
-  static final int QUEUE_TIMEOUT_TICKS = 20;
+  static final int QUEUE_TIMEOUT_TICKS = (int) (QueueDeadline.DEADLINE_NANOS / TICK_NANOS);
 
   /** For a transaction that has used up the timeout elsewhere. It exceeds the idle lease. */
   static final int MIN_QUEUE_TIMEOUT_TICKS = 6;

@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockWaitDeadline {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
    * A waiter keeps its other locks, so a longer wait would spread one row's queue to other rows.
    */
-  static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
+  static final long OVERLOAD_TIMEOUT_NANOS = QueueDeadline.DEADLINE_NANOS;
 
   private final ExecutionServices services;
   private final ScheduledExecutorService eventLoop;
@@ -37,6 +38,10 @@ final class LockWaitDeadline {
   private long lastCheckNanos = System.nanoTime();
   private boolean followsFailover;
   private long failoverDeadlineNanos;
+
+  /** The deadline after a failover that has delayed few transactions. */
+  private long extendedDeadlineNanos;
+
   private @Nullable List<Integer> firstBlockerIds;
   private @Nullable Future<?> nextCheck;
 
@@ -63,16 +68,25 @@ final class LockWaitDeadline {
     waitedNanos = lastCheckNanos - requestStartNanos;
     followsFailover = services.failoverBacklog().isRecent(term, lastCheckNanos);
     failoverDeadlineNanos = lastCheckNanos + QueueDeadline.getRemainingNanos(waitedNanos);
+    extendedDeadlineNanos = lastCheckNanos + QueueDeadline.getExtendedRemainingNanos(waitedNanos);
     scheduleCheck();
     var _ = pendingReply.whenComplete((_, _) -> cancelCheck());
   }
 
   private void scheduleCheck() {
-    long delayNanos =
+    long remainingNanos =
         followsFailover
-            ? Math.min(CHECK_INTERVAL_NANOS, failoverDeadlineNanos - lastCheckNanos)
+            ? getFailoverDeadlineNanos() - lastCheckNanos
+            : OVERLOAD_TIMEOUT_NANOS - waitedNanos;
+    long delayNanos =
+        followsFailover || remainingNanos > 0
+            ? Math.clamp(remainingNanos, MIN_CHECK_INTERVAL_NANOS, CHECK_INTERVAL_NANOS)
             : CHECK_INTERVAL_NANOS;
     nextCheck = eventLoop.schedule(this::checkWait, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private long getFailoverDeadlineNanos() {
+    return services.failoverBacklog().isLarge() ? failoverDeadlineNanos : extendedDeadlineNanos;
   }
 
   private void cancelCheck() {
@@ -108,7 +122,7 @@ final class LockWaitDeadline {
   /** After a small failover, only the waits for several holders in turn have the deadline. */
   private boolean isOverdueInFailover(boolean awaitsRow, boolean isQueued) {
     boolean isLarge = services.failoverBacklog().isLarge();
-    if (lastCheckNanos - failoverDeadlineNanos < 0) {
+    if (lastCheckNanos - getFailoverDeadlineNanos() < 0) {
       if (awaitsRow && !isLarge && firstBlockerIds == null) {
         firstBlockerIds = findBlockerIds();
       }

@@ -5,7 +5,12 @@ import java.util.concurrent.TimeUnit;
 /** The one deadline of all queues that a transaction passes before it starts. */
 final class QueueDeadline {
   private static final long PROMISED_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+  /** With the grace of two more queues, a saturated node holds no request for 2 s. */
+  static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_700);
+
+  /** Added where few wait. The node is then not saturated, and a refusal would relieve nothing. */
+  static final long EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   /** Each queue gets this much, in which a burst after an election can start. */
   private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -15,6 +20,11 @@ final class QueueDeadline {
   /** Returns the timeout of a queue that has none of its own. */
   static long getRemainingNanos(long waitedNanos) {
     return limitTimeout(DEADLINE_NANOS, waitedNanos);
+  }
+
+  /** Returns the same timeout for a deadline that has {@link #EXTENSION_NANOS}. */
+  static long getExtendedRemainingNanos(long waitedNanos) {
+    return Math.max(getRemainingNanos(waitedNanos), DEADLINE_NANOS + EXTENSION_NANOS - waitedNanos);
   }
 
   /** Cuts a queue's {@code timeoutNanos} to what remains after {@code waitedNanos} elsewhere. */

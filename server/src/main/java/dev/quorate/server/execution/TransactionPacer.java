@@ -34,11 +34,10 @@ public final class TransactionPacer {
 
   static final int COST_PER_ITERATION = 16;
 
-  /**
-   * Of the 3 s that a client may wait in a failover, the transaction itself needs the rest. A
-   * shorter timeout would spend more of an overloaded node on refusals.
-   */
-  static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_400);
+  static final long TIMEOUT_NANOS = QueueDeadline.DEADLINE_NANOS;
+
+  /** A queue of up to this length gets {@link QueueDeadline#EXTENSION_NANOS}. */
+  static final int SHORT_QUEUE_LENGTH = 4 * COST_PER_ITERATION;
 
   /** A transaction that has used up its timeout elsewhere, as in an election, gets up to this. */
   static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -140,6 +139,9 @@ public final class TransactionPacer {
     }
     // A starved loop's next iteration could be seconds past a deadline.
     long horizonNanos = clockNanos + Math.max(0, countedNanos - MAX_ITERATION_NANOS);
+    if (waiters.size() <= SHORT_QUEUE_LENGTH) {
+      horizonNanos -= QueueDeadline.EXTENSION_NANOS;
+    }
     while (!waiters.isEmpty() && waiters.element().deadlineNanos <= horizonNanos) {
       Waiter overdue = waiters.remove();
       overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));

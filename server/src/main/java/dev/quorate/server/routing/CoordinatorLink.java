@@ -82,7 +82,7 @@ final class CoordinatorLink {
   private static final long STALL_CHECK_MILLIS = 700;
 
   /** How much of a request's time in its socket counts as waiting. A pause must refuse nothing. */
-  private static final long MAX_UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  private static final long MAX_UNREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_300);
 
   static final int MAX_RETRY_COUNT = 2_000;
   private static final int MAX_CONFLICT_RETRY_COUNT = 3;

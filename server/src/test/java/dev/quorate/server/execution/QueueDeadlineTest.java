@@ -19,11 +19,20 @@ class QueueDeadlineTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1_000, 2_100, 2_400})
   void longestWaitsOfAllQueuesStayUnderThreeSeconds(int sessionNodeMillis) {
+    assertThat(waitInAllQueues(sessionNodeMillis)).isLessThanOrEqualTo(Duration.ofMillis(2_700));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000, 1_700})
+  void longestWaitsOfSaturatedQueuesStayUnderTwoSeconds(int sessionNodeMillis) {
+    assertThat(waitInAllQueues(sessionNodeMillis)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  private Duration waitInAllQueues(int sessionNodeMillis) {
     waitedNanos = Duration.ofMillis(sessionNodeMillis).toNanos();
     waitForTimeoutOfPacer();
     waitForTimeoutOfGate();
-
-    assertThat(Duration.ofNanos(waitedNanos)).isLessThanOrEqualTo(Duration.ofMillis(2_700));
+    return Duration.ofNanos(waitedNanos);
   }
 
   private void waitForTimeoutOfPacer() {

@@ -76,6 +76,14 @@ class TransactionPacerTest {
     assertThat(iterations).isEmpty();
   }
 
+  @Test
+  void shortQueueAfterASlowElectionRefusesNothing() {
+    List<CompletableFuture<Long>> starts =
+        Stream.generate(() -> queue.awaitStart(Work.BLOCK, TIMEOUT_NANOS)).limit(24).toList();
+    runIterations(7, 100);
+    assertThat(starts).allMatch(start -> start.state() == CompletableFuture.State.SUCCESS);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {300, 1_000, 2_000})
   void slowIterationsDoNotExtendTheTimeout(int iterationMillis) {

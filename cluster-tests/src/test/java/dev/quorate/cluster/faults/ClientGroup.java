@@ -16,6 +16,8 @@ enum ClientGroup {
   JOBS,
   /** On each node, a writer that appends through a PL/pgSQL function and a trigger. */
   ROUTINES,
+  /** Clients of lists and a probe, with the wrapper's defaults, which keep off the coordinator. */
+  AVOIDERS,
   /** On each node, several instances of {@link ImplicitBlockClient}. */
   IMPLICIT_BLOCKS
 }

@@ -37,9 +37,13 @@ record SqlAddresses(List<String> addresses, String properties) {
   String getUrl(int nodeId) {
     return nodeId == Attempt.WRAPPER
         ? // Some must be on the coordinator, which most faults hit.
-        "jdbc:quorate://%s/quorate?%s&avoidCoordinator=false".formatted(joinAddresses(), properties)
+        getDefaultWrapperUrl() + "&avoidCoordinator=false"
         : "jdbc:postgresql://%s/quorate?%s&socketTimeout=30&tcpKeepAlive=true"
             .formatted(addresses.get(nodeId - 1), properties);
+  }
+
+  String getDefaultWrapperUrl() {
+    return "jdbc:quorate://%s/quorate?%s".formatted(joinAddresses(), properties);
   }
 
   /** Runs a {@code quorate} command on the cluster, and throws unless it exits with 0. */

@@ -21,6 +21,7 @@ final class Workload implements AutoCloseable {
   private static final int REVEALERS_PER_NODE = 3;
   private static final int IMPLICIT_BLOCK_CLIENTS_PER_NODE = 3;
   private static final int WRAPPER_WRITER_COUNT = 5;
+  private static final int AVOIDING_CLIENT_COUNT = 4;
   private static final int CONTENDED_KEY_COUNT = 12;
   private static final int LOAD_KEY_COUNT = 400;
   private static final int TRANSACTION_RATE_PER_LOAD_CLIENT = 30;
@@ -106,6 +107,7 @@ final class Workload implements AutoCloseable {
                 (session, random) -> () -> lists.runRoutineAppend(session, random));
           }
         }
+        case AVOIDERS -> startAvoidingClients();
         case IMPLICIT_BLOCKS -> addresses.getNodeIds().forEach(this::startImplicitBlockClients);
       }
     }
@@ -133,6 +135,19 @@ final class Workload implements AutoCloseable {
     for (int index = 0; index < capacity.scaleCount(WRAPPER_WRITER_COUNT); index++) {
       startWriter(Attempt.WRAPPER);
     }
+  }
+
+  private void startAvoidingClients() {
+    String url = addresses.getDefaultWrapperUrl();
+    ListTransactions lists = createLists("avoiders", CONTENDED_KEY_COUNT);
+    for (int index = 0; index < capacity.scaleCount(AVOIDING_CLIENT_COUNT); index++) {
+      startDelayedClient(
+          Attempt.WRAPPER,
+          url,
+          MAX_FEATURE_DELAY_MILLIS,
+          (session, random) -> () -> lists.runRandomTransaction(session, random));
+    }
+    startProbe(Attempt.WRAPPER, url, Probe.EXPLICIT);
   }
 
   private void startFeatureClients(int nodeId, ListTransactions lists) {
@@ -257,26 +272,30 @@ final class Workload implements AutoCloseable {
 
   private void startProbes(int nodeId) {
     for (Probe probe : Probe.values()) {
-      history.writerNodeIds.put(clients.size(), nodeId);
-      history.probes.put(clients.size(), probe);
-      startSession(
-          nodeId,
-          addresses.getUrl(nodeId),
-          (session, random) -> {
-            ProbeClient client = new ProbeClient(session, random, capacity);
-            return () -> {
-              Attempt attempt = client.runTransaction(probe);
-              progress.recordAttempt(attempt);
-              if (attempt.isAcknowledgedWrite()) {
-                progress.delayProbe(
-                    attempt.clientId(),
-                    random.nextInt(capacity.scaleDelayMillis(probe.maxDelayMillis)));
-              } else {
-                Timing.sleepMillis(PROBE_RETRY_DELAY_MILLIS);
-              }
-            };
-          });
+      startProbe(nodeId, addresses.getUrl(nodeId), probe);
     }
+  }
+
+  private void startProbe(int nodeId, String url, Probe probe) {
+    history.writerNodeIds.put(clients.size(), nodeId);
+    history.probes.put(clients.size(), probe);
+    startSession(
+        nodeId,
+        url,
+        (session, random) -> {
+          ProbeClient client = new ProbeClient(session, random, capacity);
+          return () -> {
+            Attempt attempt = client.runTransaction(probe);
+            progress.recordAttempt(attempt);
+            if (attempt.isAcknowledgedWrite()) {
+              progress.delayProbe(
+                  attempt.clientId(),
+                  random.nextInt(capacity.scaleDelayMillis(probe.maxDelayMillis)));
+            } else {
+              Timing.sleepMillis(PROBE_RETRY_DELAY_MILLIS);
+            }
+          };
+        });
   }
 
   /** Reads from a node that has no clients of its own, on the calling thread. */

@@ -63,6 +63,7 @@ public final class RowStore extends ReferenceCounted {
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
   private final RowCache cache;
+  private final CompactionMonitor compactionMonitor;
   private final Runnable onFreed;
   private final Path temporaryDirectory;
   private final AtomicLong lastTemporaryNumber = new AtomicLong();
@@ -92,6 +93,7 @@ public final class RowStore extends ReferenceCounted {
     wideRows = new WideRows(rocksDb, cacheBytes);
     maxIteratorCount = options.get().maxOpenFiles() / FILES_PER_ITERATOR;
     fileResidency = new FileResidency(directory);
+    compactionMonitor = new CompactionMonitor(rocksDb, options);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -168,10 +170,20 @@ public final class RowStore extends ReferenceCounted {
 
   /**
    * Returns null, or a future that a source of staged writes should wait for, so that {@link
-   * #write} does not block.
+   * #write} does not block and compaction keeps up.
    */
   public @Nullable CompletableFuture<?> getBackpressure() {
-    return pipeline.getBackpressure();
+    CompletableFuture<?> drainBackpressure = pipeline.getBackpressure();
+    return drainBackpressure != null ? drainBackpressure : compactionMonitor.getBackpressure();
+  }
+
+  /** Calls {@link CompactionMonitor#checkLevels}. */
+  public void checkCompaction() {
+    try {
+      compactionMonitor.checkLevels();
+    } catch (RocksDBException e) {
+      throw new RowStoreException(e);
+    }
   }
 
   /**
@@ -302,6 +314,7 @@ public final class RowStore extends ReferenceCounted {
 
   @Override
   protected void free() {
+    compactionMonitor.close();
     pipeline.close();
     fileRemover.close();
     rocksDb.close();

@@ -82,6 +82,9 @@ final class RowStoreOptions implements AutoCloseable {
   private final SstPartitionerFixedPrefixFactory partitioner =
       new SstPartitionerFixedPrefixFactory(1);
 
+  private final long cacheBytes;
+  private final int maxOpenFiles;
+  private final CompactionLimits initialLimits;
   private final Options options;
   private final Options fileOptions;
 
@@ -95,7 +98,7 @@ final class RowStoreOptions implements AutoCloseable {
     // the same moment, and a quorum could not route around the ones that are busy.
     long memtableBytes =
         ThreadLocalRandom.current().nextLong(maxMemtableBytes * 2 / 3, maxMemtableBytes);
-    long cacheBytes = Math.max(8 * MIB, memoryBytes - memtableCount * memtableBytes);
+    cacheBytes = Math.max(8 * MIB, memoryBytes - memtableCount * memtableBytes);
     blockCache = new HyperClockCache(cacheBytes, 0, -1, false);
     scratchMemory = new WriteBufferManager(Long.MAX_VALUE / 8, blockCache);
     BlockBasedTableConfig tableConfig =
@@ -112,10 +115,8 @@ final class RowStoreOptions implements AutoCloseable {
             .setPartitionFilters(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int maxOpenFiles = computeMaxOpenFiles();
-    // At terabytes, the last level's files are at least 8 times this size, so all files can stay
-    // open.
-    long baseFileBytes = Math.clamp(storedBytes / maxOpenFiles / 4, 64 * MIB, 256 * MIB);
+    maxOpenFiles = computeMaxOpenFiles();
+    initialLimits = computeLimits(storedBytes);
     options =
         new Options()
             .setCreateIfMissing(true)
@@ -133,11 +134,10 @@ final class RowStoreOptions implements AutoCloseable {
             .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
             .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
             .setMaxBytesForLevelMultiplier(LEVEL_FAN_OUT)
-            // Each file of level 0 costs a scan a seek, which matters where all blocks are cached.
-            .setLevel0FileNumCompactionTrigger(storedBytes > cacheBytes ? 6 : 4)
-            .setTargetFileSizeBase(baseFileBytes)
+            .setLevel0FileNumCompactionTrigger(initialLimits.level0FileCount())
+            .setTargetFileSizeBase(initialLimits.baseFileBytes())
             .setTargetFileSizeMultiplier(2)
-            .setMaxCompactionBytes(64 * baseFileBytes)
+            .setMaxCompactionBytes(initialLimits.getMaxCompactionBytes())
             // RocksDB adds jobs only under a backlog. Subcompactions would take cores in bursts.
             .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
             // RocksDB's defaults throttle early and hard, which stalls the applier for seconds.
@@ -166,6 +166,14 @@ final class RowStoreOptions implements AutoCloseable {
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
     return Math.clamp(processLimit / RowStore.FILE_LIMIT_DIVISOR, 64, 1 << 16);
+  }
+
+  CompactionLimits computeLimits(long storedBytes) {
+    return CompactionLimits.compute(storedBytes, cacheBytes, maxOpenFiles);
+  }
+
+  CompactionLimits getInitialLimits() {
+    return initialLimits;
   }
 
   Options get() {

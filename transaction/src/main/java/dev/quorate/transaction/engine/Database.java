@@ -317,6 +317,13 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Calls {@link RowStore#checkCompaction} of the current store. */
+  public void checkCompaction() {
+    try (RowStore rows = acquireStore()) {
+      rows.checkCompaction();
+    }
+  }
+
   /** Calls {@link RowStore#checkFileResidency} of the current store. */
   public void checkFileResidency() {
     try (RowStore rows = acquireStore()) {

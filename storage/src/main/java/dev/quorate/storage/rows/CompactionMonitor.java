@@ -1,0 +1,81 @@
+package dev.quorate.storage.rows;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Adapts RocksDB's {@link CompactionLimits} to a store that grows, and makes bulk writers wait for
+ * an overfull base level. See journal/compaction-space.md.
+ *
+ * <p>Each compaction of level 0 rewrites the whole base level, and keeps others from draining it.
+ * Under a load, the base level would grow without bound, and so would the copy that is being
+ * written. RocksDB's own limits count the files of level 0, which stay few, or the estimated
+ * backlog, which a dropped table inflates.
+ */
+final class CompactionMonitor implements AutoCloseable {
+  /** Of the base level's target. Above 100, so that a compaction is always due. */
+  private static final int MAX_BASE_LEVEL_PERCENT = 150;
+
+  /** The lines of {@code rocksdb.levelstats} before that of level 0. */
+  private static final int HEADER_LINE_COUNT = 2;
+
+  private final RocksDB rocksDb;
+  private final RowStoreOptions options;
+  private CompactionLimits limits;
+  private volatile @Nullable CompletableFuture<Void> backpressure;
+
+  CompactionMonitor(RocksDB rocksDb, RowStoreOptions options) {
+    this.rocksDb = rocksDb;
+    this.options = options;
+    limits = options.getInitialLimits();
+  }
+
+  /** Returns null, or a future for the end of the backlog. */
+  @Nullable CompletableFuture<?> getBackpressure() {
+    return backpressure;
+  }
+
+  /** One thread calls this, several times a second. */
+  void checkLevels() throws RocksDBException {
+    if (!isBaseLevelOverfull()) {
+      close();
+    } else if (backpressure == null) {
+      backpressure = new CompletableFuture<>();
+    }
+    CompactionLimits newLimits = options.computeLimits(StoredSnapshot.getFileBytes(rocksDb));
+    // Each change writes a file, so a size near a threshold must not alternate between two.
+    if (newLimits.exceeds(limits)) {
+      limits = newLimits;
+      rocksDb.setOptions(
+          MutableColumnFamilyOptions.builder()
+              .setLevel0FileNumCompactionTrigger(limits.level0FileCount())
+              .setTargetFileSizeBase(limits.baseFileBytes())
+              .setMaxCompactionBytes(limits.getMaxCompactionBytes())
+              .build());
+    }
+  }
+
+  private boolean isBaseLevelOverfull() throws RocksDBException {
+    int baseLevel = (int) StoredSnapshot.getProperty(rocksDb, "rocksdb.base-level");
+    if (baseLevel == options.get().numLevels() - 1) {
+      return false;
+    }
+    // The columns are the level, its number of files, and its size in MiB.
+    String line = rocksDb.getProperty("rocksdb.levelstats").split("\n")[HEADER_LINE_COUNT + baseLevel];
+    long sizeBytes = Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)) << 20;
+    return sizeBytes * 100 > options.get().maxBytesForLevelBase() * MAX_BASE_LEVEL_PERCENT;
+  }
+
+  /** Releases the waiting writers. */
+  @Override
+  public void close() {
+    CompletableFuture<Void> ended = backpressure;
+    backpressure = null;
+    if (ended != null) {
+      ended.complete(null);
+    }
+  }
+}

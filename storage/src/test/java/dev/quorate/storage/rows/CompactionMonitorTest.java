@@ -1,0 +1,102 @@
+package dev.quorate.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.Env;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.OptionsUtil;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+class CompactionMonitorTest {
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private static final int LAST_LEVEL = 6;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @TempDir Path directory;
+
+  @Test
+  void overfullBaseLevelDelaysWritersUntilItIsCompacted() throws RocksDBException {
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
+        RocksDB rocksDb = openWithoutCompaction(options);
+        CompactionMonitor monitor = new CompactionMonitor(rocksDb, options)) {
+      writeToLevel(rocksDb, 8, LAST_LEVEL);
+      writeToLevel(rocksDb, 1, LAST_LEVEL - 1);
+      monitor.checkLevels();
+      assertThat((Object) monitor.getBackpressure()).isNull();
+
+      writeToLevel(rocksDb, 5, LAST_LEVEL - 1);
+      monitor.checkLevels();
+      CompletableFuture<?> backpressure = monitor.getBackpressure();
+      assertThat(backpressure).isNotDone();
+
+      rocksDb.compactRange();
+      monitor.checkLevels();
+      assertThat(backpressure).isCompleted();
+      assertThat((Object) monitor.getBackpressure()).isNull();
+    }
+  }
+
+  @Test
+  void storeThatOutgrowsItsCacheCompactsLevel0LessOften() throws RocksDBException, IOException {
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
+        RocksDB rocksDb = openWithoutCompaction(options);
+        CompactionMonitor monitor = new CompactionMonitor(rocksDb, options)) {
+      writeToLevel(rocksDb, 1, LAST_LEVEL);
+      monitor.checkLevels();
+      assertThat(readOptionsFile())
+          .contains("level0_file_num_compaction_trigger=4");
+      writeToLevel(rocksDb, 9, LAST_LEVEL);
+      monitor.checkLevels();
+      assertThat(readOptionsFile())
+          .contains("level0_file_num_compaction_trigger=6");
+    }
+  }
+
+  private String readOptionsFile() throws RocksDBException, IOException {
+    return Files.readString(directory.resolve(OptionsUtil.getLatestOptionsFileName(directory.toString(), Env.getDefault())));
+  }
+
+  private RocksDB openWithoutCompaction(RowStoreOptions options) throws RocksDBException {
+    options.get().setDisableAutoCompactions(true).setMaxBytesForLevelBase(2 << 20);
+    return RocksDB.open(options.get(), directory.toString());
+  }
+
+  private void writeToLevel(RocksDB rocksDb, int mebibytes, int level) throws RocksDBException {
+    try (WriteOptions write = new WriteOptions().setDisableWAL(true);
+        FlushOptions flush = new FlushOptions().setWaitForFlush(true);
+        CompactionOptions compaction = new CompactionOptions()) {
+      byte[] value = new byte[1_024];
+      for (int count = 0; count < mebibytes * 1_024; count++) {
+        random.nextBytes(value);
+        byte[] key = ByteBuffer.allocate(9).put((byte) 1).putLong(random.nextLong()).array();
+        rocksDb.put(write, key, value);
+      }
+      rocksDb.flush(flush);
+      rocksDb.compactFiles(
+          compaction,
+          rocksDb.getLiveFilesMetaData().stream()
+              .filter(file -> file.level() == 0)
+              .map(LiveFileMetaData::fileName)
+              .toList(),
+          level,
+          0,
+          null);
+    }
+  }
+}

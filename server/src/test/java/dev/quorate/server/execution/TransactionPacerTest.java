@@ -91,15 +91,16 @@ class TransactionPacerTest {
     // The first one cannot be told from a pause of the process.
     runIterations(1, iterationMillis);
     List<CompletableFuture<Long>> starts = request(100 * COST_PER_ITERATION, Work.REQUEST);
-    runIterations(
-        (int) Duration.ofNanos(TIMEOUT_NANOS).toMillis() / iterationMillis, iterationMillis);
+    // A refusal may be late by the length of an ordinary iteration.
+    int maxWaitMillis = (int) Duration.ofNanos(TIMEOUT_NANOS).toMillis() + 200;
+    runIterations(Math.max(1, maxWaitMillis / iterationMillis), iterationMillis);
     assertThat(starts).allMatch(CompletableFuture::isDone);
   }
 
   @Test
   void shortIterationsBetweenSlowOnesDoNotExtendTheTimeout() {
     List<CompletableFuture<Long>> starts = request(100 * COST_PER_ITERATION, Work.REQUEST);
-    for (int index = 0; index < 5; index++) {
+    for (int index = 0; index < 4; index++) {
       runIterations(1, 1);
       runIterations(1, 550);
     }

@@ -14,7 +14,7 @@ source "$benchmark_directory/nodes.sh"
 for trial in "$@"; do
     [[ $trial =~ ^(load|steady|kill|pause|kill-follower)$ ]] || { echo "unknown trial: $trial" >&2 && exit 2; }
 done
-connection_count=${CONNECTIONS:-34000} write_rate=${WRITE_RATE:-12000} warmup_seconds=${WARMUP_SECONDS:-60}
+connection_count=${CONNECTIONS:-34000} write_rate=${WRITE_RATE:-12000} warmup_seconds=${WARMUP_SECONDS:-120}
 first_port=${SQL_PORT:-5441} work_directory=$(mktemp -d)
 cluster_directory=${DATA_DIRECTORY:-$work_directory/data}
 # Each client process stays under a limit of 20,000 open files.

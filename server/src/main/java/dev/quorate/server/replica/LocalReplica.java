@@ -92,6 +92,14 @@ public final class LocalReplica {
           new BatchWorker<Void>(
               "cache-monitor", _ -> database.checkFileResidency(), protocolThread::fail));
     }
+    if (ThreadPolicy.isReversible()) {
+      CompactionPriority priority = resources.add(new CompactionPriority("rocksdb:low"));
+      resources.add(
+          new BatchWorker<Void>(
+              "priority-monitor",
+              _ -> priority.checkThreads(System.nanoTime()),
+              protocolThread::fail));
+    }
     bulkLoops =
         new MultiThreadIoEventLoopGroup(
             // After a failover, every SQL event loop of every follower starts a TLS handshake at

@@ -1,0 +1,104 @@
+package dev.quorate.server.replica;
+
+import dev.quorate.sql.executor.SchedulerStatistics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Runs RocksDB's compaction threads under {@code SCHED_IDLE}, for as long as that does not starve
+ * them. The kernel then treats their cores as idle when it places a thread that wakes, which no
+ * nice value achieves. One thread calls it. See journal/compaction-priority.md.
+ */
+final class CompactionPriority implements AutoCloseable {
+  /** How long the threads have their normal policy after one has starved. */
+  static final long NORMAL_DURATION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A runnable thread starves if it runs for less than this fraction of an interval. */
+  private static final int MIN_SHARE_DIVISOR = 5;
+
+  private static final long SCAN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private record Sample(boolean isRunnable, long runNanos) {
+    static final Sample NONE = new Sample(false, 0);
+  }
+
+  private final String threadName;
+  private final Map<Path, Sample> samplesByThread = new HashMap<>();
+  private long lastCheckNanos = System.nanoTime();
+  private long nextScanNanos = lastCheckNanos;
+
+  /** {@code threadName} is the kernel's name of the threads. */
+  CompactionPriority(String threadName) {
+    this.threadName = threadName;
+  }
+
+  /** Call this several times a second, and only if {@link ThreadPolicy#isReversible}. */
+  synchronized void checkThreads(long nowNanos) {
+    if (updateSamples(nowNanos - lastCheckNanos)) {
+      close();
+      nextScanNanos = nowNanos + NORMAL_DURATION_NANOS;
+    } else if (nowNanos - nextScanNanos >= 0) {
+      addNewThreads();
+      nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+    }
+    lastCheckNanos = nowNanos;
+  }
+
+  /** Returns whether a thread has starved. */
+  private boolean updateSamples(long intervalNanos) {
+    boolean hasStarved = false;
+    for (Map.Entry<Path, Sample> entry : samplesByThread.entrySet()) {
+      Sample before = entry.getValue();
+      Sample after =
+          new Sample(
+              readFile(entry.getKey().resolve("stat")).contains(") R "),
+              SchedulerStatistics.read(entry.getKey()).runNanos());
+      entry.setValue(after);
+      hasStarved |=
+          before.isRunnable()
+              && after.isRunnable()
+              && after.runNanos() - before.runNanos() < intervalNanos / MIN_SHARE_DIVISOR;
+    }
+    return hasStarved;
+  }
+
+  private void addNewThreads() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      threads
+          .filter(thread -> !samplesByThread.containsKey(thread))
+          .filter(thread -> readFile(thread.resolve("comm")).strip().equals(threadName))
+          .forEach(thread -> {
+            ThreadPolicy.setIdle(getThreadId(thread), true);
+            samplesByThread.put(thread, Sample.NONE);
+          });
+    } catch (IOException | UncheckedIOException _) {
+      // The process is out of file descriptors. The next scan finds the threads.
+    }
+  }
+
+  private static int getThreadId(Path thread) {
+    return Integer.parseInt(thread.getFileName().toString());
+  }
+
+  /** Returns an empty string for a thread that has ended. */
+  private static String readFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  /** Restores the normal policy. */
+  @Override
+  public synchronized void close() {
+    samplesByThread.keySet().forEach(thread -> ThreadPolicy.setIdle(getThreadId(thread), false));
+    samplesByThread.clear();
+  }
+}

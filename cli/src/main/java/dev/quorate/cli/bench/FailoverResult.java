@@ -17,7 +17,8 @@ record FailoverResult(
 
   /**
    * Takes the start of the longest write outage as the time of the fault. {@code startNanos} and
-   * {@code endNanos} count from {@code originNanos}, the {@link System#nanoTime} of the run's start.
+   * {@code endNanos} count from {@code originNanos}, the {@link System#nanoTime} of the run's
+   * start.
    */
   static FailoverResult analyze(
       RunResult result,

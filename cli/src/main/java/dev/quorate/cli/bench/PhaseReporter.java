@@ -94,7 +94,8 @@ final class PhaseReporter {
             CpuTimes.read().getStealPercentSince(ended.startTimes),
             ended.timeline,
             new CommitHistory(),
-            Map.of());
+            Map.of(),
+            false);
     long longestAttemptNanos = measurements.takeLongestAttemptNanos();
     String delays =
         ended.fault == null

@@ -10,7 +10,8 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Tells the state machine how much of the log the flushed row store still needs. It forces a flush
  * when the store has made none for a while, which bounds the log and the replay after a crash. It
- * also fails the replica once a read has met a damaged block, and runs the store's check of compaction.
+ * also fails the replica once a read has met a damaged block, and runs the store's check of
+ * compaction.
  */
 final class FlushMonitor {
   private static final Duration REQUESTED_FLUSH_INTERVAL = Duration.ofMillis(500);

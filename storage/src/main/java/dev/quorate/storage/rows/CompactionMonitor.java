@@ -64,7 +64,8 @@ final class CompactionMonitor implements AutoCloseable {
       return false;
     }
     // The columns are the level, its number of files, and its size in MiB.
-    String line = rocksDb.getProperty("rocksdb.levelstats").split("\n")[HEADER_LINE_COUNT + baseLevel];
+    String line =
+        rocksDb.getProperty("rocksdb.levelstats").split("\n")[HEADER_LINE_COUNT + baseLevel];
     long sizeBytes = Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)) << 20;
     return sizeBytes * 100 > options.get().maxBytesForLevelBase() * MAX_BASE_LEVEL_PERCENT;
   }

@@ -59,17 +59,17 @@ class CompactionMonitorTest {
         CompactionMonitor monitor = new CompactionMonitor(rocksDb, options)) {
       writeToLevel(rocksDb, 1, LAST_LEVEL);
       monitor.checkLevels();
-      assertThat(readOptionsFile())
-          .contains("level0_file_num_compaction_trigger=4");
+      assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=4");
       writeToLevel(rocksDb, 9, LAST_LEVEL);
       monitor.checkLevels();
-      assertThat(readOptionsFile())
-          .contains("level0_file_num_compaction_trigger=6");
+      assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=6");
     }
   }
 
   private String readOptionsFile() throws RocksDBException, IOException {
-    return Files.readString(directory.resolve(OptionsUtil.getLatestOptionsFileName(directory.toString(), Env.getDefault())));
+    return Files.readString(
+        directory.resolve(
+            OptionsUtil.getLatestOptionsFileName(directory.toString(), Env.getDefault())));
   }
 
   private RocksDB openWithoutCompaction(RowStoreOptions options) throws RocksDBException {

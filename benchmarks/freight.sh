@@ -6,6 +6,7 @@
 #   freight.sh load          only fills DATA_DIRECTORY
 #
 # All trials share the clients and one warm-up. A fault begins in a batch. README.md describes the variables and the figures.
+# shellcheck disable=SC2317 # run_phase calls functions by name.
 set -euo pipefail
 benchmark_directory=$(dirname "$(readlink -f "$0")")
 # shellcheck source=benchmarks/nodes.sh

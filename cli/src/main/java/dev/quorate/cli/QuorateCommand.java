@@ -9,6 +9,7 @@ import dev.quorate.cli.admin.SwitchoverCommand;
 import dev.quorate.cli.admin.VerifyCommand;
 import dev.quorate.cli.bench.BenchCommand;
 import dev.quorate.cli.bench.DemoCommand;
+import dev.quorate.cli.migrate.MigrateCommand;
 import dev.quorate.server.BuildVersion;
 import dev.quorate.storage.rows.RowStoreException;
 import java.io.IOException;
@@ -41,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerCommand.class,
       StatusCommand.class,
       BenchCommand.class,
+      MigrateCommand.class,
       SwitchoverCommand.class,
       MemberCommand.class,
       VerifyCommand.class,

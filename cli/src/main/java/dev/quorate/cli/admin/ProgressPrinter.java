@@ -7,10 +7,15 @@ import java.time.Duration;
 public final class ProgressPrinter {
   private final IntervalTimer timer = new IntervalTimer(Duration.ofSeconds(1));
 
-  public synchronized void printProgress(String line) {
-    if (timer.restartIfElapsed()) {
+  public void printProgress(String line) {
+    if (isDue()) {
       System.err.println(line);
     }
+  }
+
+  /** Returns true once in each interval, for a line that is costly to compute. */
+  public synchronized boolean isDue() {
+    return timer.restartIfElapsed();
   }
 
   SnapshotArchive.ProgressListener createListener(String verb) {

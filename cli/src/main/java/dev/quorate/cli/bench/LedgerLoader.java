@@ -1,5 +1,6 @@
 package dev.quorate.cli.bench;
 
+import dev.quorate.cli.ParallelTasks;
 import dev.quorate.cli.admin.ProgressPrinter;
 import java.io.IOException;
 import java.io.InputStream;

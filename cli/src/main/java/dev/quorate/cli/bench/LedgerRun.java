@@ -3,6 +3,7 @@ package dev.quorate.cli.bench;
 import static dev.quorate.cli.bench.Timeline.INTERVAL_NANOS;
 import static dev.quorate.cli.bench.Timeline.getPercentileMillis;
 
+import dev.quorate.cli.ParallelTasks;
 import dev.quorate.cli.bench.Measurements.Sample;
 import java.io.IOException;
 import java.io.PrintStream;

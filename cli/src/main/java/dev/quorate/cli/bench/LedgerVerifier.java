@@ -1,5 +1,6 @@
 package dev.quorate.cli.bench;
 
+import dev.quorate.cli.ParallelTasks;
 import dev.quorate.cli.bench.CommitHistory.ExpectedRow;
 import dev.quorate.cli.bench.driver.DriverConnection;
 import dev.quorate.cli.bench.driver.JdbcConnection;

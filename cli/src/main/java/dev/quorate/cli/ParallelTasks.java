@@ -1,4 +1,4 @@
-package dev.quorate.cli.bench;
+package dev.quorate.cli;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,20 +10,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 
 /** Runs a database task for each item of a list, on a bounded number of threads. */
-final class ParallelTasks {
-  interface Task<T> {
+public final class ParallelTasks {
+  public interface Task<T> {
     void run(T item) throws SQLException;
   }
 
   private ParallelTasks() {}
 
   /** Throws the failure of the earliest item that fails, after cancelling the later ones. */
-  static <T> void runAll(List<T> items, int threadCount, Task<T> task)
+  public static <T> void runAll(List<T> items, int threadCount, Task<T> task)
       throws SQLException, InterruptedException {
     runAll(items, threadCount, Executors.defaultThreadFactory(), task);
   }
 
-  static <T> void runAll(List<T> items, int threadCount, ThreadFactory threads, Task<T> task)
+  public static <T> void runAll(List<T> items, int threadCount, ThreadFactory threads, Task<T> task)
       throws SQLException, InterruptedException {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount, threads)) {
       List<Future<?>> futures = new ArrayList<>();

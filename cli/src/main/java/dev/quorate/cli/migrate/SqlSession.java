@@ -1,0 +1,92 @@
+package dev.quorate.cli.migrate;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** A session of either database, in which both print each value as the same text. */
+final class SqlSession implements AutoCloseable {
+  @FunctionalInterface
+  interface Factory {
+    SqlSession open() throws SQLException;
+  }
+
+  private static final String SETTINGS =
+      """
+      SET search_path = ''; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
+      SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off;
+      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+      SET default_transaction_read_only = off; SET synchronous_commit = on\
+      """;
+
+  private final Connection connection;
+
+  /** {@code connection} must use the simple protocol, so that the driver splits no statement. */
+  SqlSession(Connection connection) throws SQLException {
+    this.connection = connection;
+    execute(SETTINGS);
+  }
+
+  int getMajorVersion() throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion();
+  }
+
+  String quoteLiteral(String text) throws SQLException {
+    return "'" + connection.unwrap(PGConnection.class).escapeLiteral(text) + "'";
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  List<List<String>> queryRows(String sql, String... parameters) throws SQLException {
+    List<List<String>> rows = new ArrayList<>();
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setString(index + 1, parameters[index]);
+      }
+      ResultSet result = statement.executeQuery();
+      while (result.next()) {
+        List<String> row = new ArrayList<>();
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  List<String> queryColumn(String sql, String... parameters) throws SQLException {
+    return queryRows(sql, parameters).stream().map(List::getFirst).toList();
+  }
+
+  String queryValue(String sql, String... parameters) throws SQLException {
+    return queryColumn(sql, parameters).getFirst();
+  }
+
+  boolean hasRows(String sql, String... parameters) throws SQLException {
+    return !queryRows(sql, parameters).isEmpty();
+  }
+
+  CopyOut startCopy(String query) throws SQLException {
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (" + query + ") TO STDOUT");
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -20,7 +20,8 @@ import picocli.CommandLine.Option;
       BenchCommand.Run.class,
       BenchCommand.Check.class,
       ApplyCommand.class,
-      FailoverCommand.class
+      FailoverCommand.class,
+StreamCommand.class
     })
 public final class BenchCommand {
   @Command(

@@ -80,4 +80,11 @@ public final class Target extends ConnectionOptions {
   Connection connect() throws SQLException {
     return connect("postgresql", String.join(",", hosts), Map.of("loginTimeout", "30"));
   }
+
+  Connection connectForReplication() throws SQLException {
+    return connect(
+        "postgresql",
+        String.join(",", hosts),
+        Map.of("replication", "database", "assumeMinServerVersion", "10", "preferQueryMode", "simple"));
+  }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.cluster.admin;
 
+import java.util.concurrent.Callable;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
 import java.io.IOException;
@@ -57,7 +58,18 @@ final class AdminCommands {
     return rows;
   }
 
-  static List<Integer> listFollowerIds(LocalCluster cluster)
+  /** Waits for a {@code condition} whose failure fails the test. */
+  static void waitUntilTrue(Callable<Boolean> condition) {
+    PairWriters.waitUntil(() -> {
+      try {
+        return condition.call();
+      } catch (Exception e) {
+        throw new AssertionError(e);
+      }
+    });
+  }
+
+static List<Integer> listFollowerIds(LocalCluster cluster)
       throws IOException, InterruptedException {
     int coordinatorId = cluster.waitForCoordinator();
     return cluster.getRunningNodeIds().stream().filter(nodeId -> nodeId != coordinatorId).toList();

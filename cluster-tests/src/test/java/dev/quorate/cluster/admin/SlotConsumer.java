@@ -1,0 +1,89 @@
+package dev.quorate.cluster.admin;
+
+import java.sql.DriverManager;
+import java.sql.Connection;
+import dev.quorate.cli.local.LocalCluster;
+import java.util.function.Consumer;
+import java.util.Properties;
+import java.sql.SQLException;
+import org.postgresql.PGConnection;
+import java.util.List;
+import java.util.ArrayList;
+import org.postgresql.PGProperty;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/** A stream of the publication {@code everything}, through pgjdbc's replication API. */
+final class SlotConsumer implements AutoCloseable {
+  private final Connection connection;
+  private final PGReplicationStream stream;
+  private final PgOutputReader reader = new PgOutputReader();
+
+  SlotConsumer(LocalCluster cluster, int nodeId, String slotName) throws SQLException {
+    connection = connect(cluster, nodeId, "quorate");
+    try {
+      stream =
+          connection
+              .unwrap(PGConnection.class)
+              .getReplicationAPI()
+              .replicationStream()
+              .logical()
+              .withSlotName(slotName)
+              .withSlotOption("proto_version", 1)
+              .withSlotOption("publication_names", "everything")
+              .withAutomaticFlush(false)
+              .start();
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  static Connection connect(LocalCluster cluster, int nodeId, String user) throws SQLException {
+    Properties properties = new Properties();
+    PGProperty.USER.set(properties, user);
+    PGProperty.REPLICATION.set(properties, "database");
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "10");
+    PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(nodeId) + "/quorate", properties);
+  }
+
+  /** Passes on the changes of the next transaction. */
+  void readTransaction(Consumer<PgOutputReader.Message> action) throws SQLException {
+    while (true) {
+      PgOutputReader.Message message = reader.readMessage(stream.read());
+      if (message != null && message.type() == 'C') {
+        return;
+      }
+      if (message != null && message.type() != 'B') {
+        action.accept(message);
+      }
+    }
+  }
+
+  /** Returns the first value of each new row of the next transaction. */
+  List<String> readKeys() throws SQLException {
+    List<String> keys = new ArrayList<>();
+    readTransaction(message -> keys.add(message.newRow().getFirst()));
+    return keys;
+  }
+
+  /** Confirms the transactions that have been read, and returns the position after them. */
+  String confirm() throws SQLException {
+    LogSequenceNumber position = LogSequenceNumber.valueOf(reader.getEndPosition());
+    stream.setFlushedLSN(position);
+    stream.forceUpdateStatus();
+    return position.asString();
+  }
+
+  /** Ends the stream with CopyDone, which waits until the slot is released. */
+  void finish() throws SQLException {
+    stream.close();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,289 @@
+package dev.quorate.cluster.admin;
+
+import java.sql.Connection;
+import dev.quorate.cli.local.LocalCluster;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.IntStream;
+import java.sql.Statement;
+import java.util.stream.Collectors;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.postgresql.PGConnection;
+import java.util.ArrayList;
+import java.sql.ResultSet;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import static dev.quorate.cluster.admin.AdminCommands.runSql;
+import static dev.quorate.cluster.admin.PairWriters.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.quorate.cluster.NodeMetrics;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** The life of replication slots across nodes, faults and limits. */
+class SlotIT {
+  private static final String INSERT_FILLER =
+      "INSERT INTO filler SELECT string_agg(md5(random()::text), '')"
+          + " FROM generate_series(1, 160000) AS n GROUP BY n % 1000";
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        AdminCommands.createBuilder(directory)
+            .serverArguments(_ -> List.of("--log-retention=1", "--max-log-size=160"))
+            .start();
+    runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY, label text)");
+    runSql(cluster, 1, "CREATE TABLE filler (label text)");
+    runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @AfterEach
+  void dropSlots() throws Exception {
+    cluster.waitUntilCaughtUp();
+    runSql(cluster, 1, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+    runSql(cluster, 1, "TRUNCATE item, filler");
+  }
+
+  @Test
+  void resumesOnAnotherNodeAfterItsConfirmedPosition() throws Exception {
+    createSlot("billing");
+    int coordinatorId = cluster.waitForCoordinator();
+    int followerId = coordinatorId % 3 + 1;
+    try (Connection slow = cluster.connect(coordinatorId);
+        Statement statement = slow.createStatement()) {
+      // Its first row is logged before the confirmed position, and its commit after that.
+      statement.execute("BEGIN; SET LOCAL quorate.local_execution = off; INSERT INTO item VALUES (1)");
+      runSql(cluster, followerId, "INSERT INTO item VALUES (2)");
+      try (SlotConsumer consumer = new SlotConsumer(cluster, followerId, "billing")) {
+        assertThat(consumer.readKeys()).containsExactly("2");
+        consumer.confirm();
+        consumer.finish();
+      }
+      statement.execute("INSERT INTO item VALUES (3); COMMIT");
+    }
+    runSql(cluster, followerId, "INSERT INTO item VALUES (4)");
+    try (SlotConsumer consumer = new SlotConsumer(cluster, coordinatorId, "billing")) {
+      assertThat(consumer.readKeys()).containsExactly("1", "3");
+      String position = consumer.confirm();
+      assertThat(consumer.readKeys()).containsExactly("4");
+      waitUntilTrue(followerId, "SELECT confirmed_flush_lsn = '" + position + "' FROM pg_replication_slots");
+      cluster.kill(coordinatorId);
+    }
+    try (SlotConsumer consumer = new SlotConsumer(cluster, followerId, "billing")) {
+      assertThat(consumer.readKeys()).containsExactly("4");
+    }
+    cluster.start(coordinatorId);
+  }
+
+  @Test
+  void hasOneConsumerEvenIfItsNodeIsPaused() throws Exception {
+    createSlot("billing");
+    int coordinatorId = cluster.waitForCoordinator();
+    int followerId = coordinatorId % 3 + 1;
+    try (SlotConsumer first = new SlotConsumer(cluster, followerId, "billing")) {
+      assertState("55006", () -> new SlotConsumer(cluster, coordinatorId, "billing").close());
+      assertState("55006", () -> runSql(cluster, coordinatorId, "SELECT pg_drop_replication_slot('billing')"));
+      waitUntilTrue(coordinatorId, "SELECT state = 'streaming' FROM pg_stat_replication");
+
+      cluster.pause(followerId);
+      try (SlotConsumer second = new SlotConsumer(cluster, coordinatorId, "billing")) {
+        runSql(cluster, coordinatorId, "INSERT INTO item VALUES (1)");
+        assertThat(second.readKeys()).containsExactly("1");
+        cluster.resume(followerId);
+        assertThatThrownBy(first::readKeys).isInstanceOf(SQLException.class);
+      }
+    }
+  }
+
+  @Test
+  void exportsItsSnapshotToEveryNode() throws Exception {
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    String importing;
+    try (Connection exporter = SlotConsumer.connect(cluster, 1, "quorate");
+        Statement statement = exporter.createStatement();
+        ResultSet slot = statement.executeQuery("CREATE_REPLICATION_SLOT billing LOGICAL pgoutput")) {
+      slot.next();
+      importing =
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '" + slot.getString("snapshot_name") + "'";
+      runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+      for (int nodeId : cluster.getNodeIds()) {
+        try (Connection importer = cluster.connect(nodeId);
+            Statement reading = importer.createStatement()) {
+          reading.execute(importing);
+          assertThat(AdminCommands.readRows(reading.executeQuery("SELECT id FROM item"))).containsExactly(List.of("1"));
+          assertState("25006", () -> reading.execute("DELETE FROM item"));
+        }
+      }
+    }
+    try (SlotConsumer consumer = new SlotConsumer(cluster, 2, "billing")) {
+      assertThat(consumer.readKeys()).containsExactly("2");
+    }
+    waitUntil(() -> findState(() -> runSql(cluster, 3, importing)).equals("22023"));
+  }
+
+  @Test
+  void startsAfterTheWritersThatPrecedeThePublication() throws Exception {
+    runSql(cluster, 1, "ALTER PUBLICATION everything DROP TABLE item");
+    try (Connection writer = cluster.connect(2);
+        Statement statement = writer.createStatement()) {
+      statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO item VALUES (1)");
+      runSql(cluster, 1, "ALTER PUBLICATION everything ADD TABLE item");
+      assertState(
+          "57014",
+          () -> runSql(cluster, 1, "SET statement_timeout = 500; SELECT pg_create_logical_replication_slot('billing', 'pgoutput')"));
+      statement.execute("COMMIT");
+    }
+    createSlot("billing");
+  }
+
+  @Test
+  void sendsATransactionLargerThanItsBuffersWhole() throws Exception {
+    createSlot("billing");
+    try (Connection connection = cluster.connect(1);
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+      String rows = IntStream.range(0, 12_000).mapToObj(id -> id + "\t" + "x".repeat(1_000) + "\n").collect(Collectors.joining());
+      connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY item FROM STDIN", new StringReader(rows));
+      statement.execute("SAVEPOINT attempt; DELETE FROM item; ROLLBACK TO attempt");
+      runSql(cluster, 2, "INSERT INTO item VALUES (-1)");
+      statement.execute("INSERT INTO item VALUES (12000); COMMIT");
+    }
+    try (SlotConsumer consumer = new SlotConsumer(cluster, 3, "billing")) {
+      assertThat(consumer.readKeys()).containsExactly("-1");
+      assertThat(consumer.readKeys()).isEqualTo(IntStream.rangeClosed(0, 12_000).mapToObj(Integer::toString).toList());
+    }
+  }
+
+  @Test
+  void rebuiltNodeAndLearnerServeTheLogOfTheirPeers() throws Exception {
+    // A node gets a snapshot only if the log no longer starts at LSN 1.
+    while (cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().firstLsn() == 1) {
+      runSql(cluster, 1, INSERT_FILLER);
+    }
+    createSlot("billing");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1, 'old name')");
+    runSql(cluster, 1, "ALTER TABLE item RENAME TO article");
+    runSql(cluster, 1, "INSERT INTO article VALUES (2, 'new name')");
+    runSql(cluster, 1, "ALTER TABLE article RENAME TO item");
+    int wipedId = cluster.waitForCoordinator() % 3 + 1;
+    cluster.wipe(wipedId);
+    cluster.start(wipedId);
+    cluster.waitUntilCaughtUp();
+    cluster.start(4);
+    runSql(cluster, 1, "SELECT quorate_add_learner(4, '127.0.0.1:" + cluster.getPeerPort(4) + "')");
+    cluster.waitUntilCaughtUp();
+
+    for (int nodeId : List.of(wipedId, 4)) {
+      String isTrimmed =
+          "SELECT (restart_lsn - '0/0') / 65536 < %d FROM pg_replication_slots"
+              .formatted(cluster.getStatus(nodeId).orElseThrow().firstLsn());
+      assertThat(runSql(cluster, nodeId, isTrimmed)).isEqualTo("t");
+      try (SlotConsumer consumer = new SlotConsumer(cluster, nodeId, "billing")) {
+        List<String> changes = new ArrayList<>();
+        for (int count = 0; count < 2; count++) {
+          consumer.readTransaction(message -> changes.add(message.table() + message.newRow()));
+        }
+        assertThat(changes).containsExactly("public.item[1, old name]", "public.article[2, new name]");
+      }
+    }
+    runSql(cluster, 1, "SELECT quorate_remove_member(4)");
+    cluster.kill(4);
+  }
+
+  @Test
+  void stalledSlotIsInvalidatedAtTheLimitOfTheLog() throws Exception {
+    createSlot("stalled");
+    createSlot("healthy");
+    String isLost = "SELECT wal_status = 'lost' FROM pg_replication_slots WHERE slot_name = 'stalled'";
+    for (int round = 0; runSql(cluster, 1, isLost).equals("f"); round++) {
+      assertThat(round).as("rounds of 5 MB").isLessThan(200);
+      runSql(cluster, 1, INSERT_FILLER);
+      runSql(cluster, 2, "SELECT pg_replication_slot_advance('healthy', pg_current_wal_lsn())");
+      if (round == 20) {
+        assertThat(NodeMetrics.readMetric(cluster, 1, "quorate_slot_retained_bytes{slot=\"stalled\"}"))
+            .isBetween(32e6, NodeMetrics.readMetric(cluster, 1, "quorate_slot_limit_bytes"));
+      }
+    }
+    assertThatThrownBy(() -> new SlotConsumer(cluster, 3, "stalled").close())
+        .hasMessageContaining("can no longer get changes from replication slot \"stalled\"");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    try (SlotConsumer consumer = new SlotConsumer(cluster, 3, "healthy")) {
+      assertThat(consumer.readKeys()).containsExactly("1");
+    }
+    waitUntil(() -> cluster.getStatus(1).orElseThrow().logBytes() < 128 << 20);
+    assertThat(NodeMetrics.readMetric(cluster, 1, "quorate_slot_lost{slot=\"stalled\"}")).isOne();
+  }
+
+  @Test
+  void temporarySlotEndsWithItsSessionOrItsNode() throws Exception {
+    int followerId = cluster.waitForCoordinator() % 3 + 1;
+    int otherId = followerId % 3 + 1;
+    for (boolean killsNode : new boolean[] {false, true}) {
+      try (Connection connection = SlotConsumer.connect(cluster, followerId, "quorate");
+          Statement statement = connection.createStatement()) {
+        statement.execute("CREATE_REPLICATION_SLOT copying TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+        assertState("55006", () -> new SlotConsumer(cluster, otherId, "copying").close());
+        if (killsNode) {
+          cluster.restart(followerId);
+        }
+      }
+      waitUntilTrue(otherId, "SELECT count(*) = 0 FROM pg_replication_slots");
+    }
+  }
+
+  @Test
+  void refusesInvalidCommandsAndUnprivilegedRoles() throws Exception {
+    runSql(cluster, 1, "CREATE ROLE clerk LOGIN");
+    assertState("42501", () -> SlotConsumer.connect(cluster, 1, "clerk").close());
+    assertState("42501", () -> runSql(cluster, 1, "SET ROLE clerk; SELECT pg_drop_replication_slot('billing')"));
+    runSql(cluster, 1, "ALTER ROLE clerk REPLICATION");
+    try (Connection connection = SlotConsumer.connect(cluster, 1, "clerk");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE_REPLICATION_SLOT \"billing\" LOGICAL pgoutput (SNAPSHOT 'nothing')");
+      String start = "START_REPLICATION SLOT billing LOGICAL ";
+      Map.of(
+              "CREATE_REPLICATION_SLOT other PHYSICAL", "0A000",
+              "CREATE_REPLICATION_SLOT other LOGICAL wal2json", "0A000",
+              "CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'use')", "0A000",
+              "CREATE_REPLICATION_SLOT billing LOGICAL pgoutput", "42710",
+              "DROP_REPLICATION_SLOT other", "42704",
+              "DROP_REPLICATION_SLOT", "42601",
+              start + "0/0 (proto_version '9', publication_names 'everything')", "0A000",
+              start + "0/0 (proto_version '1', publication_names 'missing')", "42704",
+              start + "7000/0 (proto_version '1', publication_names 'everything')", "22023",
+              "SELECT * FROM item", "42501")
+          .forEach((sql, state) -> assertThat(findState(() -> statement.execute(sql))).as(sql).isEqualTo(state));
+    }
+  }
+
+  private static void createSlot(String name) throws SQLException {
+    runSql(cluster, 1, "SELECT pg_create_logical_replication_slot('" + name + "', 'pgoutput')");
+  }
+
+  private static void waitUntilTrue(int nodeId, String query) {
+    AdminCommands.waitUntilTrue(() -> "t".equals(runSql(cluster, nodeId, query)));
+  }
+
+  private static void assertState(String expected, ThrowingCallable action) {
+    assertThat(findState(action)).isEqualTo(expected);
+  }
+
+  private static String findState(ThrowingCallable action) {
+    Throwable failure = catchThrowable(action);
+    return failure instanceof SQLException error ? error.getSQLState() : String.valueOf(failure);
+  }
+}

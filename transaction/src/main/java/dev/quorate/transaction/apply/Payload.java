@@ -84,7 +84,7 @@ public final class Payload {
 
   public static boolean requestsSnapshot(LogEvent event) {
     return event.getStatus() == EventStatus.COMMITTED
-        && (event.getEncodedBytes()[LogEvent.HEADER_BYTES] & ~TIMED) == SNAPSHOT;
+        && (event.getEncodedBytes()[LogEvent.HEADER_BYTES] & ~(TIMED | COMPRESSED)) == SNAPSHOT;
   }
 
   /** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
@@ -156,7 +156,7 @@ public final class Payload {
 
   private static int getHeaderSize(ByteBuffer payload) {
     byte type = getType(payload);
-    return (type == COMMIT || type == CHECKSUM ? COMMIT_HEADER_BYTES : ACTIVE_HEADER_BYTES)
+    return (type == COMMIT || type == CHECKSUM || type == SNAPSHOT ? COMMIT_HEADER_BYTES : ACTIVE_HEADER_BYTES)
         + (isTimed(payload) ? Long.BYTES : 0);
   }
 

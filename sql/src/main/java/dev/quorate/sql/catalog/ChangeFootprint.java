@@ -38,6 +38,10 @@ final class ChangeFootprint {
   private static final Set<String> OPAQUE_FIELDS =
       Set.of("name", "storageId", "estimatedRowCount", "passwordVerifier");
 
+  /** Publications decide what every other change logs for replication slots. */
+  private static final ByteBuffer PUBLICATIONS_KEY =
+      ByteBuffer.wrap(KeySpace.CATALOG_HISTORY.getEnd());
+
   private static final JsonPointer OWNER = JsonPointer.compile("/acl/ownerOid");
   private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]+");
   private static final Pattern OID = Pattern.compile("(?<!\\d)\\d{1,10}(?!\\d)");
@@ -135,6 +139,12 @@ final class ChangeFootprint {
         !oldTree.at(OWNER).equals(newTree.at(OWNER))
             || affectsDependents(old, object, changedFields);
     addObject(oid, affectsDependents ? LockMode.EXCLUSIVE : LockMode.UPDATE);
+    CatalogObject changed = object == null ? old : object;
+    addLock(
+        PUBLICATIONS_KEY,
+        changed instanceof Publication || changed instanceof PublicationMember
+            ? LockMode.EXCLUSIVE
+            : LockMode.KEY_SHARE);
 
     // A parent's partitions and triggers must agree with one another, so they count as its parts.
     for (CatalogObject version : Arrays.asList(old, object)) {

@@ -156,7 +156,9 @@ public final class Payload {
 
   private static int getHeaderSize(ByteBuffer payload) {
     byte type = getType(payload);
-    return (type == COMMIT || type == CHECKSUM || type == SNAPSHOT ? COMMIT_HEADER_BYTES : ACTIVE_HEADER_BYTES)
+    return (type == COMMIT || type == CHECKSUM || type == SNAPSHOT
+            ? COMMIT_HEADER_BYTES
+            : ACTIVE_HEADER_BYTES)
         + (isTimed(payload) ? Long.BYTES : 0);
   }
 

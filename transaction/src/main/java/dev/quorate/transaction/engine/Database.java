@@ -52,7 +52,10 @@ public final class Database implements AutoCloseable {
     void onChecksumRequested(long lsn, RowSnapshot rows);
   }
 
-  /** Receives the rows at the LSN of a snapshot request, on the apply thread. */
+  /**
+   * Receives the rows at the LSN of a snapshot request, on the apply thread, before any read that
+   * waits for that LSN.
+   */
   @FunctionalInterface
   public interface SnapshotListener {
     /** The listener owns a reference to the rows of {@code snapshot}, and must close it. */
@@ -118,6 +121,10 @@ public final class Database implements AutoCloseable {
 
   @GuardedBy("this")
   private Applier applier;
+
+  /** The last event of the batch that is being written, if it requests a snapshot. */
+  @GuardedBy("this")
+  private @Nullable LogEvent snapshotRequest;
 
   /** Written under the lock, which a stalled applier holds. */
   private volatile @Nullable Coordinator coordinator;
@@ -224,11 +231,10 @@ public final class Database implements AutoCloseable {
         writeBatch();
         checksumListener.onChecksumRequested(event.getLsn(), acquireSnapshot().rows());
       } else if (Payload.requestsSnapshot(event)) {
+        // A request that a restart replays writes no batch, and so is ignored.
+        snapshotRequest = event;
         writeBatch();
-        // After a restart, the rows can be past the events that are replayed.
-        if (snapshot.state().appliedLsn() == event.getLsn()) {
-          snapshotListener.onSnapshotRequested(event, acquireSnapshot());
-        }
+        snapshotRequest = null;
       } else if (applier.isBatchFull()) {
         writeBatch();
       }
@@ -457,6 +463,9 @@ public final class Database implements AutoCloseable {
   private void publishSnapshot() {
     AppliedSnapshot previous = snapshot;
     snapshot = applier.getSnapshot();
+    if (snapshotRequest != null) {
+      snapshotListener.onSnapshotRequested(snapshotRequest, acquireSnapshot());
+    }
     notifyWaiters();
     previous.rows().close();
   }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
       BenchCommand.Check.class,
       ApplyCommand.class,
       FailoverCommand.class,
-StreamCommand.class
+      StreamCommand.class
     })
 public final class BenchCommand {
   @Command(

@@ -1,25 +1,28 @@
 package dev.quorate.cli.bench;
 
-import org.postgresql.PGConnection;
+import dev.quorate.pgwire.PgOutput;
 import dev.quorate.sql.type.DateTimes;
-import java.util.concurrent.Callable;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.sql.Connection;
 import java.sql.SQLException;
-import dev.quorate.pgwire.PgOutput;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Option;
 
 /** {@code quorate bench stream}: the rate and the lag of one logical replication slot. */
 @Command(
     name = "stream",
     showDefaultValues = true,
-    description = {"Consumes a pgoutput slot of Quorate or PostgreSQL, and reports its rate and lag.", "It ends at the first message of pg_logical_emit_message(true, ...)."})
+    description = {
+      "Consumes a pgoutput slot of Quorate or PostgreSQL, and reports its rate and lag.",
+      "It ends at the first message of pg_logical_emit_message(true, ...)."
+    })
 final class StreamCommand implements Callable<Integer> {
   @Mixin Target target = new Target();
 

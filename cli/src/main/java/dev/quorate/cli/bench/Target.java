@@ -85,6 +85,12 @@ public final class Target extends ConnectionOptions {
     return connect(
         "postgresql",
         String.join(",", hosts),
-        Map.of("replication", "database", "assumeMinServerVersion", "10", "preferQueryMode", "simple"));
+        Map.of(
+            "replication",
+            "database",
+            "assumeMinServerVersion",
+            "10",
+            "preferQueryMode",
+            "simple"));
   }
 }

@@ -1,6 +1,5 @@
 package dev.quorate.cluster.admin;
 
-import java.util.concurrent.Callable;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /** Runs commands and statements against a test cluster. */
 final class AdminCommands {
@@ -69,7 +69,7 @@ final class AdminCommands {
     });
   }
 
-static List<Integer> listFollowerIds(LocalCluster cluster)
+  static List<Integer> listFollowerIds(LocalCluster cluster)
       throws IOException, InterruptedException {
     int coordinatorId = cluster.waitForCoordinator();
     return cluster.getRunningNodeIds().stream().filter(nodeId -> nodeId != coordinatorId).toList();

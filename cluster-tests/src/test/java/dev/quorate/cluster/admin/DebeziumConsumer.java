@@ -1,20 +1,22 @@
 package dev.quorate.cluster.admin;
 
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.nio.file.Path;
-import java.util.Properties;
-import java.util.List;
 import io.debezium.embedded.Connect;
 import io.debezium.engine.ChangeEvent;
 import io.debezium.engine.DebeziumEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
 
-/** Debezium's embedded engine, which copies and follows the publication {@code ledger} into memory. */
+/**
+ * Debezium's embedded engine, which copies and follows the publication {@code ledger} into memory.
+ */
 final class DebeziumConsumer implements AutoCloseable {
   private final Path offsetFile;
   private final Map<String, Map<Object, List<String>>> rowsByTable = new ConcurrentHashMap<>();
@@ -52,14 +54,16 @@ final class DebeziumConsumer implements AutoCloseable {
             // The engine then ends with its connection, instead of retrying a dead node.
             Map.entry("errors.max.retries", "0"),
             Map.entry("tombstones.on.delete", "false")));
-    engine = DebeziumEngine.create(Connect.class).using(properties).notifying(this::applyEvent).build();
+    engine =
+        DebeziumEngine.create(Connect.class).using(properties).notifying(this::applyEvent).build();
     thread = Thread.ofPlatform().daemon().start(engine);
   }
 
   private void applyEvent(ChangeEvent<SourceRecord, SourceRecord> event) {
     Struct envelope = (Struct) event.value().value();
     String table = envelope.getStruct("source").getString("table");
-    Map<Object, List<String>> rows = rowsByTable.computeIfAbsent(table, _ -> new ConcurrentHashMap<>());
+    Map<Object, List<String>> rows =
+        rowsByTable.computeIfAbsent(table, _ -> new ConcurrentHashMap<>());
     Struct row = envelope.getStruct("after");
     String key = event.value().key().toString();
     if (row == null) {
@@ -67,7 +71,9 @@ final class DebeziumConsumer implements AutoCloseable {
     } else {
       rows.put(
           key,
-          Stream.of(LedgerWriters.COLUMNS_BY_TABLE.get(table).split(", ")).map(column -> row.get(column).toString()).toList());
+          Stream.of(LedgerWriters.COLUMNS_BY_TABLE.get(table).split(", "))
+              .map(column -> row.get(column).toString())
+              .toList());
     }
   }
 

@@ -1,14 +1,14 @@
 package dev.quorate.cluster.admin;
 
-import java.sql.DriverManager;
-import java.sql.Connection;
 import dev.quorate.cli.local.LocalCluster;
-import java.util.function.Consumer;
-import java.util.Properties;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
-import org.postgresql.PGConnection;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.function.Consumer;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;

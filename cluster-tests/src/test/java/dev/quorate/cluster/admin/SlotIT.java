@@ -1,30 +1,31 @@
 package dev.quorate.cluster.admin;
 
-import java.sql.Connection;
-import dev.quorate.cli.local.LocalCluster;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.IntStream;
-import java.sql.Statement;
-import java.util.stream.Collectors;
-import java.io.StringReader;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.postgresql.PGConnection;
-import java.util.ArrayList;
-import java.sql.ResultSet;
-import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static dev.quorate.cluster.admin.PairWriters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.NodeMetrics;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** The life of replication slots across nodes, faults and limits. */
 class SlotIT {
@@ -66,7 +67,8 @@ class SlotIT {
     try (Connection slow = cluster.connect(coordinatorId);
         Statement statement = slow.createStatement()) {
       // Its first row is logged before the confirmed position, and its commit after that.
-      statement.execute("BEGIN; SET LOCAL quorate.local_execution = off; INSERT INTO item VALUES (1)");
+      statement.execute(
+          "BEGIN; SET LOCAL quorate.local_execution = off; INSERT INTO item VALUES (1)");
       runSql(cluster, followerId, "INSERT INTO item VALUES (2)");
       try (SlotConsumer consumer = new SlotConsumer(cluster, followerId, "billing")) {
         assertThat(consumer.readKeys()).containsExactly("2");
@@ -80,7 +82,8 @@ class SlotIT {
       assertThat(consumer.readKeys()).containsExactly("1", "3");
       String position = consumer.confirm();
       assertThat(consumer.readKeys()).containsExactly("4");
-      waitUntilTrue(followerId, "SELECT confirmed_flush_lsn = '" + position + "' FROM pg_replication_slots");
+      waitUntilTrue(
+          followerId, "SELECT confirmed_flush_lsn = '" + position + "' FROM pg_replication_slots");
       cluster.kill(coordinatorId);
     }
     try (SlotConsumer consumer = new SlotConsumer(cluster, followerId, "billing")) {
@@ -96,7 +99,9 @@ class SlotIT {
     int followerId = coordinatorId % 3 + 1;
     try (SlotConsumer first = new SlotConsumer(cluster, followerId, "billing")) {
       assertState("55006", () -> new SlotConsumer(cluster, coordinatorId, "billing").close());
-      assertState("55006", () -> runSql(cluster, coordinatorId, "SELECT pg_drop_replication_slot('billing')"));
+      assertState(
+          "55006",
+          () -> runSql(cluster, coordinatorId, "SELECT pg_drop_replication_slot('billing')"));
       waitUntilTrue(coordinatorId, "SELECT state = 'streaming' FROM pg_stat_replication");
 
       cluster.pause(followerId);
@@ -115,16 +120,20 @@ class SlotIT {
     String importing;
     try (Connection exporter = SlotConsumer.connect(cluster, 1, "quorate");
         Statement statement = exporter.createStatement();
-        ResultSet slot = statement.executeQuery("CREATE_REPLICATION_SLOT billing LOGICAL pgoutput")) {
+        ResultSet slot =
+            statement.executeQuery("CREATE_REPLICATION_SLOT billing LOGICAL pgoutput")) {
       slot.next();
       importing =
-          "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '" + slot.getString("snapshot_name") + "'";
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"
+              + slot.getString("snapshot_name")
+              + "'";
       runSql(cluster, 1, "INSERT INTO item VALUES (2)");
       for (int nodeId : cluster.getNodeIds()) {
         try (Connection importer = cluster.connect(nodeId);
             Statement reading = importer.createStatement()) {
           reading.execute(importing);
-          assertThat(AdminCommands.readRows(reading.executeQuery("SELECT id FROM item"))).containsExactly(List.of("1"));
+          assertThat(AdminCommands.readRows(reading.executeQuery("SELECT id FROM item")))
+              .containsExactly(List.of("1"));
           assertState("25006", () -> reading.execute("DELETE FROM item"));
         }
       }
@@ -144,7 +153,11 @@ class SlotIT {
       runSql(cluster, 1, "ALTER PUBLICATION everything ADD TABLE item");
       assertState(
           "57014",
-          () -> runSql(cluster, 1, "SET statement_timeout = 500; SELECT pg_create_logical_replication_slot('billing', 'pgoutput')"));
+          () ->
+              runSql(
+                  cluster,
+                  1,
+                  "SET statement_timeout = 500; SELECT pg_create_logical_replication_slot('billing', 'pgoutput')"));
       statement.execute("COMMIT");
     }
     createSlot("billing");
@@ -156,15 +169,22 @@ class SlotIT {
     try (Connection connection = cluster.connect(1);
         Statement statement = connection.createStatement()) {
       statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
-      String rows = IntStream.range(0, 12_000).mapToObj(id -> id + "\t" + "x".repeat(1_000) + "\n").collect(Collectors.joining());
-      connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY item FROM STDIN", new StringReader(rows));
+      String rows =
+          IntStream.range(0, 12_000)
+              .mapToObj(id -> id + "\t" + "x".repeat(1_000) + "\n")
+              .collect(Collectors.joining());
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY item FROM STDIN", new StringReader(rows));
       statement.execute("SAVEPOINT attempt; DELETE FROM item; ROLLBACK TO attempt");
       runSql(cluster, 2, "INSERT INTO item VALUES (-1)");
       statement.execute("INSERT INTO item VALUES (12000); COMMIT");
     }
     try (SlotConsumer consumer = new SlotConsumer(cluster, 3, "billing")) {
       assertThat(consumer.readKeys()).containsExactly("-1");
-      assertThat(consumer.readKeys()).isEqualTo(IntStream.rangeClosed(0, 12_000).mapToObj(Integer::toString).toList());
+      assertThat(consumer.readKeys())
+          .isEqualTo(IntStream.rangeClosed(0, 12_000).mapToObj(Integer::toString).toList());
     }
   }
 
@@ -197,7 +217,8 @@ class SlotIT {
         for (int count = 0; count < 2; count++) {
           consumer.readTransaction(message -> changes.add(message.table() + message.newRow()));
         }
-        assertThat(changes).containsExactly("public.item[1, old name]", "public.article[2, new name]");
+        assertThat(changes)
+            .containsExactly("public.item[1, old name]", "public.article[2, new name]");
       }
     }
     runSql(cluster, 1, "SELECT quorate_remove_member(4)");
@@ -208,13 +229,15 @@ class SlotIT {
   void stalledSlotIsInvalidatedAtTheLimitOfTheLog() throws Exception {
     createSlot("stalled");
     createSlot("healthy");
-    String isLost = "SELECT wal_status = 'lost' FROM pg_replication_slots WHERE slot_name = 'stalled'";
+    String isLost =
+        "SELECT wal_status = 'lost' FROM pg_replication_slots WHERE slot_name = 'stalled'";
     for (int round = 0; runSql(cluster, 1, isLost).equals("f"); round++) {
       assertThat(round).as("rounds of 5 MB").isLessThan(200);
       runSql(cluster, 1, INSERT_FILLER);
       runSql(cluster, 2, "SELECT pg_replication_slot_advance('healthy', pg_current_wal_lsn())");
       if (round == 20) {
-        assertThat(NodeMetrics.readMetric(cluster, 1, "quorate_slot_retained_bytes{slot=\"stalled\"}"))
+        assertThat(
+                NodeMetrics.readMetric(cluster, 1, "quorate_slot_retained_bytes{slot=\"stalled\"}"))
             .isBetween(32e6, NodeMetrics.readMetric(cluster, 1, "quorate_slot_limit_bytes"));
       }
     }
@@ -235,7 +258,8 @@ class SlotIT {
     for (boolean killsNode : new boolean[] {false, true}) {
       try (Connection connection = SlotConsumer.connect(cluster, followerId, "quorate");
           Statement statement = connection.createStatement()) {
-        statement.execute("CREATE_REPLICATION_SLOT copying TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+        statement.execute(
+            "CREATE_REPLICATION_SLOT copying TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT");
         assertState("55006", () -> new SlotConsumer(cluster, otherId, "copying").close());
         if (killsNode) {
           cluster.restart(followerId);
@@ -249,24 +273,38 @@ class SlotIT {
   void refusesInvalidCommandsAndUnprivilegedRoles() throws Exception {
     runSql(cluster, 1, "CREATE ROLE clerk LOGIN");
     assertState("42501", () -> SlotConsumer.connect(cluster, 1, "clerk").close());
-    assertState("42501", () -> runSql(cluster, 1, "SET ROLE clerk; SELECT pg_drop_replication_slot('billing')"));
+    assertState(
+        "42501",
+        () -> runSql(cluster, 1, "SET ROLE clerk; SELECT pg_drop_replication_slot('billing')"));
     runSql(cluster, 1, "ALTER ROLE clerk REPLICATION");
     try (Connection connection = SlotConsumer.connect(cluster, 1, "clerk");
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE_REPLICATION_SLOT \"billing\" LOGICAL pgoutput (SNAPSHOT 'nothing')");
+      statement.execute(
+          "CREATE_REPLICATION_SLOT \"billing\" LOGICAL pgoutput (SNAPSHOT 'nothing')");
       String start = "START_REPLICATION SLOT billing LOGICAL ";
       Map.of(
-              "CREATE_REPLICATION_SLOT other PHYSICAL", "0A000",
-              "CREATE_REPLICATION_SLOT other LOGICAL wal2json", "0A000",
-              "CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'use')", "0A000",
-              "CREATE_REPLICATION_SLOT billing LOGICAL pgoutput", "42710",
-              "DROP_REPLICATION_SLOT other", "42704",
-              "DROP_REPLICATION_SLOT", "42601",
-              start + "0/0 (proto_version '9', publication_names 'everything')", "0A000",
-              start + "0/0 (proto_version '1', publication_names 'missing')", "42704",
-              start + "7000/0 (proto_version '1', publication_names 'everything')", "22023",
-              "SELECT * FROM item", "42501")
-          .forEach((sql, state) -> assertThat(findState(() -> statement.execute(sql))).as(sql).isEqualTo(state));
+              "CREATE_REPLICATION_SLOT other PHYSICAL",
+              "0A000",
+              "CREATE_REPLICATION_SLOT other LOGICAL wal2json",
+              "0A000",
+              "CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'use')",
+              "0A000",
+              "CREATE_REPLICATION_SLOT billing LOGICAL pgoutput",
+              "42710",
+              "DROP_REPLICATION_SLOT other",
+              "42704",
+              "DROP_REPLICATION_SLOT",
+              "42601",
+              start + "0/0 (proto_version '9', publication_names 'everything')",
+              "0A000",
+              start + "0/0 (proto_version '1', publication_names 'missing')",
+              "42704",
+              start + "7000/0 (proto_version '1', publication_names 'everything')",
+              "22023",
+              "SELECT * FROM item",
+              "42501")
+          .forEach((sql, state) ->
+              assertThat(findState(() -> statement.execute(sql))).as(sql).isEqualTo(state));
     }
   }
 

@@ -136,9 +136,7 @@ class JdbcWrapperIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The reply of a commit has no output",
-      withExceptions = AssertionError.class)
+  
   void noticeOfADeferredTriggerReachesTheClient() throws Exception {
     executeDirectly(
         """

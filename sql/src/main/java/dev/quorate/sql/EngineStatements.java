@@ -1,5 +1,7 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
@@ -70,7 +72,7 @@ final class EngineStatements implements NestedStatements {
   @Override
   public void finishTransaction(ExecutionContext context) {
     if (engine.hasDeferredWork(context.getSession(), context.getTransaction())) {
-      engine.finishTransaction(context.getSession(), context.getTransaction());
+      engine.finishTransaction(context.getSession(), context.getTransaction(), context::sendNotice);
     }
   }
 
@@ -190,11 +192,13 @@ final class EngineStatements implements NestedStatements {
     }
 
     private void requireReadOnly() {
-      if (!statement.isQueryWithoutWrites()
-          || statement.getSyntacticEffects().contains(Effect.LOCKS_READ_ROWS)) {
+      // A call of pg_notify has the effects of a write, but PostgreSQL permits it.
+      boolean isQuery = statement.isQueryWithoutWrites() || (getSyntaxTree() instanceof Query
+          && Trees.findAll(getSyntaxTree(), DataStatement.class).stream().allMatch(Query.class::isInstance));
+      if (!isQuery || statement.getSyntacticEffects().contains(Effect.LOCKS_READ_ROWS)) {
         String command =
             switch (statement.getSyntaxTree()) {
-              case Query _ -> statement.isQueryWithoutWrites() ? "SELECT FOR UPDATE" : "SELECT";
+              case Query _ -> isQuery ? "SELECT FOR UPDATE" : "SELECT";
               case DdlStatement ddl -> DdlPlan.getCommand(ddl);
               default -> statement.getText().split("\\W", 2)[0].toUpperCase(Locale.ROOT);
             };

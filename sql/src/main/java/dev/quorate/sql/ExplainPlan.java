@@ -35,6 +35,7 @@ final class ExplainPlan implements StatementPlan {
   private final List<ResultColumn> columns;
   private boolean isAnalyzed;
   private boolean showsCosts = true;
+private boolean showsTiming = true;
   private boolean isJson;
   private @Nullable Boolean showsSummary;
 
@@ -47,7 +48,8 @@ final class ExplainPlan implements StatementPlan {
         case "costs" -> showsCosts = option.getBoolean();
         case "summary" -> showsSummary = option.getBoolean();
         case "format" -> isJson = isJsonFormat(option.getText());
-        case "verbose", "buffers", "wal", "settings", "timing" -> option.getBoolean();
+        case "timing" -> showsTiming = option.getBoolean();
+case "verbose", "buffers", "wal", "settings" -> option.getBoolean();
         default ->
             throw option
                 .position()
@@ -89,7 +91,7 @@ final class ExplainPlan implements StatementPlan {
     sink.startRows(columns, context);
     for (String line :
         print(
-            binder.createPrinter(isAnalyzed, showsCosts),
+            binder.createPrinter(isAnalyzed, showsCosts, showsTiming),
             plan.getQueryPlan().root(),
             millisByLabel)) {
       sink.addRow(new Object[] {line});

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.runtime.NoticeSink;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -496,8 +497,8 @@ public final class SqlEngine {
    * Fires deferred triggers, checks deferred constraints, runs ON COMMIT actions and stamps schema
    * changes. If it throws, the transaction must be rolled back.
    */
-  public void finishTransaction(SessionState session, Transaction transaction) {
-    ExecutionContext context = createContext(session, transaction);
+  public void finishTransaction(SessionState session, Transaction transaction, NoticeSink notices) { ExecutionContext context = createContext(session, transaction);
+context.setClientSink(notices);
     transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     DeferredTriggers.fireAll(context);
     // A trigger may have changed the schema.

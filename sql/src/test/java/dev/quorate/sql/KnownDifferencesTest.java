@@ -51,7 +51,7 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("A notification counts as a write")
+  
   void stableFunctionCanNotify() {
     session.execute(
         "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");

@@ -278,7 +278,7 @@ public final class TestSession implements AutoCloseable {
     try {
       if (database.getEngine().hasDeferredWork(state, transaction)) {
         transaction.runStatement(() -> {
-          database.getEngine().finishTransaction(state, transaction);
+          database.getEngine().finishTransaction(state, transaction, _ -> {});
           return null;
         });
       }

@@ -141,6 +141,10 @@ public record Reply(
     return new Reply(Status.COMPLETE, NO_OUTPUT, "", 0, detail, null);
   }
 
+  public Reply withOutput(byte[] newOutput) {
+    return new Reply(status, newOutput, tag, value, detail, error);
+  }
+
   public Reply withDetail(@Nullable Detail newDetail) {
     return new Reply(status, output, tag, value, newDetail, error);
   }

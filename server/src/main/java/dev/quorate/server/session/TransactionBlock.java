@@ -271,7 +271,11 @@ final class TransactionBlock {
         .prepareCommit()
         .thenCompose(_ -> transaction.commit())
         .thenApply(reply -> {
-          handleUnknownOutcome(reply);
+          // The notices of deferred triggers. After 40001, the transaction may run again.
+ if (reply.output().length > 0 && (reply.error() == null || reply.error().getState() != SqlState.SERIALIZATION_FAILURE)) {
+   output.writeMessages(reply.output());
+ }
+ handleUnknownOutcome(reply);
           close(reply.error() == null);
           return reply;
         });

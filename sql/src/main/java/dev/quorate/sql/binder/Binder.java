@@ -468,8 +468,8 @@ public final class Binder {
   }
 
   /** Returns a printer for the plans so far; with {@code isAnalyzed}, they have been executed. */
-  public PlanPrinter createPrinter(boolean isAnalyzed, boolean showsCosts) {
-    return new PlanPrinter(planner.getSubplans(), isAnalyzed, showsCosts);
+  public PlanPrinter createPrinter(boolean isAnalyzed, boolean showsCosts, boolean showsTiming) {
+    return new PlanPrinter(planner.getSubplans(), isAnalyzed, showsCosts, showsTiming);
   }
 
   private Scalar compile(Scalar value, Clause clause) {

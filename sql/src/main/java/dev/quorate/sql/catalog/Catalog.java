@@ -169,17 +169,17 @@ public final class Catalog {
 
   /** Returns whether this node's time zone rules give other entries than {@code index} has. */
   public boolean hasOtherTimeZoneRules(Index index) {
-    return getTimeZoneData().differsFor(index, TimeZoneData.LOCAL);
+    return getTimeZoneData().differsFor(this, index, TimeZoneData.LOCAL);
   }
 
   /** Returns whether those rules can change a generated column or a check of {@code table}. */
   public boolean hasOtherTimeZoneRules(Table table) {
-    return getTimeZoneData().differsFor(table, TimeZoneData.LOCAL);
+    return getTimeZoneData().differsFor(this, table, TimeZoneData.LOCAL);
   }
 
   /** Returns whether those rules can change the result of the stored {@code expression}. */
   public boolean hasOtherTimeZoneRules(String expression) {
-    return getTimeZoneData().differsFor(expression, TimeZoneData.LOCAL);
+    return getTimeZoneData().differsFor(this, expression, TimeZoneData.LOCAL);
   }
 
   /** Returns how far this node can rely on {@code index}. */
@@ -192,7 +192,7 @@ public final class Catalog {
     // an earlier cluster version.
     boolean mayDiffer =
         index.isTemporary()
-            ? TimeZoneData.UNKNOWN.differsFor(index, TimeZoneData.LOCAL)
+            ? TimeZoneData.UNKNOWN.differsFor(this, index, TimeZoneData.LOCAL)
                 || (index.storageId() < getUpgradeState().firstStorageId()
                     && !PortableExpressions.isPortable(this, index))
             : hasOtherTimeZoneRules(index);

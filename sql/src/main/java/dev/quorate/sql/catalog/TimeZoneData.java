@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import java.util.regex.Pattern;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
     implements CatalogObject {
   static final int OID = 7;
+
+  /** A conversion or a zone's name in the body of a routine. Group 1 is a constant zone. */
+  private static final Pattern ZONE_USE = Pattern.compile(
+      "(?i)at\\s+time\\s+zone(?:\\s*'([^']*)')?|timezone|date_trunc|make_timestamptz"
+          + "|(?:Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific)/");
 
   /** Stands for the data of a catalog that has none stored, and differs from all other data. */
   static final TimeZoneData UNKNOWN = new TimeZoneData("", Map.of());
@@ -62,7 +68,7 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
   public List<Index> listDifferingIndexes(Catalog catalog, TimeZoneData other) {
     return catalog.list(Table.class).stream()
         .flatMap(table -> table.indexes().stream())
-        .filter(index -> differsFor(index, other))
+        .filter(index -> differsFor(catalog, index, other))
         .toList();
   }
 
@@ -71,32 +77,38 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
    * differs from {@code other}.
    */
   public List<Table> listDifferingTables(Catalog catalog, TimeZoneData other) {
-    return catalog.list(Table.class).stream().filter(table -> differsFor(table, other)).toList();
+    return catalog.list(Table.class).stream().filter(table -> differsFor(catalog, table, other)).toList();
   }
 
   /** Returns whether {@code other} can give other entries of {@code index} than this data does. */
-  boolean differsFor(Index index, TimeZoneData other) {
+  boolean differsFor(Catalog catalog, Index index, TimeZoneData other) {
     return !version.equals(other.version)
-        && index.getExpressions().stream().anyMatch(text -> differsFor(text, other));
+        && index.getExpressions().stream().anyMatch(text -> differsFor(catalog, text, other));
   }
 
   /** Returns whether {@code other} can change a generated column or a check of {@code table}. */
-  boolean differsFor(Table table, TimeZoneData other) {
+  boolean differsFor(Catalog catalog, Table table, TimeZoneData other) {
     return Stream.concat(
             table.columns().stream()
                 .filter(column -> column.generation() == Column.Generation.STORED)
                 .map(Column::expression),
             table.getConstraints(Constraint.Check.class).stream().map(Constraint.Check::expression))
-        .anyMatch(text -> text != null && differsFor(text, other));
+        .anyMatch(text -> text != null && differsFor(catalog, text, other));
   }
 
-  boolean differsFor(String expression, TimeZoneData other) {
+  boolean differsFor(Catalog catalog, String expression, TimeZoneData other) {
     return !version.equals(other.version)
-        && listZoneArguments(expression).stream().anyMatch(zone -> differsFor(zone, other));
+        && (listZoneArguments(expression).stream().anyMatch(zone -> differsFor(findConstantZone(zone), other))
+ || RoutineCalls.findReachable(catalog, expression).stream().anyMatch(routine -> differsFor(routine, other))); }
+
+  /** A body is not parsed here, so any conversion without a plain constant zone counts. */
+  private boolean differsFor(RoutineDefinition routine, TimeZoneData other) {
+    String text = routine.body().source() + routine.attributes().settings().keySet();
+    return ZONE_USE.matcher(text).results()
+        .anyMatch(use -> use.group(1) == null || differsFor(TimeZones.find(use.group(1)), other));
   }
 
-  private boolean differsFor(Expr zoneArgument, TimeZoneData other) {
-    ZoneId zone = findConstantZone(zoneArgument);
+  private boolean differsFor(@Nullable ZoneId zone, TimeZoneData other) {
     if (zone instanceof ZoneOffset) {
       return false;
     }

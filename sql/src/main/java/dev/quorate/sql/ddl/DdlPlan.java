@@ -187,7 +187,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
           throw SqlException.unsupported(command)
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
-    RowTypeChanges.checkUsers(context);
+    IndexDdl.rebuildIndexesOfChangedRoutines(context);
+RowTypeChanges.checkUsers(context);
     requireUnusedTables(context, execution);
     TriggerDdl.reconcileTables(context);
     PublicationDdl.checkTables(context);

@@ -1,5 +1,10 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.Catalog;
+import java.util.stream.Collectors;
+import dev.quorate.sql.catalog.RoutineCalls;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import java.util.Set;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
@@ -50,6 +55,9 @@ final class IndexDdl {
                     : statement.kind(),
                 statement.name(),
                 false));
+    if ((target instanceof Index index ? context.getTable(index.tableOid()) : (Table) target).isPartitioned()) {
+      context.createExecutionContext().requireNoTransactionBlock("REINDEX " + statement.kind());
+    }
     List<Index> indexes =
         (target instanceof Table table
             ? context.getCatalog().listSubtree(table).stream()
@@ -98,6 +106,33 @@ final class IndexDdl {
                 .anyMatch(
                     text -> RowReferences.usesWholeRow(table, Parser.parseExpression(text)))) {
           context.lockTable(oid, TableLockMode.EXCLUSIVE);
+          StorageBuilder.rebuildIndex(context, index);
+        }
+      }
+    }
+  }
+
+  /**
+   * Rebuilds the indexes that call a routine whose code the statement changed. An entry is deleted
+   * by computing its key again, so one from the old code would stay for ever.
+   */
+  static void rebuildIndexesOfChangedRoutines(DdlContext context) {
+    Catalog catalog = context.getCatalog();
+    Set<Integer> changedOids = context.editor.getEditedOids().stream()
+        .filter(oid -> catalog.find(CatalogObject.class, oid) instanceof RoutineDefinition routine
+            && !routine.hasSameCode(context.editor.getOriginal().find(RoutineDefinition.class, oid)))
+        .collect(Collectors.toSet());
+    if (changedOids.isEmpty()) {
+      return;
+    }
+    // The build must call the new code.
+    context.editor.publish();
+    for (Table table : catalog.list(Table.class)) {
+      for (Index index : table.indexes()) {
+        if (!table.isPartitioned() && index.getExpressions().stream()
+            .flatMap(text -> RoutineCalls.findReachable(catalog, text).stream())
+            .anyMatch(routine -> changedOids.contains(routine.oid()))) {
+          context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
           StorageBuilder.rebuildIndex(context, index);
         }
       }
@@ -272,4 +307,6 @@ final class IndexDdl {
           "functions in index " + partName + " must be marked IMMUTABLE");
     }
   }
+
+
 }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
@@ -181,6 +182,11 @@ final class PartitionDdl {
     }
     if (context.getCatalog().listAncestry(parent).getLast().oid() == table.oid()) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "circular inheritance not allowed");
+    }
+    for (Table member : context.getCatalog().listSubtree(table)) {
+      if (parent.getConstraints(Constraint.ForeignKey.class).stream().anyMatch(key -> key.referencedTableOid() == member.oid())) {
+        throw SqlException.unsupported("attaching a table that a foreign key of its new parent references");
+      }
     }
     PartitionInheritance.checkCompatible(parent, table);
     addPartition(context, parent, table, action.bound());

@@ -69,7 +69,7 @@ record ConflictHandler(
             ? null
             : new Leaves(
                 new PartitionRouter(expressions),
-                new LeafPlans<>((leafExpressions, leaf) ->
+                new LeafPlans<>(expressions.getTable(), (leafExpressions, leaf) ->
                     new ConflictHandler(
                         new TableLayout(leaf.getTable()),
                         hasTarget

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
@@ -16,7 +17,10 @@ final class LeafPlans<T> {
   private final Map<PartitionTree, T> plansByLeaf = new ConcurrentHashMap<>();
   private final BiFunction<TableExpressions, PartitionTree, T> compiler;
 
-  LeafPlans(BiFunction<TableExpressions, PartitionTree, T> compiler) {
+  private final Table root;
+
+LeafPlans(Table root, BiFunction<TableExpressions, PartitionTree, T> compiler) {
+this.root = root;
     this.compiler = compiler;
   }
 
@@ -24,7 +28,7 @@ final class LeafPlans<T> {
     T plan = plansByLeaf.get(leaf);
     if (plan == null) {
       // Not computeIfAbsent: compiling can be abandoned, and must not block another event loop.
-      plan = compiler.apply(new TableExpressions(context, leaf.getTable()), leaf);
+      plan = compiler.apply(TableExpressions.forLeaf(context, leaf.getTable(), root), leaf);
       plansByLeaf.put(leaf, plan);
     }
     return plan;

@@ -7,11 +7,11 @@ import dev.quorate.sql.table.PartitionTree;
 final class PartitionedDeleter extends RowDeleter {
   private final PartitionTree root;
   private final boolean hasReferrers;
-  private final LeafPlans<RowDeleter> deleters =
-      new LeafPlans<>((expressions, _) -> forDelete(expressions));
+  private final LeafPlans<RowDeleter> deleters;
 
   PartitionedDeleter(TableExpressions expressions) {
     super(expressions);
+deleters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forDelete(leafExpressions));
     root = PartitionTree.of(expressions.getCatalog(), expressions.getTable());
     hasReferrers = LeafPlans.hasReferrers(expressions.getCatalog(), root);
   }

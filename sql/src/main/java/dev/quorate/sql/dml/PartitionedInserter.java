@@ -11,12 +11,12 @@ import java.util.Objects;
 final class PartitionedInserter extends RowInserter {
   private final PartitionRouter router;
   private final boolean hasTriggers;
-  private final LeafPlans<RowInserter> inserters =
-      new LeafPlans<>((expressions, _) -> forInsert(expressions));
+  private final LeafPlans<RowInserter> inserters;
 
   PartitionedInserter(TableExpressions expressions) {
     super(expressions, new RowRules(expressions));
     router = new PartitionRouter(expressions);
+inserters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forInsert(leafExpressions));
     hasTriggers =
         StatementTriggers.mayFire(
             expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.INSERT);

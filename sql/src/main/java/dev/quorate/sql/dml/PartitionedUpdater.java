@@ -27,10 +27,8 @@ final class PartitionedUpdater extends RowUpdater {
   /** The frame of these is the new row, with the positions of the root. */
   private final LeafPlans<RowUpdater> copyingUpdaters;
 
-  private final LeafPlans<RowInserter> inserters =
-      new LeafPlans<>((expressions, _) -> forInsert(expressions));
-  private final LeafPlans<RowDeleter> deleters =
-      new LeafPlans<>((expressions, _) -> forDelete(expressions));
+  private final LeafPlans<RowInserter> inserters;
+  private final LeafPlans<RowDeleter> deleters;
 
   PartitionedUpdater(
       TableExpressions expressions,
@@ -42,13 +40,15 @@ final class PartitionedUpdater extends RowUpdater {
         StatementTriggers.mayFire(
             expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.UPDATE);
     this.assignments = assignments;
+deleters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forDelete(leafExpressions));
+inserters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forInsert(leafExpressions));
     router = new PartitionRouter(expressions);
     changesKey = router.getKeyColumns().intersects(rules.getChangedColumns());
     hasReferrers = LeafPlans.hasReferrers(expressions.getCatalog(), router.getRoot());
     directUpdaters =
-        new LeafPlans<>((leafExpressions, _) -> forUpdate(leafExpressions, assignments, firstSlot));
+        new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forUpdate(leafExpressions, assignments, firstSlot));
     copyingUpdaters =
-        new LeafPlans<>((leafExpressions, leaf) -> {
+        new LeafPlans<>(expressions.getTable(), (leafExpressions, leaf) -> {
           SortedMap<Integer, Scalar> copies = new TreeMap<>();
           assignments.forEach((position, value) ->
               copies.put(

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RowTriggers {
   private static final int EVENT_OVERHEAD_BYTES = 48;
 
-  /** The transition tables of the table itself, or of a partitioned table above it. */
+  /** The transition tables of the table that the statement names. */
   private record Capture(int relationOid, ColumnMap columns, boolean keepsOld, boolean keepsNew) {}
 
   /** One call of an AFTER ROW trigger. */
@@ -48,33 +48,23 @@ final class RowTriggers {
   private final Event event;
   private final List<CompiledTrigger> beforeTriggers;
   private final List<CompiledTrigger> afterTriggers;
-  private final List<Capture> captures = new ArrayList<>(0);
+  private final @Nullable Capture capture;
   private final int[] generatedPositions;
 
-  private RowTriggers(ExecutionContext context, Table table, Event event, BitSet assignedColumns) {
+  private RowTriggers(TableExpressions expressions, Event event, BitSet assignedColumns) {
+ExecutionContext context = expressions.getContext();
+Table table = expressions.getTable();
+Table target = expressions.getTarget();
     this.event = event;
     beforeTriggers =
         CompiledTrigger.compileAll(context, table, event, Timing.BEFORE, true, assignedColumns);
     afterTriggers =
         CompiledTrigger.compileAll(context, table, event, Timing.AFTER, true, assignedColumns);
-    for (Table ancestor : context.getCatalog().listAncestry(table)) {
-      List<TriggerStatement.TransitionNames> names =
-          context.getCatalog().getTriggers(ancestor.oid()).stream()
-              .map(Trigger::action)
-              .filter(
-                  action -> action.events().contains(event) && !action.transitionNames().isEmpty())
-              .map(Trigger.Action::transitionNames)
-              .toList();
-      if (!names.isEmpty()) {
-        captures.add(
-            new Capture(
-                ancestor.oid(),
-                ColumnMap.of(ancestor, table),
-                names.stream().anyMatch(pair -> pair.oldName() != null),
-                names.stream().anyMatch(pair -> pair.newName() != null)));
-      }
-    }
-    generatedPositions =
+    List<TriggerStatement.TransitionNames> names = context.getCatalog().getTriggers(target.oid()).stream()
+ .map(Trigger::action).filter(action -> action.events().contains(event) && !action.transitionNames().isEmpty())
+ .map(Trigger.Action::transitionNames).toList();
+ capture = names.isEmpty() ? null : new Capture(target.oid(), ColumnMap.of(target, table), names.stream().anyMatch(pair -> pair.oldName() != null), names.stream().anyMatch(pair -> pair.newName() != null));
+generatedPositions =
         IntStream.range(0, table.columns().size())
             .filter(
                 position -> table.columns().get(position).generation() == Column.Generation.STORED)
@@ -93,7 +83,7 @@ final class RowTriggers {
             .allMatch(member -> catalog.getTriggers(member.oid()).isEmpty())) {
       return null;
     }
-    RowTriggers triggers = new RowTriggers(expressions.getContext(), table, event, assignedColumns);
+    RowTriggers triggers = new RowTriggers(expressions, event, assignedColumns);
     return triggers.hasBeforeTriggers() || triggers.hasAfterWork() ? triggers : null;
   }
 
@@ -107,7 +97,7 @@ final class RowTriggers {
   }
 
   boolean hasAfterWork() {
-    return !afterTriggers.isEmpty() || !captures.isEmpty();
+    return !afterTriggers.isEmpty() || capture != null;
   }
 
   /**
@@ -155,23 +145,14 @@ final class RowTriggers {
 
   private int captureRows(
       ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
-    int count = 0;
-    for (Capture capture : captures) {
-      TriggerState state = TriggerState.findOpen(context, capture.relationOid(), event);
-      if (state != null) {
-        if (capture.keepsOld() && oldRow != null) {
-          state.oldRows.add(capture.columns().toParentRow(oldRow));
-        }
-        if (capture.keepsNew() && newRow != null) {
-          state.newRows.add(capture.columns().toParentRow(newRow));
-        }
-        count++;
-      }
-    }
-    return count;
-  }
+    TriggerState state = capture == null ? null : TriggerState.findOpen(context, capture.relationOid(), event);
+ if (capture == null || state == null) { return 0; }
+ if (capture.keepsOld() && oldRow != null) { state.oldRows.add(capture.columns().toParentRow(oldRow)); }
+ if (capture.keepsNew() && newRow != null) { state.newRows.add(capture.columns().toParentRow(newRow)); }
+ return 1;
+ }
 
-  private static void reserveMemory(
+private static void reserveMemory(
       ExecutionContext context,
       int referenceCount,
       Object @Nullable [] oldRow,

@@ -32,12 +32,16 @@ public final class TableExpressions {
   private final Binder binder;
   private final Scope rowScope;
 
+  /** The table that the statement names: {@link #table}, or one of which it is a partition. */
+  private Table target;
+
   public TableExpressions(ExecutionContext context, Table table) {
     this(table, table.name(), context.forStoredExpressions());
   }
 
   private TableExpressions(Table table, String referenceName, ExecutionContext context) {
     this.table = table;
+target = table;
     this.context = context;
     NameResolver resolver = context.createResolver();
     binder = DmlPlanner.createBinder(context, resolver, List.of());
@@ -94,6 +98,17 @@ public final class TableExpressions {
   public Expr addNullIfCasts(Expr expression) {
     var _ = binder.bindValue(expression, rowScope, Clause.CHECK);
     return binder.addNullIfCasts(expression);
+  }
+
+  /** Returns a compiler for the partition {@code leaf} of a statement that names {@code target}. */
+  static TableExpressions forLeaf(ExecutionContext context, Table leaf, Table target) {
+    TableExpressions expressions = new TableExpressions(context, leaf);
+    expressions.target = target;
+    return expressions;
+  }
+
+  Table getTarget() {
+    return target;
   }
 
   public Table getTable() {

@@ -46,7 +46,7 @@ final class TypeDdlParser {
       tokens.expect("=");
       switch (option) {
         case "subtype" -> subtype = TypeParser.parseType(tokens);
-        case "multirange_type_name" -> multirangeName = tokens.parseQualifiedName();
+        case "multirange_type_name" -> multirangeName = TypeParser.parseType(tokens).name();
         case "subtype_diff" -> differenceFunction = tokens.parseQualifiedName();
         case "collation" -> Collation.resolve(tokens.parseQualifiedName().name());
         case "canonical", "subtype_opclass" ->

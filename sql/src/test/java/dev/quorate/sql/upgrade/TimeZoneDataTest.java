@@ -83,6 +83,21 @@ class TimeZoneDataTest {
     assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"Asia/Tehran, 1", "UTC, 0"})
+  void zoneInTheBodyOfANestedFunctionCounts(String zone, int expectedNoticeCount) {
+    session.execute(
+        """
+        CREATE FUNCTION get_time(t timestamptz) RETURNS timestamp IMMUTABLE LANGUAGE plpgsql
+          AS $$ BEGIN RETURN t AT TIME ZONE '%s'; END $$;
+        CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT get_time($1)::date';
+        CREATE INDEX local_day ON event (get_day(happened))
+        """.formatted(zone));
+    storeOtherRulesForTehran();
+
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).hasSize(expectedNoticeCount);
+  }
+
   @Test
   void repairedIndexThatCallsAFunctionIsTrusted() {
     session.execute(

@@ -1,10 +1,10 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.ast.DataStatement;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
@@ -193,8 +193,11 @@ final class EngineStatements implements NestedStatements {
 
     private void requireReadOnly() {
       // A call of pg_notify has the effects of a write, but PostgreSQL permits it.
-      boolean isQuery = statement.isQueryWithoutWrites() || (getSyntaxTree() instanceof Query
-          && Trees.findAll(getSyntaxTree(), DataStatement.class).stream().allMatch(Query.class::isInstance));
+      boolean isQuery =
+          statement.isQueryWithoutWrites()
+              || (getSyntaxTree() instanceof Query
+                  && Trees.findAll(getSyntaxTree(), DataStatement.class).stream()
+                      .allMatch(Query.class::isInstance));
       if (!isQuery || statement.getSyntacticEffects().contains(Effect.LOCKS_READ_ROWS)) {
         String command =
             switch (statement.getSyntaxTree()) {

@@ -35,7 +35,7 @@ final class ExplainPlan implements StatementPlan {
   private final List<ResultColumn> columns;
   private boolean isAnalyzed;
   private boolean showsCosts = true;
-private boolean showsTiming = true;
+  private boolean showsTiming = true;
   private boolean isJson;
   private @Nullable Boolean showsSummary;
 
@@ -49,7 +49,7 @@ private boolean showsTiming = true;
         case "summary" -> showsSummary = option.getBoolean();
         case "format" -> isJson = isJsonFormat(option.getText());
         case "timing" -> showsTiming = option.getBoolean();
-case "verbose", "buffers", "wal", "settings" -> option.getBoolean();
+        case "verbose", "buffers", "wal", "settings" -> option.getBoolean();
         default ->
             throw option
                 .position()

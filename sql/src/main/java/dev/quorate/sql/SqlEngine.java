@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.runtime.NoticeSink;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -27,6 +26,7 @@ import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.NoticeSink;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RoutineCache;
 import dev.quorate.sql.runtime.SessionState;
@@ -497,8 +497,9 @@ public final class SqlEngine {
    * Fires deferred triggers, checks deferred constraints, runs ON COMMIT actions and stamps schema
    * changes. If it throws, the transaction must be rolled back.
    */
-  public void finishTransaction(SessionState session, Transaction transaction, NoticeSink notices) { ExecutionContext context = createContext(session, transaction);
-context.setClientSink(notices);
+  public void finishTransaction(SessionState session, Transaction transaction, NoticeSink notices) {
+    ExecutionContext context = createContext(session, transaction);
+    context.setClientSink(notices);
     transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     DeferredTriggers.fireAll(context);
     // A trigger may have changed the schema.

@@ -67,6 +67,9 @@ class ClusterVersionTest {
         "CREATE INDEX ON host USING gin (tags)",
         "CREATE INDEX ON host USING brin (id)",
         "CREATE MATERIALIZED VIEW report AS SELECT id FROM host",
+        "CREATE POLICY own ON host USING (id > 0)",
+        "GRANT SELECT (id) ON host TO PUBLIC",
+        "CREATE VIEW report AS SELECT id FROM host WITH CHECK OPTION",
         "CREATE EXTENSION pgcrypto"
       })
   void newKindOfObjectNeedsVersion4(String statement, @TempDir Path directory) {

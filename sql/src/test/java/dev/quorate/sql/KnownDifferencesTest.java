@@ -51,7 +51,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  
   void stableFunctionCanNotify() {
     session.execute(
         "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");

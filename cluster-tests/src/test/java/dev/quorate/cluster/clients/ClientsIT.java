@@ -242,7 +242,7 @@ class ClientsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"user_types", "routines"})
+  @ValueSource(strings = {"user_types", "routines", "tenants"})
   void dumpRestoresInBothDirectionsWithItsBehavior(String script, @TempDir Path directory)
       throws Exception {
     String dump = directory.resolve("dump.sql").toString();

@@ -1,8 +1,8 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.NoticeSink;
-import dev.quorate.sql.error.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,8 +25,13 @@ final class CommitNotices implements NoticeSink {
     if (output.writerIndex() > MAX_BYTES) {
       isFull = true;
       output.writerIndex(length);
-      writeNotice(new Notice(Notice.Severity.WARNING, SqlState.WARNING,
-          "the notices of deferred triggers exceed " + MAX_BYTES + " bytes; the rest are omitted"));
+      writeNotice(
+          new Notice(
+              Notice.Severity.WARNING,
+              SqlState.WARNING,
+              "the notices of deferred triggers exceed "
+                  + MAX_BYTES
+                  + " bytes; the rest are omitted"));
     }
   }
 
@@ -35,6 +40,7 @@ final class CommitNotices implements NoticeSink {
   }
 
   private void writeNotice(Notice notice) {
-    Errors.writeReport(output, notice.severity().name(), notice.state(), notice.message(), notice.fields());
+    Errors.writeReport(
+        output, notice.severity().name(), notice.state(), notice.message(), notice.fields());
   }
 }

@@ -462,20 +462,22 @@ public final class LocalBackend implements Backend {
             open,
             true,
             statement -> {
- // A discarded attempt has consumed the events of deferred triggers.
+              // A discarded attempt has consumed the events of deferred triggers.
               session.restore(checkpoint);
               CommitNotices notices = new CommitNotices();
- try {
-   engine.finishTransaction(session, open, notices);
- } finally {
-   statement.setFailureOutput(notices.toBytes());
- }
- return Reply.COMPLETE.withOutput(notices.toBytes());
+              try {
+                engine.finishTransaction(session, open, notices);
+              } finally {
+                statement.setFailureOutput(notices.toBytes());
+              }
+              return Reply.COMPLETE.withOutput(notices.toBytes());
             });
     return trackStatement(open, 0, running.start(false))
         .thenCompose(reply ->
             reply.error() == null
-                ? endTransaction(open, Transaction::commit).thenApply(end -> end.error() == null ? end.withOutput(reply.output()) : end) : endTransaction(open, Transaction::rollback).thenApply(_ -> reply));
+                ? endTransaction(open, Transaction::commit)
+                    .thenApply(end -> end.error() == null ? end.withOutput(reply.output()) : end)
+                : endTransaction(open, Transaction::rollback).thenApply(_ -> reply));
   }
 
   private CompletableFuture<Reply> endTransaction(

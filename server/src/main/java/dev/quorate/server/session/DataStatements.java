@@ -349,7 +349,8 @@ final class DataStatements {
     return session
         .block
         .commit()
-        .thenApply(reply -> reply.error() == null ? statementReply : reply.withOutput(Reply.NO_OUTPUT));
+        .thenApply(
+            reply -> reply.error() == null ? statementReply : reply.withOutput(Reply.NO_OUTPUT));
   }
 
   /** Serves the intermediate replies that start with {@code reply}, and returns the final one. */

@@ -272,10 +272,12 @@ final class TransactionBlock {
         .thenCompose(_ -> transaction.commit())
         .thenApply(reply -> {
           // The notices of deferred triggers. After 40001, the transaction may run again.
- if (reply.output().length > 0 && (reply.error() == null || reply.error().getState() != SqlState.SERIALIZATION_FAILURE)) {
-   output.writeMessages(reply.output());
- }
- handleUnknownOutcome(reply);
+          if (reply.output().length > 0
+              && (reply.error() == null
+                  || reply.error().getState() != SqlState.SERIALIZATION_FAILURE)) {
+            output.writeMessages(reply.output());
+          }
+          handleUnknownOutcome(reply);
           close(reply.error() == null);
           return reply;
         });

@@ -126,7 +126,8 @@ final class WorkerSession implements AutoCloseable {
   /** Returns a future that completes when a quorum has the commit. */
   CompletableFuture<?> commit() {
     if (hasDeferredWork()) {
-      runStatement(context -> scope.engine().finishTransaction(session, context.getTransaction()));
+      runStatement(context ->
+          scope.engine().finishTransaction(session, context.getTransaction(), context::sendNotice));
     }
     CompletableFuture<?> commit = getTransaction().commit();
     transaction = null;

@@ -203,9 +203,6 @@ public sealed interface DdlStatement extends Statement {
       boolean concurrently)
       implements DdlStatement {}
 
-  /** {@code DROP ... IF EXISTS} of a kind of object that cannot be created, such as a TRIGGER. */
-  record DropUnsupportedKind(String kind, List<QualifiedName> names) implements DdlStatement {}
-
   /** {@code CREATE EXTENSION}; the version has no effect. */
   record CreateExtension(String name, boolean ifNotExists, @Nullable String schema)
       implements DdlStatement {}
@@ -241,18 +238,23 @@ public sealed interface DdlStatement extends Statement {
   /**
    * {@code GRANT} or {@code REVOKE} of privileges.
    *
-   * @param privileges lower-case keywords; empty for {@code ALL}
+   * @param privileges lower-case keywords; empty for {@code ALL}, or if there are only {@code
+   *     columnPrivileges}
    * @param allInSchema whether {@code objects} are schemas, as in {@code ALL TABLES IN SCHEMA}
    */
   record Grant(
       boolean revoke,
       List<String> privileges,
+      List<ColumnPrivilege> columnPrivileges,
       ObjectKind kind,
       boolean allInSchema,
       List<QualifiedName> objects,
       List<String> grantees,
       boolean grantOption)
       implements DdlStatement {}
+
+  /** {@code privileges (columns)}; no privileges stand for {@code ALL}. */
+  record ColumnPrivilege(List<String> privileges, List<String> columns) {}
 
   /** {@code ALTER DEFAULT PRIVILEGES}; the objects of {@code grant} are those of IN SCHEMA. */
   record AlterDefaultPrivileges(List<String> roles, Grant grant) implements DdlStatement {}

@@ -3,6 +3,7 @@ package dev.quorate.sql.binder;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.PolicyStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
@@ -11,12 +12,12 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.RunModifications;
+import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Relabel;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -55,10 +56,22 @@ public final class Binder {
   public record Outputs(List<ResultColumn> columns, List<Scalar> values) {}
 
   /** The rows that an UPDATE or DELETE applies to, and the scope of its SET and RETURNING. */
-  public record Target(Scope scope, BoundTable table, LogicalNode rows) {}
+  public record Target(
+      Scope scope, WriteTarget relation, @Nullable LogicalNode otherRows, Scalar condition) {
+    public BoundTable table() {
+      return relation.getTable();
+    }
+
+    private LogicalNode bindRows(PolicyStatement.Command command) {
+      LogicalNode rows = relation.bindRows(command);
+      rows = otherRows == null ? rows : LogicalNode.createCrossJoin(rows, otherRows);
+      return condition.equals(Constant.TRUE) ? rows : new LogicalNode.Filter(rows, condition);
+    }
+  }
 
   /** The join of a MERGE, and the scopes of its MATCHED and NOT MATCHED clauses. */
-  public record MergeInput(LogicalNode.Join rows, Scope matchedScope, Scope sourceScope) {}
+  public record MergeInput(
+      LogicalNode sourceRows, Scalar condition, Scope matchedScope, Scope sourceScope) {}
 
   private final StatementState statement;
   private final Planner planner;
@@ -72,6 +85,21 @@ public final class Binder {
     statement =
         new StatementState(this, context, resolver, declaredParameterTypes, modificationPlanner);
     planner = new Planner(statement.slots, context, statement.functions, this::bindIndexExpression);
+  }
+
+  /** Returns a binder of stored queries that checks no privilege and applies no policy. */
+  static Binder createForDefinitions(ExecutionContext context) {
+    ExecutionContext stored = context.forStoredExpressions();
+    Binder binder =
+        new Binder(
+            stored,
+            stored.createResolver(),
+            List.of(),
+            (_, _, _) -> {
+              throw new IllegalStateException("a stored query modifies rows");
+            });
+    binder.statement.definesView = true;
+    return binder;
   }
 
   /** Plans a query, or a modification together with its WITH clause. */
@@ -143,13 +171,13 @@ public final class Binder {
     return new BoundTable(table, referenceName, statement.slots);
   }
 
-  /** Is {@link #bindTable} for a statement that reads or writes the rows of {@code reference}. */
-  public BoundTable bindTableWithPartitions(Table table, FromItem.Relation reference) {
+  /** Is {@link #bindTable} for a statement that reads or writes the rows. */
+  BoundTable bindTableWithPartitions(Table table, String referenceName, boolean isOnly) {
     return new BoundTable(
         table,
-        reference.getReferenceName(),
+        referenceName,
         statement.slots,
-        table.isPartitioned() && !reference.name().isOnly()
+        table.isPartitioned() && !isOnly
             ? PartitionTree.of(statement.context.getCatalog(), table)
             : null);
   }
@@ -251,22 +279,21 @@ public final class Binder {
 
   /** Binds the FROM or USING list and the condition of a modification of {@code table}. */
   public Target bindTarget(
-      Scope outer, BoundTable table, List<FromItem> from, @Nullable Expr where) {
-    Scope scope = outer.withTable(table);
-    ViewDefinition view =
-        statement.resolver.getCatalog().find(ViewDefinition.class, table.getTable().oid());
-    LogicalNode rows =
-        view == null ? new LogicalNode.TableScan(table) : bindViewRows(outer, view, table);
+      Scope outer, WriteTarget table, List<FromItem> from, @Nullable Expr where) {
+    Scope scope = table.addToScope(outer);
+    LogicalNode otherRows = null;
     if (!from.isEmpty()) {
       FromBinder.Result others = new FromBinder(outer, null).bindItems(from);
       scope = scope.withSources(others.sources());
-      rows = LogicalNode.createCrossJoin(rows, others.node());
+      otherRows = others.node();
     }
-    if (where != null) {
-      Scalar condition = new ExpressionBinder(scope, Clause.WHERE).bindCondition(where, "WHERE");
-      rows = new LogicalNode.Filter(rows, condition);
-    }
-    return new Target(scope, table, rows);
+    return new Target(
+        scope,
+        table,
+        otherRows,
+        where == null
+            ? Constant.TRUE
+            : new ExpressionBinder(scope, Clause.WHERE).bindCondition(where, "WHERE"));
   }
 
   /**
@@ -275,54 +302,59 @@ public final class Binder {
    * has already written. The reply depends on the columns that {@code revealedValues} read.
    */
   public Operator planTarget(
-      Target target, LockMode mode, List<Scalar> assignedValues, List<Scalar> revealedValues) {
+      Target target,
+      PolicyStatement.Command command,
+      LockMode mode,
+      List<Scalar> assignedValues,
+      List<Scalar> revealedValues) {
     List<Scalar> consumers = new ArrayList<>(assignedValues);
     consumers.addAll(revealedValues);
     RowLock lock =
         new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(revealedValues));
-    return planner.plan(new LogicalNode.Lock(target.rows(), lock), consumers);
-  }
-
-  /** Puts the rows of {@code view} into the slots of {@code table}, which stands for it. */
-  private static LogicalNode bindViewRows(Scope scope, ViewDefinition view, BoundTable table) {
-    FromBinder.Result rows = new FromBinder(scope, null).bindView(view, table.getName());
-    return LogicalNode.createProject(
-        rows.node(), table.getColumns(), BoundColumn.getValues(rows.getColumns()));
+    return planner.plan(new LogicalNode.Lock(target.bindRows(command), lock), consumers);
   }
 
   /** Plans the rows of a {@code target} that is a view: all its columns, and no lock. */
   public Operator planViewTarget(Target target, List<Scalar> consumers) {
     List<Scalar> required = new ArrayList<>(consumers);
     required.addAll(target.table().getColumns());
-    return planner.plan(target.rows(), required);
+    return planner.plan(target.bindRows(PolicyStatement.Command.SELECT), required);
   }
 
-  /** Joins {@code source} to {@code table}, with an outer join if {@code keepsUnmatched}. */
-  public MergeInput bindMergeInput(
-      Scope outer, BoundTable table, FromItem source, Expr on, boolean keepsUnmatched) {
+  /** Binds the {@code source} of a MERGE into {@code target}, and its join condition. */
+  public MergeInput bindMergeInput(Scope outer, WriteTarget target, FromItem source, Expr on) {
     FromBinder.Result bound = new FromBinder(outer, null).bindItems(List.of(source));
-    Scope scope = outer.withTable(table).withSources(bound.sources());
-    LogicalNode.Join rows =
+    Scope scope = target.addToScope(outer).withSources(bound.sources());
+    return new MergeInput(
+        bound.node(),
+        new ExpressionBinder(scope, Clause.JOIN).bindCondition(on, "JOIN/ON"),
+        scope,
+        outer.withSources(bound.sources()));
+  }
+
+  /**
+   * Plans a join, an outer one if {@code keepsUnmatched}, that sets the key and value slots of
+   * {@code target}, and takes no lock.
+   */
+  public Operator planMergeInput(
+      MergeInput input, WriteTarget target, boolean keepsUnmatched, List<Scalar> consumers) {
+    List<Scalar> required = new ArrayList<>(consumers);
+    required.addAll(target.getTable().getKeyAndValueSlots());
+    required.add(input.condition());
+    return planner.plan(
         new LogicalNode.Join(
             keepsUnmatched ? FromItem.JoinType.LEFT : FromItem.JoinType.INNER,
-            bound.node(),
-            new LogicalNode.TableScan(table),
-            new ExpressionBinder(scope, Clause.JOIN).bindCondition(on, "JOIN/ON"));
-    return new MergeInput(rows, scope, outer.withSources(bound.sources()));
-  }
-
-  /** Plans a join that sets the key and value slots of {@code table}, and takes no lock. */
-  public Operator planMergeInput(MergeInput input, BoundTable table, List<Scalar> consumers) {
-    List<Scalar> required = new ArrayList<>(consumers);
-    required.addAll(table.getKeyAndValueSlots());
-    required.add(input.rows().condition());
-    return planner.plan(input.rows(), required);
+            input.sourceRows(),
+            target.bindRows(PolicyStatement.Command.SELECT),
+            input.condition()),
+        required);
   }
 
   /** Plans how a MERGE joins the newest version of a target row that has changed. */
   public LockRows.Recheck planMergeRecheck(
-      MergeInput input, BoundTable table, List<Scalar> consumers) {
-    return planner.planRecheck(table, input.rows().condition(), consumers);
+      MergeInput input, WriteTarget target, List<Scalar> consumers) {
+    return planner.planRecheck(
+        target.getTable(), target.guardCondition(input.condition()), consumers);
   }
 
   /** Returns the types of at least {@code minimumCount} parameters; call it after binding. */
@@ -472,7 +504,7 @@ public final class Binder {
     return new PlanPrinter(planner.getSubplans(), isAnalyzed, showsCosts, showsTiming);
   }
 
-  private Scalar compile(Scalar value, Clause clause) {
+  Scalar compile(Scalar value, Clause clause) {
     Scalar compiled =
         clause.isRowExpression() ? Simplifier.simplify(value) : planner.compile(value);
     return compiled.type().equals(value.type()) ? compiled : new Relabel(value.type(), compiled);

@@ -2,11 +2,14 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.PolicyStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -61,6 +64,9 @@ final class FromBinder {
   private final @Nullable Query query;
   private @Nullable Set<String> wholeRowNames;
 
+  /** Whether a locking clause names a join around the item that is being bound. */
+  private boolean isInLockedJoin;
+
   /** {@code scope} is that of {@code query}, with no source yet; a modification has no query. */
   FromBinder(Scope scope, @Nullable Query query) {
     this.query = query;
@@ -85,8 +91,26 @@ final class FromBinder {
       case FromItem.Relation relation -> bindRelation(relation);
       case FromItem.Subquery subquery -> bindSubquery(subquery, lateralScope);
       case FromItem.Functions functions -> bindFunctions(functions, lateralScope);
-      case FromItem.Join join -> bindJoin(join, lateralScope);
+      case FromItem.Join join -> {
+        boolean wasInLockedJoin = isInLockedJoin;
+        isInLockedJoin |= join.alias() != null && isLocked(join.alias().name());
+        Result result = bindJoin(join, lateralScope);
+        isInLockedJoin = wasInLockedJoin;
+        yield result;
+      }
     };
+  }
+
+  /** Returns whether FOR UPDATE or a weaker form will apply to the item called {@code name}. */
+  private boolean isLocked(String name) {
+    return isInLockedJoin
+        || (query != null
+            && (statement.lockedQueries.contains(query)
+                || query.locking().stream()
+                    .anyMatch(clause ->
+                        clause.tables().isEmpty()
+                            || clause.tables().stream()
+                                .anyMatch(table -> table.name().equals(name)))));
   }
 
   private Result bindRelation(FromItem.Relation item) {
@@ -107,6 +131,11 @@ final class FromBinder {
     }
     Relation relation = scope.resolver.resolveReadableRelation(name);
     String referenceName = item.getReferenceName();
+    boolean checksColumns =
+        statement.checksAccess() && !scope.resolver.hasPrivilege(relation, Privilege.SELECT);
+    if (checksColumns) {
+      scope.resolver.requireColumnPrivilege(relation, Privilege.SELECT, List.of());
+    }
     Result result =
         switch (relation) {
           case Table table
@@ -122,13 +151,19 @@ final class FromBinder {
                             SqlException.Field.HINT, "Use the REFRESH MATERIALIZED VIEW command.");
                   });
           case Table table -> {
-            BoundTable bound = statement.binder.bindTableWithPartitions(table, item);
+            BoundTable bound =
+                statement.binder.bindTableWithPartitions(table, referenceName, name.isOnly());
+            List<PolicyStatement.Command> commands =
+                isLocked(referenceName)
+                    ? List.of(PolicyStatement.Command.UPDATE, PolicyStatement.Command.SELECT)
+                    : List.of(PolicyStatement.Command.SELECT);
             yield new Result(
-                new LogicalNode.TableScan(bound), Source.ofTable(bound, scope.resolver));
+                new RowSecurity(statement, scope.resolver, bound).bindScan(commands),
+                Source.ofTable(bound, scope.resolver));
           }
           case ViewDefinition view when statement.resolvedNames != null ->
               bindComputed(view, referenceName, _ -> List.of());
-          case ViewDefinition view -> bindView(view, referenceName);
+          case ViewDefinition view -> bindView(view, referenceName, isLocked(referenceName));
           case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
           case Sequence sequence -> {
             statement.effects.add(Effect.READS_SEQUENCE);
@@ -142,6 +177,9 @@ final class FromBinder {
             .getFirst()
             .asSeenByView(scope.resolver.findViewReference(name))
             .withAlias(item.alias());
+    if (checksColumns) {
+      new ColumnReads(relation, scope.resolver).trackSource(source, statement);
+    }
     if (statement.resolvedNames != null) {
       statement.resolvedNames.recordRelation(item, source);
     }
@@ -204,32 +242,56 @@ final class FromBinder {
         Source.ofRelation(name, relation, slots, Lockable.NONE));
   }
 
-  Result bindView(ViewDefinition view, String name) {
+  Result bindView(ViewDefinition view, String name, boolean isLocked) {
     statement.planSize.addText(view.query());
     Query definition = Parser.parseQuery(view.query());
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
     viewScope.level.tree = definition;
+    if (isLocked) {
+      statement.lockedQueries.add(definition);
+    }
     BoundQuery query =
-        statement.effects.collectIndirect(() ->
-            statement.literals.bindStoredText(() -> QueryBinder.bindQuery(definition, viewScope)));
+        statement.bindStoredQuery(() -> QueryBinder.bindQuery(definition, viewScope));
     List<BoundColumn> columns = new ArrayList<>();
-    for (Column column : view.columns()) {
-      Scalar value = query.columns().get(columns.size()).value();
-      if (!value.type().is(column.type())) {
-        value = statement.coercions.coerce(value, column.type(), CastContext.EXPLICIT);
-      }
-      columns.add(BoundColumn.of(name + "." + column.name(), value));
+    for (Scalar value : coerceToView(view, query.columns(), statement)) {
+      columns.add(BoundColumn.of(name + "." + view.columns().get(columns.size()).name(), value));
     }
     BoundQuery rows =
         QueryBinder.materializeColumns(query.withColumns(columns), scope, hasGroupingSets());
-    boolean isBarrier = view.isSecurityBarrier() || !scope.resolver.canReadSources(view);
+
     return new Result(
-        isBarrier ? LogicalNode.createBarrier(rows.node()) : rows.node(),
+        protectRows(rows.node(), view, scope.resolver),
         Source.ofRelation(
             name, view, rows.getValues(), rows.lockable().withRelation(view, scope.resolver)));
   }
 
+  /** Returns the {@code outputs} of the query of {@code view} with the types of its columns. */
+  static List<Scalar> coerceToView(
+      ViewDefinition view, List<BoundColumn> outputs, StatementState statement) {
+    List<Scalar> values = new ArrayList<>();
+    for (Column column : view.columns()) {
+      Scalar value = outputs.get(values.size()).value();
+      values.add(
+          value.type().is(column.type())
+              ? value
+              : statement.coercions.coerce(value, column.type(), CastContext.EXPLICIT));
+    }
+    return values;
+  }
+
+  /**
+   * Puts the {@code rows} of {@code view} behind a barrier if it hides rows from {@code reader}.
+   */
+  static LogicalNode protectRows(LogicalNode rows, ViewDefinition view, NameResolver reader) {
+    return view.isSecurityBarrier() || !reader.canReadSources(view)
+        ? LogicalNode.createBarrier(rows)
+        : rows;
+  }
+
   private Result bindSubquery(FromItem.Subquery item, Scope lateralScope) {
+    if (isLocked(item.alias().name())) {
+      statement.lockedQueries.add(item.query());
+    }
     BoundQuery query =
         QueryBinder.materializeColumns(
             QueryBinder.bindQuery(item.query(), item.lateral() ? lateralScope : scope),

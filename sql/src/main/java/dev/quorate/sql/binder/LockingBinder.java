@@ -33,9 +33,12 @@ final class LockingBinder {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED, construct + " " + lockable.restriction());
       }
-      lockable
-          .relations()
-          .forEach(use -> use.resolver().requirePrivilege(use.relation(), Privilege.UPDATE));
+      if (scope.statement.checksAccess()) {
+        lockable
+            .relations()
+            .forEach(use ->
+                use.resolver().requireColumnPrivilege(use.relation(), Privilege.UPDATE, List.of()));
+      }
       for (BoundTable table : lockable.tables()) {
         RowLock lock = new RowLock(table, toLockMode(clause.strength()), clause.waitPolicy(), null);
         locks.merge(table, lock, LockingBinder::mergeLocks);

@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
@@ -40,6 +41,7 @@ final class ResolvedNames {
   private final List<BoundColumn> outputs;
   private final Map<Integer, Source> relations = new HashMap<>();
   private final Map<Integer, Name> references = new HashMap<>();
+  private final Map<Integer, Scalar> columnValues = new HashMap<>();
   private final Map<Integer, List<Name>> expansions = new HashMap<>();
   private final Set<Table> groupedTables = new LinkedHashSet<>();
   private final List<List<String>> positionalNames = new ArrayList<>();
@@ -105,6 +107,11 @@ final class ResolvedNames {
     return references.get(expression.position().offset());
   }
 
+  /** Returns what {@code column} was bound to. */
+  @Nullable Scalar findValue(Expr.ColumnRef column) {
+    return columnValues.get(column.position().offset());
+  }
+
   /** Returns the columns of a star in a list, or null if one of them has no unambiguous name. */
   @Nullable List<Name> findExpansion(Expr.Star star) {
     return expansions.get(star.position().offset());
@@ -157,6 +164,9 @@ final class ResolvedNames {
       mergedColumns.recordExpression(expression, expandsStar, scope);
     }
     int offset = expression.position().offset();
+    if (expression instanceof Expr.ColumnRef column) {
+      columnValues.put(offset, scope.resolveColumn(column.names()).value());
+    }
     switch (expression) {
       case Expr.Star star when expandsStar -> recordExpansion(star, scope);
       case Expr.Star star -> recordWholeRow(offset, scope.resolveSource(star.qualifier()), scope);

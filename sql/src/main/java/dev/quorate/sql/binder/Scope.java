@@ -63,15 +63,6 @@ public final class Scope {
     return new Scope(statement, resolver, this, new QueryLevel(), List.of(), Clause.FROM);
   }
 
-  /** Returns the scope of an INSERT's RETURNING: this one, {@code table} and {@code xmax}. */
-  public Scope withInsertedRow(BoundTable table, @Nullable Slot xmax) {
-    Scope scope = withTable(table);
-    if (xmax != null) {
-      statement.xmaxBySource.put(scope.sources.getLast(), xmax);
-    }
-    return scope;
-  }
-
   Scope withClause(Clause newClause) {
     return new Scope(statement, resolver, parent, level, sources, newClause);
   }
@@ -193,6 +184,7 @@ public final class Scope {
   Scalar bindWholeRow(Source source) {
     if (source.relation() != null) {
       recordRelationUse(source.relation().oid());
+      source.relationColumns().forEach(this::checkRead);
     }
     List<BoundColumn> columns = source.relationColumns();
     if (!hasRelationRow(source)) {
@@ -239,7 +231,24 @@ public final class Scope {
   void recordUse(BoundColumn column) {
     if (column.relationOid() != 0) {
       recordRelationUse(column.relationOid()).set(column.position());
+      checkRead(column);
     }
+  }
+
+  private void checkRead(BoundColumn column) {
+    ColumnReads reads = ColumnReads.find(this, column);
+    if (reads != null) {
+      reads.recordColumns(List.of(column.position()));
+    }
+  }
+
+  private void recordSystemColumn(Source source, Relation relation) {
+    recordRelationUse(relation.oid());
+    source.relationColumns().stream()
+        .limit(1)
+        .map(column -> ColumnReads.find(this, column))
+        .filter(Objects::nonNull)
+        .forEach(ColumnReads::recordSystemColumn);
   }
 
   /** Records a read of a row of the relation, and returns the positions of its used columns. */
@@ -303,14 +312,14 @@ public final class Scope {
     if (found != null) {
       recordUse(found);
     } else if (onlyRelation != null && name.equals("tableoid")) {
-      recordRelationUse(onlyRelation.oid());
+      recordSystemColumn(candidates.getFirst(), onlyRelation);
       return BoundColumn.of(
           name,
           Objects.requireNonNullElse(
               candidates.getFirst().partitionOid(),
               new Constant(Types.OID, (long) onlyRelation.oid())));
     } else if (onlyRelation != null && name.equals("xmax")) {
-      recordRelationUse(onlyRelation.oid());
+      recordSystemColumn(candidates.getFirst(), onlyRelation);
       Slot xmax = statement.xmaxBySource.get(candidates.getFirst());
       return xmax == null ? null : BoundColumn.of(name, xmax);
     }

@@ -1,6 +1,7 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.error.SqlException;
@@ -19,11 +20,15 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all the scopes of one statement share. */
@@ -44,6 +49,13 @@ final class StatementState {
   final ResolvedCalls calls = new ResolvedCalls();
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
+  final Map<ColumnReads.Key, ColumnReads> readsByColumn = new HashMap<>();
+
+  /** The subqueries and views in FROM whose tables an enclosing query locks. */
+  final Set<Query> lockedQueries = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
+  /** The tables of the policies whose subqueries are being bound. */
+  final Set<Integer> activePolicyTableOids = new HashSet<>(0);
 
   /** The composite result type of each function in FROM, by the values of its columns. */
   final Map<List<Scalar>, DataType> rowTypesByColumns = new HashMap<>(0);
@@ -103,6 +115,16 @@ final class StatementState {
             : allFunctions.getVersion3Subset();
     this.modificationPlanner = modificationPlanner;
     declaredTypes.forEach(type -> parameterTypes.add(type.is(Types.UNKNOWN) ? null : type));
+  }
+
+  /** Returns false for a definition, which reads no row and so needs no privilege or policy. */
+  boolean checksAccess() {
+    return !definesView && resolvedNames == null;
+  }
+
+  /** Returns the result of {@code binding}, which binds the stored text of a view or a policy. */
+  <T> T bindStoredQuery(Supplier<T> binding) {
+    return effects.collectIndirect(() -> literals.bindStoredText(binding));
   }
 
   /** Counts the binding of an expression as work, so that a long statement can be cancelled. */

@@ -16,6 +16,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,9 @@ public final class ViewDeparser {
 
   private final Map<RelationName, String> newReferenceNames = new HashMap<>();
   private final boolean hasNaturalJoin;
+
+  /** These override {@link #newReferenceNames}. The slots of its columns identify a source. */
+  private final Map<List<BoundColumn>, String> namesBySourceColumns = new HashMap<>();
 
   public ViewDeparser(ViewDefinition view, ExecutionContext context) {
     this.view = view;
@@ -106,6 +111,47 @@ public final class ViewDeparser {
     Query query = Trees.rewrite(names.getQuery(), this::rewriteNode);
     return renameOutputs(
         new NameTranslator(context.forStoredExpressions(), context).translate(query));
+  }
+
+  /**
+   * Returns the condition of a policy for the search path of the session. Its table can have no
+   * aliases, so the references to it get the present names.
+   */
+  public Expr deparseCondition() {
+    Query.Select select = (Query.Select) names.getQuery().body();
+    Expr condition = Objects.requireNonNull(select.where());
+    Source table =
+        Objects.requireNonNull(names.findRelation((FromItem.Relation) select.from().getFirst()));
+    String tableName = Objects.requireNonNull(table.relation()).name();
+    for (Source source : names.getRelations()) {
+      if (source.equals(table) || tableName.equals(source.name())) {
+        namesBySourceColumns.put(
+            source.relationColumns(),
+            source.equals(table) ? tableName : createUnusedName(tableName));
+      }
+    }
+    Set<Integer> nestedOffsets =
+        Trees.findAll(Trees.findAll(condition, Query.class), Expr.ColumnRef.class).stream()
+            .map(column -> column.position().offset())
+            .collect(Collectors.toSet());
+    List<Scalar> values = BoundColumn.getValues(table.relationColumns());
+    Expr renamed =
+        Trees.rewrite(
+            condition,
+            node -> {
+              if (!(node instanceof Expr.ColumnRef column
+                  && values.contains(names.findValue(column)))) {
+                return rewriteNode(node);
+              }
+              String name =
+                  table.relationColumns().get(values.indexOf(names.findValue(column))).name();
+              return new Expr.ColumnRef(
+                  nestedOffsets.contains(column.position().offset())
+                      ? List.of(tableName, name)
+                      : List.of(name),
+                  column.position());
+            });
+    return new NameTranslator(context.forStoredExpressions(), context).translate(renamed);
   }
 
   /**
@@ -182,8 +228,10 @@ public final class ViewDeparser {
 
   private String getReferenceName(Source source) {
     int oid = source.relation() == null ? 0 : source.relation().oid();
-    return newReferenceNames.getOrDefault(
-        new RelationName(source.name(), oid), Objects.requireNonNull(source.name()));
+    return namesBySourceColumns.getOrDefault(
+        source.relationColumns(),
+        newReferenceNames.getOrDefault(
+            new RelationName(source.name(), oid), Objects.requireNonNull(source.name())));
   }
 
   private FromItem rewriteRelation(FromItem.Relation item) {

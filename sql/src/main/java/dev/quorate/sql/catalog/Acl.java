@@ -3,20 +3,24 @@ package dev.quorate.sql.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who may access an object. Its owner holds every privilege that has not been revoked from it. The
- * last two components are not stored if empty, so that releases that lack them read the record.
+ * last three components are not stored if empty, so that releases that lack them read the record.
  *
  * @param grants privileges by role OID, or by {@link #PUBLIC}
  * @param revokedFromOwner never overlaps the owner's entry in {@code grants}
  * @param rowSecurity empty except for a table
+ * @param columnGrants the {@code grants} of each column that has any, by its position
  */
 public record Acl(
     int ownerOid,
@@ -24,9 +28,11 @@ public record Acl(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Set<Privilege> revokedFromOwner,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Set<RowSecurity> rowSecurity) {
+        Set<RowSecurity> rowSecurity,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Map<Integer, Set<Privilege>>> columnGrants) {
 
-  /** The flags of row-level security. No policy can exist, so it denies every row. */
+  /** The flags of row-level security. */
   public enum RowSecurity {
     ENABLED,
     /** If it is enabled, it applies to the owner too. */
@@ -41,7 +47,7 @@ public record Acl(
       ownedBy(Catalog.BOOTSTRAP_ROLE_OID).grant(PUBLIC, Set.of(Privilege.SELECT));
 
   public static Acl ownedBy(int ownerOid) {
-    return new Acl(ownerOid, Map.of(), Set.of(), Set.of());
+    return new Acl(ownerOid, Map.of(), Set.of(), Set.of(), Map.of());
   }
 
   /** Returns the owner and the grantees of {@code object}, or null if it has no owner. */
@@ -80,7 +86,7 @@ public record Acl(
     if (newOwnerOid == ownerOid) {
       return this;
     }
-    return new Acl(newOwnerOid, grants, revokedFromOwner, rowSecurity)
+    return new Acl(newOwnerOid, grants, revokedFromOwner, rowSecurity, columnGrants)
         .grant(newOwnerOid, getGranted(newOwnerOid))
         .withoutGrantees(Set.of(ownerOid));
   }
@@ -93,7 +99,8 @@ public record Acl(
     } else {
       flags.remove(flag);
     }
-    return new Acl(ownerOid, grants, revokedFromOwner, Collections.unmodifiableSet(flags));
+    return new Acl(
+        ownerOid, grants, revokedFromOwner, Collections.unmodifiableSet(flags), columnGrants);
   }
 
   public Acl grant(int granteeOid, Set<Privilege> privileges) {
@@ -107,11 +114,40 @@ public record Acl(
   public Acl withoutGrantees(Set<Integer> granteeOids) {
     Map<Integer, Set<Privilege>> kept = new TreeMap<>(grants);
     kept.keySet().removeAll(granteeOids);
-    return new Acl(ownerOid, Collections.unmodifiableMap(kept), revokedFromOwner, rowSecurity);
+    return new Acl(
+            ownerOid,
+            Collections.unmodifiableMap(kept),
+            revokedFromOwner,
+            rowSecurity,
+            columnGrants)
+        .changeColumns(columnGrants.keySet(), column -> column.withoutGrantees(granteeOids));
+  }
+
+  /** Returns the roles that have been granted a privilege on the object or on a column. */
+  public Set<Integer> listGranteeOids() {
+    Set<Integer> oids = new TreeSet<>(grants.keySet());
+    columnGrants.values().forEach(column -> oids.addAll(column.keySet()));
+    return oids;
+  }
+
+  /** Returns the grants of the column at {@code position}, without those of its relation. */
+  public Acl getColumnAcl(int position) {
+    return new Acl(
+        ownerOid, columnGrants.getOrDefault(position, Map.of()), Set.of(), Set.of(), Map.of());
+  }
+
+  /** Applies {@code change} to the {@link #getColumnAcl} of each of {@code positions}. */
+  public Acl changeColumns(Collection<Integer> positions, UnaryOperator<Acl> change) {
+    Map<Integer, Map<Integer, Set<Privilege>>> changed = new TreeMap<>(columnGrants);
+    positions.forEach(
+        position -> changed.put(position, change.apply(getColumnAcl(position)).grants()));
+    changed.values().removeIf(Map::isEmpty);
+    return new Acl(
+        ownerOid, grants, revokedFromOwner, rowSecurity, Collections.unmodifiableMap(changed));
   }
 
   public Acl withRevokedFromOwner(Set<Privilege> privileges) {
-    return new Acl(ownerOid, grants, privileges, rowSecurity);
+    return new Acl(ownerOid, grants, privileges, rowSecurity, columnGrants);
   }
 
   private Acl change(int granteeOid, Set<Privilege> added, Set<Privilege> removed) {
@@ -128,7 +164,8 @@ public record Acl(
         granteeOid == ownerOid
             ? combine(revokedFromOwner, /* added= */ removed, /* removed= */ added)
             : revokedFromOwner,
-        rowSecurity);
+        rowSecurity,
+        columnGrants);
   }
 
   private static Set<Privilege> combine(

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -334,6 +335,17 @@ public final class Catalog {
             .toList();
   }
 
+  /** Returns the policies of the table {@code tableOid} by name. */
+  public List<Policy> getPolicies(int tableOid) {
+    return maps.policiesByTable.getOrDefault(tableOid, TreePMap.empty()).values().stream()
+        .sorted(Comparator.comparing(Policy::name, Types.NAME::compare))
+        .toList();
+  }
+
+  public @Nullable Policy findPolicy(int tableOid, String name) {
+    return findByName(Policy.class, tableOid, name);
+  }
+
   public @Nullable Trigger findTrigger(int relationOid, String name) {
     return findByName(Trigger.class, relationOid, name);
   }
@@ -466,8 +478,27 @@ public final class Catalog {
   }
 
   /**
-   * Returns whether row-level security denies {@code role} the rows of the table with {@code acl}.
+   * Returns whether {@code role} holds {@code privilege} on the relation with {@code acl}, or else
+   * on each of its columns at {@code positions}. Without positions, any column suffices.
    */
+  public boolean hasColumnPrivilege(
+      Role role, Acl acl, Privilege privilege, Collection<Integer> positions) {
+    if (hasPrivilege(role, acl, privilege)) {
+      return true;
+    }
+    Set<Integer> grantees = getMemberships(role);
+    grantees.add(Acl.PUBLIC);
+    Predicate<Integer> isGranted =
+        position -> {
+          Acl column = acl.getColumnAcl(position);
+          return grantees.stream().anyMatch(oid -> column.getGranted(oid).contains(privilege));
+        };
+    return positions.isEmpty()
+        ? acl.columnGrants().keySet().stream().anyMatch(isGranted)
+        : positions.stream().allMatch(isGranted);
+  }
+
+  /** Returns whether the policies of the table with {@code acl} limit the rows of {@code role}. */
   public boolean isSubjectToRowSecurity(Role role, Acl acl) {
     return acl.rowSecurity().contains(Acl.RowSecurity.ENABLED)
         && !role.superuser()

@@ -69,7 +69,8 @@ final class CatalogCodec {
           Publication.class,
           PublicationMember.class,
           ReplicaIdentity.class,
-          Subscription.class);
+          Subscription.class,
+          Policy.class);
 
   private static final List<Collation> COLLATIONS =
       List.of(Collation.DEFAULT, Collation.C, Collation.UNICODE);

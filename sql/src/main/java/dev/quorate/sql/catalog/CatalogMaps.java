@@ -46,6 +46,7 @@ final class CatalogMaps {
   PMap<Integer, PMap<Integer, Table>> partitionsByParent = HashTreePMap.empty();
   PMap<NameKey, PMap<Integer, RoutineDefinition>> routinesByName = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Trigger>> triggersByRelation = HashTreePMap.empty();
+  PMap<Integer, PMap<Integer, Policy>> policiesByTable = HashTreePMap.empty();
   RecordDigests digests = RecordDigests.EMPTY;
 
   CatalogMaps copy() {
@@ -65,6 +66,7 @@ final class CatalogMaps {
     copy.partitionsByParent = partitionsByParent;
     copy.routinesByName = routinesByName;
     copy.triggersByRelation = triggersByRelation;
+    copy.policiesByTable = policiesByTable;
     return copy;
   }
 
@@ -132,6 +134,9 @@ final class CatalogMaps {
       case Trigger trigger ->
           triggersByRelation =
               updateGroup(triggersByRelation, trigger.relationOid(), trigger.oid(), trigger, adds);
+      case Policy policy ->
+          policiesByTable =
+              updateGroup(policiesByTable, policy.tableOid(), policy.oid(), policy, adds);
       case Sequence sequence when sequence.owner() != null ->
           sequencesByTable =
               updateGroup(
@@ -147,6 +152,7 @@ final class CatalogMaps {
           new NameKey(RoutineDefinition.class, routine.schemaOid(), routine.name());
       case UserType type -> new NameKey(UserType.class, type.schemaOid(), type.name());
       case Trigger trigger -> new NameKey(Trigger.class, trigger.relationOid(), trigger.name());
+      case Policy policy -> new NameKey(Policy.class, policy.tableOid(), policy.name());
       default -> new NameKey(object.getClass(), GLOBAL_SCOPE, object.name());
     };
   }

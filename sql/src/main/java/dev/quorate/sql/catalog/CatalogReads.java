@@ -115,6 +115,9 @@ public final class CatalogReads {
         transaction.markAltered(trigger.relationOid());
         markRows(transaction, after, before, after.find(Relation.class, trigger.relationOid()));
       }
+      if ((oldObject == null ? newObject : oldObject) instanceof Policy policy) {
+        transaction.markAltered(policy.tableOid());
+      }
       markRows(transaction, before, after, oldObject);
       markRows(transaction, after, before, newObject);
       if (newObject instanceof Table table

@@ -1,6 +1,7 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.PolicyStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
@@ -9,6 +10,8 @@ import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class NameResolver {
   private final Catalog catalog;
   private final Role role;
+
+  /** The role of the statement. In the text of a view, {@link #role} can be the view's owner. */
+  private final Role invoker;
+
   private final boolean searchesTemporarySchema;
   private final List<Schema> pathSchemas = new ArrayList<>();
   private final List<ViewDefinition.Reference> viewReferences;
@@ -38,12 +45,21 @@ public final class NameResolver {
 
   /** {@code searchPath} lists schema names; it may contain {@code $user} and missing schemas. */
   public NameResolver(Catalog catalog, Role role, List<String> searchPath) {
-    this(catalog, role, searchPath, true, List.of(), new LinkedHashSet<>(), new LinkedHashSet<>());
+    this(
+        catalog,
+        role,
+        role,
+        searchPath,
+        true,
+        List.of(),
+        new LinkedHashSet<>(),
+        new LinkedHashSet<>());
   }
 
   private NameResolver(
       Catalog catalog,
       Role role,
+      Role invoker,
       List<String> searchPath,
       boolean searchesTemporarySchema,
       List<ViewDefinition.Reference> viewReferences,
@@ -51,6 +67,7 @@ public final class NameResolver {
       Set<Long> readIds) {
     this.catalog = catalog;
     this.role = role;
+    this.invoker = invoker;
     this.searchesTemporarySchema = searchesTemporarySchema;
     this.viewReferences = viewReferences;
     this.usedTableOids = usedTableOids;
@@ -66,9 +83,11 @@ public final class NameResolver {
 
   /** Returns the resolver for stored expressions, which mean the same to every session. */
   public static NameResolver forStoredExpressions(Catalog catalog) {
+    Role superuser = catalog.get(Role.class, Catalog.BOOTSTRAP_ROLE_OID);
     return new NameResolver(
         catalog,
-        catalog.get(Role.class, Catalog.BOOTSTRAP_ROLE_OID),
+        superuser,
+        superuser,
         Catalog.STORED_SEARCH_PATH,
         false,
         List.of(),
@@ -76,12 +95,25 @@ public final class NameResolver {
         new LinkedHashSet<>());
   }
 
-  /** Returns the resolver for the query of {@code view}, which has the privileges of its owner. */
+  /**
+   * Returns the resolver for the query of {@code view}. It has the privileges and the policies of
+   * the view's owner, or with {@code security_invoker}, of the statement's role.
+   */
   public NameResolver forView(ViewDefinition view) {
-    Role owner = catalog.get(Role.class, view.acl().ownerOid());
+    return forQuery(
+        view, view.isSecurityInvoker() ? invoker : catalog.get(Role.class, view.acl().ownerOid()));
+  }
+
+  /** Returns the resolver for the {@code condition} of a policy that applies to this one's role. */
+  public NameResolver forPolicy(ViewDefinition condition) {
+    return forQuery(condition, role);
+  }
+
+  private NameResolver forQuery(ViewDefinition view, Role queryRole) {
     return new NameResolver(
         catalog,
-        owner,
+        queryRole,
+        invoker,
         Catalog.STORED_SEARCH_PATH,
         false,
         view.references(),
@@ -198,7 +230,7 @@ public final class NameResolver {
     return relation;
   }
 
-  /** Returns a relation of a FROM clause: one that has rows and on which the role holds SELECT. */
+  /** Returns a relation of a FROM clause: one that has rows. It checks no privilege. */
   public Relation resolveReadableRelation(QualifiedName name) {
     Relation relation = resolveRelation(name);
     if (relation instanceof Index || relation instanceof CompositeType) {
@@ -207,7 +239,6 @@ public final class NameResolver {
           .attachTo(
               new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is " + kind));
     }
-    requirePrivilege(relation, Privilege.SELECT);
     return relation;
   }
 
@@ -229,26 +260,37 @@ public final class NameResolver {
     throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a table");
   }
 
-  /** Checks {@code privilege} for a statement that reads or writes rows of {@code relation}. */
-  public void requirePrivilege(Relation relation, Privilege privilege) {
-    requireTablePrivilege(relation, privilege);
-    if (catalog.isSubjectToRowSecurity(role, relation.acl())) {
-      throw new SqlException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "permission denied by row-level security for table " + relation.name())
-          .with(
-              SqlException.Field.HINT,
-              "Policies are not supported, so no row is accessible. The owner can use ALTER TABLE"
-                  + " ... DISABLE ROW LEVEL SECURITY, which exposes every row to the table's grantees.");
-    }
+  public boolean hasPrivilege(Relation relation, Privilege privilege) {
+    return catalog.hasPrivilege(role, relation.acl(), privilege);
   }
 
-  /** Checks {@code privilege} for an operation on the whole table, which ignores row security. */
-  public void requireTablePrivilege(Relation relation, Privilege privilege) {
+  /** Throws 42501 unless the role holds {@code privilege} on the whole of {@code relation}. */
+  public void requirePrivilege(Relation relation, Privilege privilege) {
+    requirePermission(hasPrivilege(relation, privilege), getKindName(relation), relation.name());
+  }
+
+  /** Throws 42501 unless {@link Catalog#hasColumnPrivilege} holds for the role. */
+  public void requireColumnPrivilege(
+      Relation relation, Privilege privilege, Collection<Integer> positions) {
     requirePermission(
-        catalog.hasPrivilege(role, relation.acl(), privilege),
+        catalog.hasColumnPrivilege(role, relation.acl(), privilege, positions),
         getKindName(relation),
         relation.name());
+  }
+
+  public boolean isSubjectToRowSecurity(Relation relation) {
+    return catalog.isSubjectToRowSecurity(role, relation.acl());
+  }
+
+  /** Returns the policies of {@code table} for the role and {@code command}, by name. */
+  public List<Policy> listPolicies(Table table, PolicyStatement.Command command) {
+    Set<Integer> roleOids = catalog.getMemberships(role);
+    roleOids.add(Acl.PUBLIC);
+    return catalog.getPolicies(table.oid()).stream()
+        .filter(policy ->
+            policy.command() == command || policy.command() == PolicyStatement.Command.ALL)
+        .filter(policy -> !Collections.disjoint(policy.roleOids(), roleOids))
+        .toList();
   }
 
   /** Returns the word for the kind of {@code relation} in messages. */

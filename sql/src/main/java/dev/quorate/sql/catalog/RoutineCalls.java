@@ -1,19 +1,20 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import dev.quorate.sql.ast.QualifiedName;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds the routines that a stored expression can run. */
 public final class RoutineCalls {
   private static final Pattern STORED_CALL = Pattern.compile("pg_routine_[0-9]+");
   private static final Pattern CALLED_NAME =
-      Pattern.compile("(?:\"((?:[^\"]|\"\")++)\"|(?<![\\p{L}\\p{N}_$])([\\p{L}_][\\p{L}\\p{N}_$]*+))\\s*+\\(");
+      Pattern.compile(
+          "(?:\"((?:[^\"]|\"\")++)\"|(?<![\\p{L}\\p{N}_$])([\\p{L}_][\\p{L}\\p{N}_$]*+))\\s*+\\(");
 
   private RoutineCalls() {}
 
@@ -24,8 +25,13 @@ public final class RoutineCalls {
    */
   public static List<RoutineDefinition> findReachable(Catalog catalog, String storedText) {
     Set<RoutineDefinition> found = new LinkedHashSet<>();
-    STORED_CALL.matcher(storedText).results()
-        .map(call -> catalog.find(RoutineDefinition.class, RoutineDefinition.findStoredOid(QualifiedName.of(call.group(), ""))))
+    STORED_CALL
+        .matcher(storedText)
+        .results()
+        .map(call ->
+            catalog.find(
+                RoutineDefinition.class,
+                RoutineDefinition.findStoredOid(QualifiedName.of(call.group(), ""))))
         .filter(Objects::nonNull)
         .forEach(found::add);
     List<RoutineDefinition> routines = new ArrayList<>(found);
@@ -36,15 +42,25 @@ public final class RoutineCalls {
   }
 
   private static List<RoutineDefinition> listCallees(Catalog catalog, RoutineDefinition caller) {
-    String text = (caller.body().source() + caller.attributes().settings()).toLowerCase(Locale.ROOT);
-    List<Schema> schemas = catalog.list(Schema.class).stream()
-        .filter(schema -> schema.oid() == caller.schemaOid() || schema.name().equals("public")
-            || text.contains(schema.name().toLowerCase(Locale.ROOT)))
-        .toList();
-    return CALLED_NAME.matcher(caller.body().source()).results()
-        .map(call -> call.group(1) == null ? call.group(2).toLowerCase(Locale.ROOT) : call.group(1).replace("\"\"", "\""))
+    String text =
+        (caller.body().source() + caller.attributes().settings()).toLowerCase(Locale.ROOT);
+    List<Schema> schemas =
+        catalog.list(Schema.class).stream()
+            .filter(schema ->
+                schema.oid() == caller.schemaOid()
+                    || schema.name().equals("public")
+                    || text.contains(schema.name().toLowerCase(Locale.ROOT)))
+            .toList();
+    return CALLED_NAME
+        .matcher(caller.body().source())
+        .results()
+        .map(call ->
+            call.group(1) == null
+                ? call.group(2).toLowerCase(Locale.ROOT)
+                : call.group(1).replace("\"\"", "\""))
         .distinct()
-        .flatMap(name -> schemas.stream().flatMap(schema -> catalog.findRoutines(schema.oid(), name).stream()))
+        .flatMap(name ->
+            schemas.stream().flatMap(schema -> catalog.findRoutines(schema.oid(), name).stream()))
         .toList();
   }
 }

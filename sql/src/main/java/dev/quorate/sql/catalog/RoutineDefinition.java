@@ -215,8 +215,11 @@ public record RoutineDefinition(
 
   /** Returns whether every call that names this routine gives the result of {@code old}. */
   public boolean hasSameCode(@Nullable RoutineDefinition old) {
-    return old != null && body.equals(old.body) && parameters.equals(old.parameters)
-        && attributes.isStrict == old.attributes.isStrict && attributes.settings.equals(old.attributes.settings);
+    return old != null
+        && body.equals(old.body)
+        && parameters.equals(old.parameters)
+        && attributes.isStrict == old.attributes.isStrict
+        && attributes.settings.equals(old.attributes.settings);
   }
 
   public boolean isRangeConstructor() {

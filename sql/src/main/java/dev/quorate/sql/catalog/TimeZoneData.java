@@ -1,6 +1,5 @@
 package dev.quorate.sql.catalog;
 
-import java.util.regex.Pattern;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
@@ -15,6 +14,7 @@ import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,10 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
   static final int OID = 7;
 
   /** A conversion or a zone's name in the body of a routine. Group 1 is a constant zone. */
-  private static final Pattern ZONE_USE = Pattern.compile(
-      "(?i)at\\s+time\\s+zone(?:\\s*'([^']*)')?|timezone|date_trunc|make_timestamptz"
-          + "|(?:Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific)/");
+  private static final Pattern ZONE_USE =
+      Pattern.compile(
+          "(?i)at\\s+time\\s+zone(?:\\s*'([^']*)')?|timezone|date_trunc|make_timestamptz"
+              + "|(?:Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Indian|Pacific)/");
 
   /** Stands for the data of a catalog that has none stored, and differs from all other data. */
   static final TimeZoneData UNKNOWN = new TimeZoneData("", Map.of());
@@ -77,7 +78,9 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
    * differs from {@code other}.
    */
   public List<Table> listDifferingTables(Catalog catalog, TimeZoneData other) {
-    return catalog.list(Table.class).stream().filter(table -> differsFor(catalog, table, other)).toList();
+    return catalog.list(Table.class).stream()
+        .filter(table -> differsFor(catalog, table, other))
+        .toList();
   }
 
   /** Returns whether {@code other} can give other entries of {@code index} than this data does. */
@@ -98,13 +101,18 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
 
   boolean differsFor(Catalog catalog, String expression, TimeZoneData other) {
     return !version.equals(other.version)
-        && (listZoneArguments(expression).stream().anyMatch(zone -> differsFor(findConstantZone(zone), other))
- || RoutineCalls.findReachable(catalog, expression).stream().anyMatch(routine -> differsFor(routine, other))); }
+        && (listZoneArguments(expression).stream()
+                .anyMatch(zone -> differsFor(findConstantZone(zone), other))
+            || RoutineCalls.findReachable(catalog, expression).stream()
+                .anyMatch(routine -> differsFor(routine, other)));
+  }
 
   /** A body is not parsed here, so any conversion without a plain constant zone counts. */
   private boolean differsFor(RoutineDefinition routine, TimeZoneData other) {
     String text = routine.body().source() + routine.attributes().settings().keySet();
-    return ZONE_USE.matcher(text).results()
+    return ZONE_USE
+        .matcher(text)
+        .results()
         .anyMatch(use -> use.group(1) == null || differsFor(TimeZones.find(use.group(1)), other));
   }
 

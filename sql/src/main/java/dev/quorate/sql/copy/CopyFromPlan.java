@@ -2,10 +2,13 @@ package dev.quorate.sql.copy;
 
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.binder.RowSecurity;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.BulkLoad;
@@ -14,6 +17,7 @@ import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.dml.StatementTriggers;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.dml.TableWriter;
+import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -63,10 +67,21 @@ public final class CopyFromPlan implements StatementPlan {
       CatalogStore store,
       UtilityStatement.CopyFrom statement) {
     this.store = store;
-    table =
-        DmlPlanner.requireWritableTable(
-            resolver, resolver.resolveRelation(statement.table()), Privilege.INSERT);
+    Relation relation = DmlPlanner.requireWritable(resolver.resolveRelation(statement.table()));
+    table = TriggerConditions.toTable(relation).withAcl(relation.acl());
     List<Integer> copied = resolveColumns(table, statement.columns());
+    resolver.requireColumnPrivilege(relation, Privilege.INSERT, copied);
+    if (relation instanceof ViewDefinition
+        && !WriteTarget.hasInsteadTrigger(
+            context.getCatalog(), relation, TriggerStatement.Event.INSERT)) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "cannot copy to view \"" + table.name() + "\"")
+          .with(SqlException.Field.HINT, "Provide an INSTEAD OF INSERT trigger.");
+    }
+    if (RowSecurity.isEnforced(context, resolver, table)) {
+      throw SqlException.unsupported("COPY FROM with row-level security")
+          .with(SqlException.Field.HINT, "Use INSERT statements instead.");
+    }
     positions = copied.stream().mapToInt(Integer::intValue).toArray();
     columns = copied.stream().map(table.columns()::get).toList();
     options =

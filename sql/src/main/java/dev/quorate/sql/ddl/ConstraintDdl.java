@@ -278,7 +278,7 @@ final class ConstraintDdl {
       DdlContext context, Table table, TableConstraint.ForeignKey definition) {
     NameResolver resolver = context.createResolver();
     Table parent = resolver.resolvePlainTable(definition.referencedTable());
-    resolver.requireTablePrivilege(parent, Privilege.REFERENCES);
+    resolver.requireColumnPrivilege(parent, Privilege.REFERENCES, List.of());
     TemporaryDdl.checkForeignKey(context, table, parent);
     // Writers usually insert a parent before its children, so the other order would deadlock.
     context.lockSubtree(parent, TableLockMode.SHARE_ROW_EXCLUSIVE);
@@ -294,6 +294,7 @@ final class ConstraintDdl {
     if (referenced.isEmpty()) {
       referenced = index.keys().stream().map(Index.Key::position).toList();
     }
+    resolver.requireColumnPrivilege(parent, Privilege.REFERENCES, referenced);
     if (columns.size() != referenced.size()) {
       throw new SqlException(
           SqlState.INVALID_FOREIGN_KEY,

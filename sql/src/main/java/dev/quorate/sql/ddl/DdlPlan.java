@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
+import dev.quorate.sql.ast.PolicyStatement;
 import dev.quorate.sql.ast.PublicationStatement;
 import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.ast.SubscriptionStatement;
@@ -152,6 +153,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
       case PublicationStatement publication -> PublicationDdl.execute(context, publication);
       case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
+      case PolicyStatement policy -> PolicyDdl.execute(context, policy);
       case DdlStatement.Extended extended ->
           RoutineDdl.execute(context, (RoutineStatement) extended);
       case DdlStatement.CreateComposite create -> CompositeDdl.create(context, create);
@@ -165,7 +167,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
       case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
           Dropper.drop(context, drop);
-      case DdlStatement.DropUnsupportedKind drop -> Dropper.dropUnsupportedKind(context, drop);
+
       case DdlStatement.DropOwned drop -> OwnedObjects.drop(context, drop);
       case DdlStatement.ReassignOwned reassign -> OwnedObjects.reassign(context, reassign);
       case DdlStatement.CreateMaterializedView create ->
@@ -188,7 +190,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
               .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
     IndexDdl.rebuildIndexesOfChangedRoutines(context);
-RowTypeChanges.checkUsers(context);
+    RowTypeChanges.checkUsers(context);
     requireUnusedTables(context, execution);
     TriggerDdl.reconcileTables(context);
     PublicationDdl.checkTables(context);
@@ -287,7 +289,7 @@ RowTypeChanges.checkUsers(context);
       case DdlStatement.AlterSettings alter -> "ALTER " + alter.kind();
       case DdlStatement.Alter alter -> "ALTER " + alter.kind();
       case DdlStatement.Drop drop -> "DROP " + drop.kind();
-      case DdlStatement.DropUnsupportedKind drop -> "DROP " + drop.kind();
+
       case DdlStatement.DropOwned _ -> "DROP OWNED";
       case DdlStatement.ReassignOwned _ -> "REASSIGN OWNED";
       case DdlStatement.CreateMaterializedView _ -> "CREATE MATERIALIZED VIEW";

@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.PublicationMember;
 import dev.quorate.sql.catalog.RangeType;
@@ -97,6 +98,9 @@ final class Dependencies {
       if (catalog.get(CatalogObject.class, item.oid()) instanceof RangeType type) {
         type.listMemberOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
       }
+      if (catalog.get(CatalogObject.class, item.oid()) instanceof Policy policy) {
+        policy.listConditionOids().forEach(oid -> owned.add(new Item(oid, Part.WHOLE, 0)));
+      }
       if (catalog.find(Schema.class, item.oid()) != null) {
         catalog.list(DefaultPrivileges.class).stream()
             .filter(defaults -> defaults.schemaOid() == item.oid())
@@ -106,6 +110,9 @@ final class Dependencies {
     }
     if (table.materialization() != null && item.part() == Part.WHOLE) {
       owned.add(new Item(table.materialization().queryOid(), Part.WHOLE, 0));
+    }
+    if (item.part() == Part.WHOLE) {
+      catalog.getPolicies(table.oid()).forEach(policy -> owned.add(Item.of(policy)));
     }
     boolean isColumn = item.part() == Part.COLUMN;
     catalog
@@ -253,12 +260,13 @@ final class Dependencies {
   }
 
   /**
-   * A materialized view stands for its query and its columns, and an extension or a range type for
-   * its members.
+   * A materialized view stands for its query and its columns, a policy for its conditions, and an
+   * extension or a range type for its members.
    */
   Item findOwner(Item item) {
     return switch (catalog.get(CatalogObject.class, item.oid())) {
-      case ViewDefinition view -> new Item(view.getRelationOid(), Part.WHOLE, 0);
+      case ViewDefinition view when view.isHidden() ->
+          new Item(view.getVisibleOid(), Part.WHOLE, 0);
       case Table table when table.isMaterializedView() && item.part() == Part.COLUMN ->
           Item.of(table);
       case RangeType type when type.multirange() -> new Item(type.partner().oid(), Part.WHOLE, 0);
@@ -289,6 +297,12 @@ final class Dependencies {
           + " on "
           + describe(new Item(trigger.relationOid(), Part.WHOLE, 0));
     }
+    if (object instanceof Policy policy) {
+      return "policy "
+          + policy.name()
+          + " on "
+          + describe(new Item(policy.tableOid(), Part.WHOLE, 0));
+    }
     if (object instanceof RoutineDefinition routine) {
       return "function " + RoutineInvoker.formatSignature(routine, context);
     }
@@ -300,6 +314,12 @@ final class Dependencies {
           + type.columns().get(item.partId()).name()
           + " of composite type "
           + type.name();
+    }
+    if (object instanceof ViewDefinition view && item.part() == Part.DEFAULT) {
+      return "default value for column "
+          + view.columns().get(item.partId()).name()
+          + " of view "
+          + view.name();
     }
     if (object instanceof DomainType domain && item.part() == Part.CONSTRAINT) {
       object = domain.toTable();
@@ -405,6 +425,14 @@ final class Dependencies {
                 || isNaming(view.query(), Parser::parseQuery, object))
         .map(Item::of)
         .forEach(users::add);
+    for (ViewDefinition view : dependentIndex.listCandidates(ViewDefinition.class, object)) {
+      for (int position : view.getLivePositions()) {
+        String text = view.columns().get(position).expression();
+        if (text != null && isNaming(text, Parser::parseExpression, object)) {
+          users.add(new Item(view.oid(), Part.DEFAULT, position));
+        }
+      }
+    }
     // A domain is dropped with its base type or its default.
     users.replaceAll(user ->
         user.part() != Part.CONSTRAINT && catalog.find(DomainType.class, user.oid()) != null

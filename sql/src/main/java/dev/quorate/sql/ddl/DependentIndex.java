@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.InstalledExtension;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.PublicationMember;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ReplicaIdentity;
@@ -90,6 +91,10 @@ final class DependentIndex {
           oids.addAll(List.of(member.publicationOid(), member.targetOid()));
       case ReplicaIdentity identity -> oids.add(identity.tableOid());
       case ViewDefinition view -> view.references().forEach(reference -> oids.add(reference.oid()));
+      case Policy policy -> {
+        oids.add(policy.tableOid());
+        oids.addAll(policy.roleOids());
+      }
       case Trigger trigger ->
           oids.addAll(
               List.of(

@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -93,15 +93,6 @@ final class Dropper {
       }
     }
     dropper.apply();
-  }
-
-  /** No such object exists, so each name is skipped unless an object of a related kind has it. */
-  static void dropUnsupportedKind(DdlContext context, DdlStatement.DropUnsupportedKind statement) {
-    String kind = statement.kind().toLowerCase(Locale.ROOT);
-    for (QualifiedName name : statement.names()) {
-      context.addNotice(
-          SqlState.SUCCESSFUL_COMPLETION, kind + " \"" + name + "\" does not exist, skipping");
-    }
   }
 
   private static void requireIndependent(DdlContext context, CatalogObject object) {
@@ -203,32 +194,44 @@ final class Dropper {
             .toList();
     for (int oid : oids) {
       CatalogObject object = catalog.get(CatalogObject.class, oid);
-      if (object instanceof Table table) {
-        lockReferencedTables(table);
-        context.lockTable(oid, TableLockMode.EXCLUSIVE);
-        if (isDroppedWhole(oid)) {
-          dropTable(table);
-        } else {
-          dropParts(table);
+      switch (object) {
+        case Table table -> {
+          lockReferencedTables(table);
+          context.lockTable(oid, TableLockMode.EXCLUSIVE);
+          if (isDroppedWhole(oid)) {
+            dropTable(table);
+          } else {
+            dropParts(table);
+          }
         }
-      } else if (object instanceof CompositeType type && !isDroppedWhole(oid)) {
-        CompositeDdl.dropAttributes(
-            context, type, position -> items.contains(Item.ofColumn(type, position)));
-      } else if (object instanceof DomainType domain) {
-        DomainDdl.dropChecks(
-            context,
-            domain,
-            check ->
-                isDroppedWhole(oid) || items.contains(new Item(oid, Part.CONSTRAINT, check.oid())));
-        if (isDroppedWhole(oid)) {
+        case ViewDefinition _ when !isDroppedWhole(oid) -> {
+          context.lockTable(oid, TableLockMode.EXCLUSIVE);
+          ViewDdl.dropDefaults(
+              context,
+              context.getCatalog().get(ViewDefinition.class, oid),
+              position -> items.contains(new Item(oid, Part.DEFAULT, position)));
+        }
+        case CompositeType type when !isDroppedWhole(oid) ->
+            CompositeDdl.dropAttributes(
+                context, type, position -> items.contains(Item.ofColumn(type, position)));
+        case DomainType domain -> {
+          DomainDdl.dropChecks(
+              context,
+              domain,
+              check ->
+                  isDroppedWhole(oid)
+                      || items.contains(new Item(oid, Part.CONSTRAINT, check.oid())));
+          if (isDroppedWhole(oid)) {
+            context.editor.remove(oid);
+          }
+        }
+        default -> {
+          ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);
+          if (object instanceof Sequence sequence) {
+            context.transaction.dropSequence(sequence.storageId());
+          }
           context.editor.remove(oid);
         }
-      } else {
-        ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);
-        if (object instanceof Sequence sequence) {
-          context.transaction.dropSequence(sequence.storageId());
-        }
-        context.editor.remove(oid);
       }
     }
   }
@@ -262,6 +265,9 @@ final class Dropper {
       if (items.contains(Item.ofColumn(table, position))) {
         // The column's own type may be dropped later.
         changed = changed.withColumn(position, column.asDropped().withType(Types.TEXT));
+        changed =
+            changed.withAcl(
+                changed.acl().changeColumns(List.of(position), acl -> Acl.ownedBy(acl.ownerOid())));
         context.editor.setComment(table.oid(), position + 1, null);
       } else if (items.contains(new Item(table.oid(), Part.DEFAULT, position))) {
         changed = changed.withColumn(position, column.withGeneration(Column.Generation.NONE, null));

@@ -11,6 +11,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.TableExpressions;
+import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -159,6 +160,11 @@ final class EnumDdl {
           text -> mayContain(text, label, Parser::parseExpression));
     }
     for (ViewDefinition view : context.getCatalog().list(ViewDefinition.class)) {
+      Table defaults = TriggerConditions.toTable(view);
+      DefinitionCheck.bindTable(
+          defaults,
+          context.createExpressions(defaults),
+          text -> mayContain(text, label, Parser::parseExpression));
       if (!mayContain(view.query(), label, Parser::parseQuery)) {
         continue;
       }
@@ -166,7 +172,7 @@ final class EnumDdl {
               context.createExecutionContext().forStoredExpressions(),
               context.createResolver().forView(view),
               List.of())
-          .planStatement(Parser.parseQuery(view.query()));
+          .planViewDefinition(Parser.parseQuery(view.query()));
     }
   }
 

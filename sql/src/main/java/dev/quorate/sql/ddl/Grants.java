@@ -37,6 +37,9 @@ final class Grants {
 
   static void apply(DdlContext context, DdlStatement.Grant statement) {
     List<Integer> granteeOids = resolveGrantees(context, statement);
+    if (!statement.columnPrivileges().isEmpty()) {
+      context.getCatalog().requireClusterVersion(ClusterVersion.V4, "a column privilege");
+    }
     if (statement.kind().isRoutine()) {
       applyToRoutines(context, statement, listRoutinesInSchemas(context, statement));
       return;
@@ -57,11 +60,37 @@ final class Grants {
               case Sequence _ -> ObjectKind.SEQUENCE;
               default -> ObjectKind.TABLE;
             };
-        Set<Privilege> privileges = resolvePrivileges(statement.privileges(), kind);
+        Set<Privilege> privileges =
+            statement.privileges().isEmpty() && !statement.columnPrivileges().isEmpty()
+                ? Set.of()
+                : resolvePrivileges(statement.privileges(), kind);
         ObjectAlteration.changeAcl(
-            context, target, acl -> changeAcl(acl, statement.revoke(), granteeOids, privileges));
+            context,
+            target,
+            acl ->
+                changeColumns(
+                    changeAcl(acl, statement.revoke(), granteeOids, privileges),
+                    target,
+                    statement,
+                    granteeOids));
       }
     }
+  }
+
+  /**
+   * Applies the column privileges of {@code statement} to {@code old}, the ACL of {@code target}.
+   */
+  private static Acl changeColumns(
+      Acl old, CatalogObject target, DdlStatement.Grant statement, List<Integer> granteeOids) {
+    Acl acl = old;
+    for (DdlStatement.ColumnPrivilege clause : statement.columnPrivileges()) {
+      Set<Privilege> privileges = resolvePrivileges(clause.privileges(), ObjectKind.COLUMN);
+      acl =
+          acl.changeColumns(
+              clause.columns().stream().map(((Relation) target)::resolveColumn).toList(),
+              column -> changeAcl(column, statement.revoke(), granteeOids, privileges));
+    }
+    return acl;
   }
 
   /** Executes ALTER DEFAULT PRIVILEGES. */
@@ -175,7 +204,13 @@ final class Grants {
       Acl old, boolean revokes, List<Integer> granteeOids, Set<Privilege> privileges) {
     Acl acl = old;
     for (int granteeOid : granteeOids) {
-      acl = revokes ? acl.revoke(granteeOid, privileges) : acl.grant(granteeOid, privileges);
+      // Revoking a privilege on a table also revokes it on each column.
+      acl =
+          revokes
+              ? acl.revoke(granteeOid, privileges)
+                  .changeColumns(
+                      acl.columnGrants().keySet(), column -> column.revoke(granteeOid, privileges))
+              : acl.grant(granteeOid, privileges);
     }
     return acl;
   }
@@ -211,6 +246,9 @@ final class Grants {
     Set<Privilege> applicable =
         switch (kind) {
           case DATABASE -> EnumSet.of(Privilege.CREATE);
+          case COLUMN ->
+              EnumSet.of(
+                  Privilege.INSERT, Privilege.SELECT, Privilege.UPDATE, Privilege.REFERENCES);
           case FUNCTION, PROCEDURE, ROUTINE -> EnumSet.of(Privilege.EXECUTE);
           case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
           case SEQUENCE -> EnumSet.of(Privilege.USAGE, Privilege.SELECT, Privilege.UPDATE);

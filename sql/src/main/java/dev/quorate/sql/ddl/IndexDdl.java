@@ -1,19 +1,17 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.Catalog;
-import java.util.stream.Collectors;
-import dev.quorate.sql.catalog.RoutineCalls;
-import dev.quorate.sql.catalog.RoutineDefinition;
-import java.util.Set;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.binder.ColumnNames;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.RoutineCalls;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
@@ -27,6 +25,8 @@ import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Defines and builds indexes. */
@@ -55,7 +55,9 @@ final class IndexDdl {
                     : statement.kind(),
                 statement.name(),
                 false));
-    if ((target instanceof Index index ? context.getTable(index.tableOid()) : (Table) target).isPartitioned()) {
+    if (context
+        .getTable(target instanceof Index index ? index.tableOid() : target.oid())
+        .isPartitioned()) {
       context.createExecutionContext().requireNoTransactionBlock("REINDEX " + statement.kind());
     }
     List<Index> indexes =
@@ -118,10 +120,13 @@ final class IndexDdl {
    */
   static void rebuildIndexesOfChangedRoutines(DdlContext context) {
     Catalog catalog = context.getCatalog();
-    Set<Integer> changedOids = context.editor.getEditedOids().stream()
-        .filter(oid -> catalog.find(CatalogObject.class, oid) instanceof RoutineDefinition routine
-            && !routine.hasSameCode(context.editor.getOriginal().find(RoutineDefinition.class, oid)))
-        .collect(Collectors.toSet());
+    Set<Integer> changedOids =
+        context.editor.getEditedOids().stream()
+            .filter(oid ->
+                catalog.find(CatalogObject.class, oid) instanceof RoutineDefinition routine
+                    && !routine.hasSameCode(
+                        context.editor.getOriginal().find(RoutineDefinition.class, oid)))
+            .collect(Collectors.toSet());
     if (changedOids.isEmpty()) {
       return;
     }
@@ -129,9 +134,10 @@ final class IndexDdl {
     context.editor.publish();
     for (Table table : catalog.list(Table.class)) {
       for (Index index : table.indexes()) {
-        if (!table.isPartitioned() && index.getExpressions().stream()
-            .flatMap(text -> RoutineCalls.findReachable(catalog, text).stream())
-            .anyMatch(routine -> changedOids.contains(routine.oid()))) {
+        if (!table.isPartitioned()
+            && index.getExpressions().stream()
+                .flatMap(text -> RoutineCalls.findReachable(catalog, text).stream())
+                .anyMatch(routine -> changedOids.contains(routine.oid()))) {
           context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
           StorageBuilder.rebuildIndex(context, index);
         }
@@ -307,6 +313,4 @@ final class IndexDdl {
           "functions in index " + partName + " must be marked IMMUTABLE");
     }
   }
-
-
 }

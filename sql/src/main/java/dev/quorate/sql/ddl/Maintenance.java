@@ -108,7 +108,7 @@ public final class Maintenance {
     List<Privilege> privileges = listSufficientPrivileges(statement.level());
     if (privileges.stream()
         .noneMatch(privilege -> catalog.hasPrivilege(role, relation.acl(), privilege))) {
-      resolver.requireTablePrivilege(relation, privileges.getFirst());
+      resolver.requirePrivilege(relation, privileges.getFirst());
     }
     lockRelation(context, statement, relation.oid());
     if (relation instanceof Table table && !isOnly) {
@@ -117,7 +117,10 @@ public final class Maintenance {
           .forEach(partition -> lockRelation(context, statement, partition.oid()));
     }
     if (relation instanceof ViewDefinition view && visitedOids.add(view.oid())) {
-      Role owner = catalog.get(Role.class, view.acl().ownerOid());
+      Role owner =
+          view.isSecurityInvoker()
+              ? context.getCurrentRole()
+              : catalog.get(Role.class, view.acl().ownerOid());
       for (ViewDefinition.Reference reference : view.references()) {
         Relation used = catalog.get(Relation.class, reference.oid());
         if (used instanceof Table || used instanceof ViewDefinition) {

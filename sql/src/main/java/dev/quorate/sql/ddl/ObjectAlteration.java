@@ -15,6 +15,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -27,6 +28,7 @@ import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -109,6 +111,8 @@ final class ObjectAlteration {
             EnumDdl.addLabel(context, type, add);
         case AlterAction.RenameEnumValue rename when object instanceof EnumType type ->
             EnumDdl.renameLabel(context, type, rename);
+        case AlterAction.SetDefault set when object instanceof ViewDefinition view ->
+            ViewDdl.setDefault(context, view, set);
         case AlterAction.RenameColumn rename when object instanceof ViewDefinition view ->
             ViewDdl.renameColumn(context, view, rename);
         default -> {
@@ -154,6 +158,8 @@ final class ObjectAlteration {
   static void lockObject(DdlContext context, CatalogObject object, TableLockMode mode) {
     if (object instanceof Table || object instanceof ViewDefinition) {
       context.lockTable(object.oid(), mode);
+    } else if (object instanceof Policy policy) {
+      context.lockTable(policy.tableOid(), mode);
     } else if (object instanceof Trigger trigger) {
       context.lockTable(trigger.relationOid(), mode);
     } else if (object instanceof Sequence sequence) {
@@ -223,8 +229,13 @@ final class ObjectAlteration {
         continue;
       }
       String query = SqlPrinter.print(names.translate(Parser.parseQuery(view.query())));
-      if (!query.equals(view.query())) {
-        context.editor.put(view.withQuery(query));
+      ViewDefinition translated =
+          view.withQuery(query)
+              .withColumns(
+                  StoredExpressions.rewriteAll(TriggerConditions.toTable(view), names::translate)
+                      .columns());
+      if (!translated.equals(view)) {
+        context.editor.put(translated);
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Subscription;
@@ -45,6 +46,9 @@ final class OwnedObjects {
     Set<Integer> roleOids = resolveRoles(context, statement.roles());
     List<Item> targets = new ArrayList<>();
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
+      if (object instanceof Policy policy && !PolicyDdl.tryRemoveRoles(context, policy, roleOids)) {
+        targets.add(Item.of(policy));
+      }
       Acl acl = Acl.findFor(object);
       // As in PostgreSQL, a subscription stays: dropping it needs a connection to its publisher.
       if (acl == null || object instanceof Subscription) {
@@ -52,7 +56,7 @@ final class OwnedObjects {
       }
       if (roleOids.contains(acl.ownerOid()) && !(object instanceof DatabaseDefinition)) {
         targets.add(Item.of(object));
-      } else if (!Collections.disjoint(roleOids, acl.grants().keySet())) {
+      } else if (!Collections.disjoint(roleOids, acl.listGranteeOids())) {
         replaceAcl(context, object, acl.withoutGrantees(roleOids));
       }
     }

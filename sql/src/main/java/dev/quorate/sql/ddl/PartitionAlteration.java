@@ -30,7 +30,10 @@ final class PartitionAlteration {
       return;
     }
     List<Table> subtree = context.getCatalog().listSubtree(table);
-    if (!isOnly && (needsPartitions(table, subtree, action) || action instanceof AlterAction.SetDefault || action instanceof AlterAction.SetNotNull)) {
+    if (!isOnly
+        && (needsPartitions(table, subtree, action)
+            || action instanceof AlterAction.SetDefault
+            || action instanceof AlterAction.SetNotNull)) {
       subtree.forEach(context::requireOwner);
     }
     if (isOnly && subtree.size() > 1 && needsPartitions(table, subtree, action)) {

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.ColumnDefinition;
 import dev.quorate.sql.ast.DdlStatement;
@@ -8,6 +7,7 @@ import dev.quorate.sql.ast.PartitionClause;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Partition;
 import dev.quorate.sql.catalog.PartitionBound;
@@ -184,8 +184,10 @@ final class PartitionDdl {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "circular inheritance not allowed");
     }
     for (Table member : context.getCatalog().listSubtree(table)) {
-      if (parent.getConstraints(Constraint.ForeignKey.class).stream().anyMatch(key -> key.referencedTableOid() == member.oid())) {
-        throw SqlException.unsupported("attaching a table that a foreign key of its new parent references");
+      if (parent.getConstraints(Constraint.ForeignKey.class).stream()
+          .anyMatch(key -> key.referencedTableOid() == member.oid())) {
+        throw SqlException.unsupported(
+            "attaching a table that a foreign key of its new parent references");
       }
     }
     PartitionInheritance.checkCompatible(parent, table);

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -64,13 +65,18 @@ final class RoleDdl {
     requireRemovable(context, role);
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
       Acl acl = Acl.findFor(object);
-      if (acl != null && (acl.ownerOid() == role.oid() || acl.grants().containsKey(role.oid()))) {
-        throw new SqlException(
-                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                "role \"" + role.name() + "\" cannot be dropped because some objects depend on it")
-            .with(
-                SqlException.Field.DETAIL,
-                (acl.ownerOid() == role.oid() ? "owner of " : "privileges for ") + object.name());
+      if (acl != null
+          && (acl.ownerOid() == role.oid() || acl.listGranteeOids().contains(role.oid()))) {
+        throw createInUseError(
+            role, (acl.ownerOid() == role.oid() ? "owner of " : "privileges for ") + object.name());
+      }
+      if (object instanceof Policy policy && policy.roleOids().contains(role.oid())) {
+        throw createInUseError(
+            role,
+            "target of policy "
+                + policy.name()
+                + " on table "
+                + context.getTable(policy.tableOid()).name());
       }
     }
     for (Role member : context.getCatalog().list(Role.class)) {
@@ -80,6 +86,13 @@ final class RoleDdl {
     }
     SettingDdl.dropSettings(context, role);
     context.editor.remove(role.oid());
+  }
+
+  private static SqlException createInUseError(Role role, String detail) {
+    return new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "role \"" + role.name() + "\" cannot be dropped because some objects depend on it")
+        .with(SqlException.Field.DETAIL, detail);
   }
 
   static void grant(DdlContext context, DdlStatement.GrantRole statement) {

@@ -107,10 +107,14 @@ final class StoredExpressions {
     return domain == null ? catalog.find(Relation.class, oid) : domain.toTable();
   }
 
-  /** Returns the query of a view, or the expressions of a table. */
+  /** Returns the query and the defaults of a view, or the expressions of a table. */
   static List<String> listTexts(Relation relation) {
     return switch (relation) {
-      case ViewDefinition view -> List.of(view.query());
+      case ViewDefinition view ->
+          Stream.concat(
+                  Stream.of(view.query()),
+                  view.columns().stream().map(Column::expression).filter(Objects::nonNull))
+              .toList();
       case Table table ->
           Stream.of(
                   table.columns().stream().map(Column::expression).filter(Objects::nonNull),

@@ -9,6 +9,7 @@ import dev.quorate.sql.catalog.Comment;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Table;
@@ -29,6 +30,7 @@ final class TableCopy {
     this.clause = clause;
     NameResolver resolver = context.createResolver();
     source = resolver.resolveReadableRelation(clause.source());
+    resolver.requirePrivilege(source, Privilege.SELECT);
     CatalogReads.record(context.transaction, resolver.getReadIds());
     if (source instanceof Sequence) {
       throw new SqlException(

@@ -49,7 +49,7 @@ final class TriggerCreation {
     context.getCatalog().requireClusterVersion(ClusterVersion.V4, statement.getCommand());
     NameResolver resolver = context.createResolver();
     checkRelation();
-    resolver.requireTablePrivilege(relation, Privilege.TRIGGER);
+    resolver.requirePrivilege(relation, Privilege.TRIGGER);
     checkClauses();
     checkTransitionNames();
     Relation referenced =
@@ -57,7 +57,7 @@ final class TriggerCreation {
             ? null
             : resolver.resolveTable(statement.referencedTable());
     if (referenced != null) {
-      resolver.requireTablePrivilege(referenced, Privilege.TRIGGER);
+      resolver.requirePrivilege(referenced, Privilege.TRIGGER);
     }
     String condition =
         statement.condition() == null ? null : normalizeCondition(statement.condition());

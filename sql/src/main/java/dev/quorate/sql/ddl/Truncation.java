@@ -34,7 +34,7 @@ final class Truncation {
     Set<Integer> oids = new HashSet<>();
     Consumer<Table> adder =
         named -> {
-          resolver.requireTablePrivilege(named, Privilege.TRUNCATE);
+          resolver.requirePrivilege(named, Privilege.TRUNCATE);
           catalog.listSubtree(named).stream()
               .filter(table -> oids.add(table.oid()))
               .forEachOrdered(tables::add);

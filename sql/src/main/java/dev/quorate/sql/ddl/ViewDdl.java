@@ -9,6 +9,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.ViewDeparser;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -21,6 +22,7 @@ import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.ddl.Dependencies.Item;
 import dev.quorate.sql.ddl.Dependencies.Part;
 import dev.quorate.sql.dml.DmlPlanner;
+import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -32,9 +34,13 @@ import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Creates and alters views. */
 final class ViewDdl {
@@ -77,7 +83,7 @@ final class ViewDdl {
                 execution));
 
     return new ViewDefinition(
-        context.editor.allocateId(), 0, "", Acl.PUBLIC_READ, columns, text, references, null);
+        context.editor.allocateId(), 0, "", Acl.PUBLIC_READ, columns, text, references, Map.of());
   }
 
   static void create(DdlContext context, DdlStatement.CreateView statement) {
@@ -95,10 +101,14 @@ final class ViewDdl {
               schema.oid(),
               name,
               existing.acl(),
-              query.columns(),
+              // The existing columns are the same, but for their defaults.
+              Stream.concat(
+                      existing.columns().stream(),
+                      query.columns().stream().skip(existing.columns().size()))
+                  .toList(),
               query.query(),
               query.references(),
-              null);
+              Map.of());
     } else {
       context.checkRelationNameIsFree(schema.oid(), name, false);
       context.checkTypeNameIsFree(schema.oid(), name);
@@ -113,37 +123,81 @@ final class ViewDdl {
   /** Stores {@code view} with {@code options} set, or with {@code resets}, removed. */
   static void storeWithOptions(
       DdlContext context, ViewDefinition view, List<Option> options, boolean resets) {
-    ViewDefinition changed = view;
+    Map<String, String> values = new LinkedHashMap<>(view.options());
+    Set<String> names = new HashSet<>();
     for (Option option : options) {
-      if (option.name().equals("security_barrier")) {
+      values.remove(option.name());
+      if (!resets) {
         context.getCatalog().requireClusterVersion(ClusterVersion.V4, option.name());
-        changed = changed.withSecurityBarrier(resets ? null : parseBooleanOption(option));
-      } else if (!resets) {
-        throw Set.of("check_option", "security_invoker").contains(option.name())
-            ? SqlException.unsupported("the view option " + option.name())
-            : new SqlException(
-                SqlState.INVALID_PARAMETER_VALUE,
-                "unrecognized parameter \"" + option.name() + "\"");
+        values.put(option.name(), parseOption(option));
+        if (!names.add(option.name())) {
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "parameter \"" + option.name() + "\" specified more than once");
+        }
       }
     }
-    if (!resets && options.size() > 1) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "parameter \"security_barrier\" specified more than once");
-    }
+    ViewDefinition changed = view.withOptions(values);
     context.editor.put(changed);
+    if (names.contains("check_option")
+        && !WriteTarget.hasUpdatableQuery(changed, context.createExecutionContext())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "WITH CHECK OPTION is supported only on automatically updatable views");
+    }
   }
 
-  private static Boolean parseBooleanOption(Option option) {
-    try {
-      return (Boolean)
-          Types.BOOL.parseText(
-              Objects.requireNonNullElse(option.value(), "true"), TypeContext.DEFAULT);
-    } catch (SqlException _) {
+  private static String parseOption(Option option) {
+    String value = Objects.requireNonNullElse(option.value(), "true");
+    boolean isValid =
+        switch (option.name()) {
+          case "check_option" ->
+              value.equalsIgnoreCase("local") || value.equalsIgnoreCase("cascaded");
+          case "security_barrier", "security_invoker" -> isBoolean(value);
+          default ->
+              throw new SqlException(
+                  SqlState.INVALID_PARAMETER_VALUE,
+                  "unrecognized parameter \"" + option.name() + "\"");
+        };
+    if (!isValid) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value for boolean option \"" + option.name() + "\": " + option.value());
+          "invalid value for option \"" + option.name() + "\": " + value);
     }
+    return value;
+  }
+
+  private static boolean isBoolean(String text) {
+    try {
+      var _ = Types.BOOL.parseText(text, TypeContext.DEFAULT);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  static void setDefault(DdlContext context, ViewDefinition view, AlterAction.SetDefault action) {
+    context.getCatalog().requireClusterVersion(ClusterVersion.V4, "a default of a view");
+    context.editor.put(
+        view.withColumns(
+            ColumnDefinitions.setDefault(
+                    context,
+                    TriggerConditions.toTable(view),
+                    view.resolveColumn(action.column()),
+                    action.value())
+                .columns()));
+  }
+
+  /** Removes the defaults of {@code view} whose positions are {@code isDropped}. */
+  static void dropDefaults(DdlContext context, ViewDefinition view, IntPredicate isDropped) {
+    context.editor.put(
+        view.withColumns(
+            view.getLivePositions().stream()
+                .map(position ->
+                    isDropped.test(position)
+                        ? view.columns().get(position).withGeneration(Column.Generation.NONE, null)
+                        : view.columns().get(position))
+                .toList()));
   }
 
   static void renameColumn(

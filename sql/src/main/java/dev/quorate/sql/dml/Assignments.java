@@ -7,7 +7,9 @@ import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -23,34 +25,27 @@ final class Assignments {
   private final Binder binder;
   private final Scope scope;
   private final TableExpressions expressions;
-  private final int firstSlot;
+  private final WriteTarget relation;
   private final SortedMap<Integer, Scalar> valuesByPosition = new TreeMap<>();
 
-  private Assignments(Binder binder, Scope scope, TableExpressions expressions, int firstSlot) {
+  private Assignments(
+      Binder binder, Scope scope, TableExpressions expressions, WriteTarget relation) {
     this.binder = binder;
     this.scope = scope;
     this.expressions = expressions;
-    this.firstSlot = firstSlot;
+    this.relation = relation;
   }
 
-  /** Returns the new values by column position. The old row starts at {@code firstSlot}. */
+  /** Returns the new values by column position. */
   static SortedMap<Integer, Scalar> bind(
       Binder binder,
       Scope scope,
       TableExpressions expressions,
-      int firstSlot,
+      WriteTarget relation,
       List<Assignment> assignments) {
-    Assignments result = new Assignments(binder, scope, expressions, firstSlot);
+    Assignments result = new Assignments(binder, scope, expressions, relation);
     assignments.forEach(result::add);
     return result.valuesByPosition;
-  }
-
-  static int resolveColumn(Table table, TargetColumn target) {
-    try {
-      return table.resolveColumn(target.name());
-    } catch (SqlException e) {
-      throw target.position().attachTo(e);
-    }
   }
 
   private void add(Assignment assignment) {
@@ -79,7 +74,8 @@ final class Assignments {
 
   private void addSubquery(List<TargetColumn> targets, Expr.ScalarSubquery subquery) {
     Table table = expressions.getTable();
-    List<Integer> positions = targets.stream().map(target -> resolveColumn(table, target)).toList();
+    List<Integer> positions =
+        targets.stream().map(target -> relation.resolveColumn(target, Privilege.UPDATE)).toList();
     List<Column> columns = positions.stream().map(table.columns()::get).toList();
     columns.forEach(Assignments::requireAssignable);
 
@@ -97,16 +93,21 @@ final class Assignments {
   }
 
   private void addValue(TargetColumn target, AssignedValue value) {
-    int position = resolveColumn(expressions.getTable(), target);
+    int position = relation.resolveColumn(target, Privilege.UPDATE);
     Column column = expressions.getTable().columns().get(position);
-    if (!value.isDefault()) {
+    String viewDefault = value.isDefault() ? relation.findUpdateDefault(target) : null;
+    if (!value.isDefault() || viewDefault != null) {
       requireAssignable(column);
     }
 
     if (!target.path().isEmpty()) {
       addPart(position, new ColumnPart(binder, scope, column, target.path()), value);
     } else if (value.isDefault()) {
-      put(position, expressions.compileDefault(position));
+      put(
+          position,
+          viewDefault == null
+              ? expressions.compileDefault(position)
+              : expressions.compileDefault(binder.parseStoredExpression(viewDefault), column));
     } else {
       put(position, binder.bindAssignment(value, scope, Clause.UPDATE, column));
     }
@@ -129,7 +130,8 @@ final class Assignments {
     if (container != null && ColumnPart.isPartAssignment(container)) {
       valuesByPosition.remove(position);
     } else {
-      container = new Slot(firstSlot + position, column.type(), column.name());
+      container =
+          new Slot(relation.getTable().getFirstSlot() + position, column.type(), column.name());
     }
     put(
         position,

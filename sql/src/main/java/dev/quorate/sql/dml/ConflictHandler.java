@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.binder.RowCheck;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.OperatorDescription;
@@ -41,6 +42,7 @@ record ConflictHandler(
    */
   record Update(
       RowUpdater updater,
+      List<RowCheck> policyChecks,
       @Nullable Scalar condition,
       int firstSlot,
       int firstExcludedSlot,
@@ -69,21 +71,23 @@ record ConflictHandler(
             ? null
             : new Leaves(
                 new PartitionRouter(expressions),
-                new LeafPlans<>(expressions.getTable(), (leafExpressions, leaf) ->
-                    new ConflictHandler(
-                        new TableLayout(leaf.getTable()),
-                        hasTarget
-                            ? arbiters.stream()
-                                .map(arbiter ->
-                                    new IndexWriter(
-                                        leafExpressions,
-                                        leaf.getInheritedIndex(arbiter.getIndex())))
-                                .toList()
-                            : InsertPlanner.requireImmediate(
-                                InsertPlanner.listUniqueIndexes(leafExpressions)),
-                        update,
-                        leaf.getColumns(),
-                        null)));
+                new LeafPlans<>(
+                    expressions,
+                    (leafExpressions, leaf) ->
+                        new ConflictHandler(
+                            new TableLayout(leaf.getTable()),
+                            hasTarget
+                                ? arbiters.stream()
+                                    .map(arbiter ->
+                                        new IndexWriter(
+                                            leafExpressions,
+                                            leaf.getInheritedIndex(arbiter.getIndex())))
+                                    .toList()
+                                : InsertPlanner.requireImmediate(
+                                    InsertPlanner.listUniqueIndexes(leafExpressions)),
+                            update,
+                            leaf.getColumns(),
+                            null)));
     return new ConflictHandler(
         new TableLayout(expressions.getTable()), arbiters, update, ColumnMap.IDENTITY, leaves);
   }
@@ -113,6 +117,8 @@ record ConflictHandler(
               columns.toParentRow(existingRow), 0, frame, update.firstSlot(), proposedRow.length);
           frame[update.firstSlot() + proposedRow.length] = key;
           System.arraycopy(proposedRow, 0, frame, update.firstExcludedSlot(), proposedRow.length);
+          // PostgreSQL tests the condition first, which lets it read a hidden row.
+          RowCheck.requireAll(update.policyChecks(), frame, context);
           if (update.condition() != null && !update.condition().test(frame, context)) {
             return Resolution.SKIPPED;
           }

@@ -2,11 +2,13 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.PolicyStatement.Command;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.ModificationPlanner;
 import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
@@ -40,50 +42,37 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
   @Override
   public QueryPlan planModification(Binder binder, Scope scope, DataStatement statement) {
     return switch (statement) {
-      case DataStatement.Insert insert -> {
-        BoundTable table = bindTarget(binder, insert.table(), Privilege.INSERT);
-        yield checkReads(
-            binder,
-            table,
-            new InsertPlanner(context, resolver, binder, scope, table, insert).plan());
-      }
-      case DataStatement.Update update -> {
-        BoundTable table = bindTarget(binder, update.table(), Privilege.UPDATE);
-        yield checkReads(binder, table, planUpdate(binder, scope, table, update));
-      }
-      case DataStatement.Delete delete -> {
-        BoundTable table = bindTarget(binder, delete.table(), Privilege.DELETE);
-        yield checkReads(binder, table, planDelete(binder, scope, table, delete));
-      }
+      case DataStatement.Insert insert ->
+          new InsertPlanner(
+                  context,
+                  binder,
+                  scope,
+                  bindTarget(binder, scope, insert.table(), Event.INSERT),
+                  insert)
+              .plan();
+      case DataStatement.Update update ->
+          planUpdate(
+              binder, scope, bindTarget(binder, scope, update.table(), Event.UPDATE), update);
+      case DataStatement.Delete delete ->
+          planDelete(
+              binder, scope, bindTarget(binder, scope, delete.table(), Event.DELETE), delete);
       case DataStatement.Merge merge -> {
         if (resolver.resolveRelation(merge.table().name()) instanceof ViewDefinition view) {
           throw SqlException.unsupported("MERGE into view \"" + view.name() + "\"");
         }
-        Privilege privilege = MergePlanner.getPrivilege(merge.clauses().getFirst().action());
-        BoundTable table = bindTarget(binder, merge.table(), privilege);
-        yield checkReads(
-            binder, table, new MergePlanner(context, resolver, binder, table).plan(scope, merge));
+        yield new MergePlanner(
+                context, binder, resolveTarget(binder, scope, merge.table(), Event.UPDATE))
+            .plan(scope, merge);
       }
       case Query _ -> throw new IllegalArgumentException("a query is not a modification");
     };
   }
 
-  /** Returns {@code relation} if it is a table on which the role holds {@code privilege}. */
-  public static Table requireWritableTable(
-      NameResolver resolver, Relation relation, Privilege privilege) {
+  /** Returns {@code relation} if it is a table or a view. It checks no privilege. */
+  public static Relation requireWritable(Relation relation) {
     return switch (relation) {
-      case Table table when !table.isMaterializedView() -> {
-        resolver.requirePrivilege(table, privilege);
-        yield table;
-      }
-      case ViewDefinition view -> {
-        if (!ViewModification.hasInsteadTrigger(resolver.getCatalog(), view, privilege)) {
-          throw SqlException.unsupported(
-              privilege + " through view \"" + view.name() + "\" without an INSTEAD OF trigger");
-        }
-        resolver.requirePrivilege(view, privilege);
-        yield TriggerConditions.toTable(view).withAcl(view.acl());
-      }
+      case Table table when !table.isMaterializedView() -> table;
+      case ViewDefinition view -> view;
       case VirtualTable _ ->
           throw new SqlException(
               SqlState.INSUFFICIENT_PRIVILEGE,
@@ -99,39 +88,48 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     };
   }
 
-  private BoundTable bindTarget(Binder binder, FromItem.Relation target, Privilege privilege) {
-    Table table =
-        requireWritableTable(resolver, resolver.resolveRelation(target.name()), privilege);
+  private WriteTarget bindTarget(Binder binder, Scope scope, FromItem.Relation item, Event event) {
+    WriteTarget target = resolveTarget(binder, scope, item, event);
+    target.requirePrivilege(Privilege.valueOf(event.name()));
+    return target;
+  }
+
+  private WriteTarget resolveTarget(
+      Binder binder, Scope scope, FromItem.Relation item, Event event) {
+    WriteTarget target =
+        WriteTarget.bind(
+            scope, item, requireWritable(resolver.resolveRelation(item.name())), event);
+    Table table = target.getTable().getTable();
     binder
         .getEffectCollector()
         .addIndirect(() ->
             binder.removesParents()
                 ? ForeignKeyEffects.findActionEffects(context, table)
                 : PlanEffects.NONE);
-    return binder.bindTableWithPartitions(table, target);
-  }
-
-  /** Returns {@code plan}, after checking SELECT if the statement names a column of its target. */
-  private QueryPlan checkReads(Binder binder, BoundTable table, QueryPlan plan) {
-    if (binder.getUsedColumns().containsKey(table.getTable().oid())) {
-      resolver.requirePrivilege(table.getTable(), Privilege.SELECT);
-    }
-    return plan;
+    return target;
   }
 
   private QueryPlan planUpdate(
-      Binder binder, Scope scope, BoundTable table, DataStatement.Update update) {
+      Binder binder, Scope scope, WriteTarget relation, DataStatement.Update update) {
+    BoundTable table = relation.getTable();
     TableExpressions expressions =
         new TableExpressions(context, table.getTable()).reportEffectsTo(binder);
-    Binder.Target target = binder.bindTarget(scope, table, update.from(), update.where());
+    Binder.Target target = binder.bindTarget(scope, relation, update.from(), update.where());
     Binder.Outputs returning = binder.bindReturning(update.returning(), target.scope());
     int firstSlot = table.getFirstSlot();
     SortedMap<Integer, Scalar> assignments =
-        Assignments.bind(binder, target.scope(), expressions, firstSlot, update.assignments());
+        Assignments.bind(binder, target.scope(), expressions, relation, update.assignments());
+    expressions.setChecks(relation.bindNewRowChecks(Command.UPDATE));
     BitSet targetColumns = TableWriter.findTargetColumns(expressions, assignments);
     if (ViewModification.isView(context.getCatalog(), table.getTable())) {
       Operator root =
-          ViewModification.plan(context, binder, target, assignments, returning.values());
+          ViewModification.plan(
+              context,
+              binder,
+              target,
+              assignments,
+              returning.values(),
+              RowGuard.create(expressions));
       return createPlan(binder, table, Event.UPDATE, targetColumns, returning, root);
     }
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, firstSlot);
@@ -143,7 +141,11 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     // Removing a key takes the stronger lock, so only an update that changes one pays for it.
     Operator rows =
         binder.planTarget(
-            target, LockMode.UPDATE, List.copyOf(assignments.values()), revealedValues);
+            target,
+            Command.UPDATE,
+            LockMode.UPDATE,
+            List.copyOf(assignments.values()),
+            revealedValues);
     Modify.RowAction action =
         (execution, key, value, frame) ->
             updater.tryUpdate(execution, key, value, frame, firstSlot);
@@ -175,18 +177,22 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
   }
 
   private QueryPlan planDelete(
-      Binder binder, Scope scope, BoundTable table, DataStatement.Delete delete) {
-    Binder.Target target = binder.bindTarget(scope, table, delete.using(), delete.where());
+      Binder binder, Scope scope, WriteTarget relation, DataStatement.Delete delete) {
+    BoundTable table = relation.getTable();
+    Binder.Target target = binder.bindTarget(scope, relation, delete.using(), delete.where());
     Binder.Outputs returning = binder.bindReturning(delete.returning(), target.scope());
     if (ViewModification.isView(context.getCatalog(), table.getTable())) {
-      Operator root = ViewModification.plan(context, binder, target, null, returning.values());
+      Operator root =
+          ViewModification.plan(context, binder, target, null, returning.values(), null);
       return createPlan(binder, table, Event.DELETE, new BitSet(), returning, root);
     }
     RowDeleter deleter =
         TableWriter.forDelete(
             new TableExpressions(context, table.getTable()).reportEffectsTo(binder));
     binder.recordWrite(deleter.removesParents());
-    Operator rows = binder.planTarget(target, LockMode.EXCLUSIVE, List.of(), returning.values());
+    Operator rows =
+        binder.planTarget(
+            target, Command.DELETE, LockMode.EXCLUSIVE, List.of(), returning.values());
     Modify.RowAction action =
         (execution, key, value, _) -> deleter.tryDelete(execution, key, value);
     Operator root =

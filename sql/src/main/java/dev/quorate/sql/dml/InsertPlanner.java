@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DataStatement.OnConflict;
 import dev.quorate.sql.ast.DataStatement.Overriding;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.PolicyStatement.Command;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
@@ -11,11 +12,12 @@ import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.binder.AssignedValue;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
+import dev.quorate.sql.binder.RowCheck;
 import dev.quorate.sql.binder.Scope;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
-import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -49,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 /** Plans one INSERT. */
 final class InsertPlanner {
   private final ExecutionContext context;
-  private final NameResolver resolver;
+  private final WriteTarget relation;
   private final Binder binder;
   private final Scope scope;
   private final BoundTable target;
@@ -67,24 +69,25 @@ final class InsertPlanner {
   /** Compiled on demand, by position. */
   private final Scalar[] defaults;
 
+  private int checkedValueCount;
+
   InsertPlanner(
       ExecutionContext context,
-      NameResolver resolver,
       Binder binder,
       Scope scope,
-      BoundTable target,
+      WriteTarget relation,
       DataStatement.Insert insert) {
     this.context = context;
-    this.resolver = resolver;
+    this.relation = relation;
     this.binder = binder;
     this.scope = scope;
-    this.target = target;
+    target = relation.getTable();
     this.insert = insert;
     table = target.getTable();
     expressions = new TableExpressions(context, table).reportEffectsTo(binder);
     defaults = new Scalar[table.columns().size()];
     for (DataStatement.TargetColumn column : insert.columns()) {
-      int position = Assignments.resolveColumn(table, column);
+      int position = relation.resolveColumn(column, Privilege.INSERT);
       int earlierIndex = targetPositions.indexOf(position);
       if (!column.path().isEmpty()) {
         partsByIndex.put(
@@ -103,7 +106,7 @@ final class InsertPlanner {
       targetPositions.add(position);
     }
     if (insert.columns().isEmpty()) {
-      targetPositions.addAll(table.getLivePositions());
+      targetPositions.addAll(relation.listInsertPositions());
     }
   }
 
@@ -142,7 +145,7 @@ final class InsertPlanner {
     }
     Slot xmax = insert.returning().isEmpty() ? null : binder.allocateSlot(Types.XID, "xmax");
     Binder.Outputs returning =
-        binder.bindReturning(insert.returning(), scope.withInsertedRow(target, xmax));
+        binder.bindReturning(insert.returning(), relation.addInsertedRow(scope, xmax));
     ConflictHandler conflictHandler =
         insert.onConflict() == null ? null : planConflict(insert.onConflict(), returning.values());
     int firstSlot = insert.returning().isEmpty() ? -1 : target.getFirstSlot();
@@ -154,7 +157,7 @@ final class InsertPlanner {
             getTargetIndexes(),
             defaults,
             getEvaluationOrder(query, rows),
-            TableWriter.forInsert(expressions),
+            TableWriter.forInsert(expressions.setChecks(relation.bindNewRowChecks(Command.INSERT))),
             conflictHandler,
             firstSlot,
             xmax == null ? -1 : xmax.index());
@@ -276,12 +279,7 @@ final class InsertPlanner {
     }
     if (column.isAlwaysGenerated()
         && !(column.isIdentity() && insert.overriding() == Overriding.SYSTEM_VALUE)) {
-      SqlException error =
-          Assignments.createGeneratedError(
-              column, "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"");
-      throw column.isIdentity()
-          ? error.with(SqlException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.")
-          : error;
+      throw createExplicitValueError(column);
     }
     ColumnPart part = partsByIndex.get(index);
     row[position] =
@@ -296,7 +294,7 @@ final class InsertPlanner {
     for (int position = 0; position < row.length; position++) {
       if (row[position] == null) {
         if (defaults[position] == null) {
-          defaults[position] = expressions.compileDefault(position);
+          defaults[position] = compileDefault(position);
         }
         row[position] = defaults[position];
       }
@@ -304,7 +302,32 @@ final class InsertPlanner {
     return row;
   }
 
+  private Scalar compileDefault(int position) {
+    String viewDefault = relation.findInsertDefault(position);
+    if (viewDefault == null) {
+      return expressions.compileDefault(position);
+    }
+    Column column = table.columns().get(position);
+    if (column.isAlwaysGenerated()) {
+      throw createExplicitValueError(column);
+    }
+    return expressions.compileDefault(binder.parseStoredExpression(viewDefault), column);
+  }
+
+  private static SqlException createExplicitValueError(Column column) {
+    SqlException error =
+        Assignments.createGeneratedError(
+            column, "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"");
+    return column.isIdentity()
+        ? error.with(SqlException.Field.HINT, "Use OVERRIDING SYSTEM VALUE to override.")
+        : error;
+  }
+
   private void checkValueCount(int valueCount) {
+    if (insert.columns().isEmpty() && valueCount != checkedValueCount) {
+      relation.checkLeadingColumns(valueCount);
+      checkedValueCount = valueCount;
+    }
     if (valueCount > targetPositions.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
@@ -324,32 +347,40 @@ final class InsertPlanner {
     List<IndexWriter> arbiters = findArbiters(clause);
     boolean hasTarget = clause.constraintName() != null || !clause.indexKeys().isEmpty();
     if (hasTarget) {
-      resolver.requirePrivilege(table, Privilege.SELECT);
+      relation.requirePrivilege(Privilege.SELECT);
     }
     if (clause.assignments().isEmpty()) {
       return ConflictHandler.create(expressions, arbiters, hasTarget, null);
     }
-    resolver.requirePrivilege(table, Privilege.UPDATE);
+    relation.requirePrivilege(Privilege.UPDATE);
     BoundTable excluded = binder.bindTable(table, "excluded");
-    Scope updateScope = scope.withTable(target).withTable(excluded);
+    Scope updateScope = relation.addExcludedRow(relation.addToScope(scope), excluded);
     SortedMap<Integer, Scalar> assignments =
-        Assignments.bind(
-            binder, updateScope, expressions, target.getFirstSlot(), clause.assignments());
+        Assignments.bind(binder, updateScope, expressions, relation, clause.assignments());
     Scalar condition =
         clause.where() == null
             ? null
             : binder.bindCondition(clause.where(), updateScope, Clause.WHERE);
+    List<RowCheck> policyChecks = relation.bindExistingRowChecks(Command.UPDATE, "new");
+    expressions.setChecks(relation.bindNewRowChecks(Command.UPDATE));
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, target.getFirstSlot());
     binder.recordWrite(updater.removesParents());
     updateTargets.or(TableWriter.findTargetColumns(expressions, assignments));
     long revealedMask =
-        condition == null && returnedValues.isEmpty() ? ColumnMasks.NONE : ColumnMasks.ALL;
+        condition == null && returnedValues.isEmpty() && policyChecks.isEmpty()
+            ? ColumnMasks.NONE
+            : ColumnMasks.ALL;
     return ConflictHandler.create(
         expressions,
         arbiters,
         hasTarget,
         new ConflictHandler.Update(
-            updater, condition, target.getFirstSlot(), excluded.getFirstSlot(), revealedMask));
+            updater,
+            policyChecks,
+            condition,
+            target.getFirstSlot(),
+            excluded.getFirstSlot(),
+            revealedMask));
   }
 
   private List<IndexWriter> findArbiters(OnConflict clause) {
@@ -374,6 +405,7 @@ final class InsertPlanner {
             "ON CONFLICT DO UPDATE not supported with exclusion constraints");
       }
       Index index = table.getIndex(unique.indexOid());
+      relation.recordConstraintRead(unique.columns());
       if (table.isPartitioned() && !index.valid()) {
         throw createNoArbiterError();
       }
@@ -390,11 +422,16 @@ final class InsertPlanner {
     }
     TableExpressions userText = TableExpressions.forUserText(context, table, target.getName());
     Set<Scalar> keys =
-        Set.copyOf(clause.indexKeys().stream().map(userText::compileIndexKey).toList());
+        Set.copyOf(
+            clause.indexKeys().stream()
+                .map(relation::translateConflictTarget)
+                .map(userText::compileIndexKey)
+                .toList());
     Scalar predicate =
         clause.indexPredicate() == null
             ? Constant.TRUE
-            : userText.compileIndexPredicate(clause.indexPredicate());
+            : userText.compileIndexPredicate(
+                relation.translateConflictTarget(clause.indexPredicate()));
     List<IndexWriter> arbiters =
         candidates.stream()
             .filter(index ->

@@ -1,13 +1,15 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.transaction.TableLockMode;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One part of a plan for each leaf of a partitioned table. Each is compiled when a row first needs
@@ -18,9 +20,12 @@ final class LeafPlans<T> {
   private final BiFunction<TableExpressions, PartitionTree, T> compiler;
 
   private final Table root;
+  private final WriteTarget.@Nullable Checks checks;
 
-LeafPlans(Table root, BiFunction<TableExpressions, PartitionTree, T> compiler) {
-this.root = root;
+  LeafPlans(
+      TableExpressions rootExpressions, BiFunction<TableExpressions, PartitionTree, T> compiler) {
+    root = rootExpressions.getTable();
+    checks = rootExpressions.getChecks();
     this.compiler = compiler;
   }
 
@@ -28,7 +33,9 @@ this.root = root;
     T plan = plansByLeaf.get(leaf);
     if (plan == null) {
       // Not computeIfAbsent: compiling can be abandoned, and must not block another event loop.
-      plan = compiler.apply(TableExpressions.forLeaf(context, leaf.getTable(), root), leaf);
+      plan =
+          compiler.apply(
+              TableExpressions.forLeaf(context, leaf.getTable(), root).setChecks(checks), leaf);
       plansByLeaf.put(leaf, plan);
     }
     return plan;

@@ -11,7 +11,7 @@ final class PartitionedDeleter extends RowDeleter {
 
   PartitionedDeleter(TableExpressions expressions) {
     super(expressions);
-deleters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forDelete(leafExpressions));
+    deleters = new LeafPlans<>(expressions, (leafExpressions, _) -> forDelete(leafExpressions));
     root = PartitionTree.of(expressions.getCatalog(), expressions.getTable());
     hasReferrers = LeafPlans.hasReferrers(expressions.getCatalog(), root);
   }

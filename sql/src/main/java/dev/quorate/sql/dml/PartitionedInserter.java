@@ -16,7 +16,7 @@ final class PartitionedInserter extends RowInserter {
   PartitionedInserter(TableExpressions expressions) {
     super(expressions, new RowRules(expressions));
     router = new PartitionRouter(expressions);
-inserters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forInsert(leafExpressions));
+    inserters = new LeafPlans<>(expressions, (leafExpressions, _) -> forInsert(leafExpressions));
     hasTriggers =
         StatementTriggers.mayFire(
             expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.INSERT);

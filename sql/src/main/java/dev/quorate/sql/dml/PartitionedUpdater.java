@@ -40,22 +40,26 @@ final class PartitionedUpdater extends RowUpdater {
         StatementTriggers.mayFire(
             expressions.getCatalog(), expressions.getTable(), TriggerStatement.Event.UPDATE);
     this.assignments = assignments;
-deleters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forDelete(leafExpressions));
-inserters = new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forInsert(leafExpressions));
+    deleters = new LeafPlans<>(expressions, (leafExpressions, _) -> forDelete(leafExpressions));
+    inserters = new LeafPlans<>(expressions, (leafExpressions, _) -> forInsert(leafExpressions));
     router = new PartitionRouter(expressions);
     changesKey = router.getKeyColumns().intersects(rules.getChangedColumns());
     hasReferrers = LeafPlans.hasReferrers(expressions.getCatalog(), router.getRoot());
     directUpdaters =
-        new LeafPlans<>(expressions.getTable(), (leafExpressions, _) -> forUpdate(leafExpressions, assignments, firstSlot));
+        new LeafPlans<>(
+            expressions,
+            (leafExpressions, _) -> forUpdate(leafExpressions, assignments, firstSlot));
     copyingUpdaters =
-        new LeafPlans<>(expressions.getTable(), (leafExpressions, leaf) -> {
-          SortedMap<Integer, Scalar> copies = new TreeMap<>();
-          assignments.forEach((position, value) ->
-              copies.put(
-                  leaf.getColumns().toPartitionPosition(position),
-                  new Slot(position, value.type(), "")));
-          return forUpdate(leafExpressions, copies, Slot.NO_INDEX);
-        });
+        new LeafPlans<>(
+            expressions,
+            (leafExpressions, leaf) -> {
+              SortedMap<Integer, Scalar> copies = new TreeMap<>();
+              assignments.forEach((position, value) ->
+                  copies.put(
+                      leaf.getColumns().toPartitionPosition(position),
+                      new Slot(position, value.type(), "")));
+              return forUpdate(leafExpressions, copies, Slot.NO_INDEX);
+            });
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
 import dev.quorate.sql.type.Values;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -52,19 +51,30 @@ final class RowTriggers {
   private final int[] generatedPositions;
 
   private RowTriggers(TableExpressions expressions, Event event, BitSet assignedColumns) {
-ExecutionContext context = expressions.getContext();
-Table table = expressions.getTable();
-Table target = expressions.getTarget();
+    ExecutionContext context = expressions.getContext();
+    Table table = expressions.getTable();
+    Table target = expressions.getTarget();
     this.event = event;
     beforeTriggers =
         CompiledTrigger.compileAll(context, table, event, Timing.BEFORE, true, assignedColumns);
     afterTriggers =
         CompiledTrigger.compileAll(context, table, event, Timing.AFTER, true, assignedColumns);
-    List<TriggerStatement.TransitionNames> names = context.getCatalog().getTriggers(target.oid()).stream()
- .map(Trigger::action).filter(action -> action.events().contains(event) && !action.transitionNames().isEmpty())
- .map(Trigger.Action::transitionNames).toList();
- capture = names.isEmpty() ? null : new Capture(target.oid(), ColumnMap.of(target, table), names.stream().anyMatch(pair -> pair.oldName() != null), names.stream().anyMatch(pair -> pair.newName() != null));
-generatedPositions =
+    List<TriggerStatement.TransitionNames> names =
+        context.getCatalog().getTriggers(target.oid()).stream()
+            .map(Trigger::action)
+            .filter(
+                action -> action.events().contains(event) && !action.transitionNames().isEmpty())
+            .map(Trigger.Action::transitionNames)
+            .toList();
+    capture =
+        names.isEmpty()
+            ? null
+            : new Capture(
+                target.oid(),
+                ColumnMap.of(target, table),
+                names.stream().anyMatch(pair -> pair.oldName() != null),
+                names.stream().anyMatch(pair -> pair.newName() != null));
+    generatedPositions =
         IntStream.range(0, table.columns().size())
             .filter(
                 position -> table.columns().get(position).generation() == Column.Generation.STORED)
@@ -145,14 +155,21 @@ generatedPositions =
 
   private int captureRows(
       ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
-    TriggerState state = capture == null ? null : TriggerState.findOpen(context, capture.relationOid(), event);
- if (capture == null || state == null) { return 0; }
- if (capture.keepsOld() && oldRow != null) { state.oldRows.add(capture.columns().toParentRow(oldRow)); }
- if (capture.keepsNew() && newRow != null) { state.newRows.add(capture.columns().toParentRow(newRow)); }
- return 1;
- }
+    TriggerState state =
+        capture == null ? null : TriggerState.findOpen(context, capture.relationOid(), event);
+    if (capture == null || state == null) {
+      return 0;
+    }
+    if (capture.keepsOld() && oldRow != null) {
+      state.oldRows.add(capture.columns().toParentRow(oldRow));
+    }
+    if (capture.keepsNew() && newRow != null) {
+      state.newRows.add(capture.columns().toParentRow(newRow));
+    }
+    return 1;
+  }
 
-private static void reserveMemory(
+  private static void reserveMemory(
       ExecutionContext context,
       int referenceCount,
       Object @Nullable [] oldRow,

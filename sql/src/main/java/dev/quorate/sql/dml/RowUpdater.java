@@ -51,16 +51,13 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
             .filter(rules.getChangedColumns()::get)
             .distinct()
             .toArray();
+    BitSet readColumns = (BitSet) footprint.keyColumns().clone();
+    if (guard != null) {
+      readColumns.or(guard.getReadColumns());
+    }
     dependencies =
         new UpdateDependencies(
-            table,
-            codec,
-            assignments,
-            firstSlot,
-            rules,
-            footprint.keyColumns(),
-            footprint.replacesKey());
-    BitSet readColumns = (BitSet) footprint.keyColumns().clone();
+            table, codec, assignments, firstSlot, rules, readColumns, footprint.replacesKey());
     readColumns.or(rules.getReadColumns());
     if (hasBeforeTriggers()) {
       readColumns.or(rules.getChangedColumns());

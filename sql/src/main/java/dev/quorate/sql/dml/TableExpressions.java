@@ -5,6 +5,7 @@ import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
 import dev.quorate.sql.binder.TypedLiteral;
+import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.builtin.SequenceFunctions;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -24,6 +25,7 @@ import dev.quorate.sql.type.DataType;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the stored expressions of one table. The frame of each is a row of that table. */
 public final class TableExpressions {
@@ -35,13 +37,15 @@ public final class TableExpressions {
   /** The table that the statement names: {@link #table}, or one of which it is a partition. */
   private Table target;
 
+  private WriteTarget.@Nullable Checks checks;
+
   public TableExpressions(ExecutionContext context, Table table) {
     this(table, table.name(), context.forStoredExpressions());
   }
 
   private TableExpressions(Table table, String referenceName, ExecutionContext context) {
     this.table = table;
-target = table;
+    target = table;
     this.context = context;
     NameResolver resolver = context.createResolver();
     binder = DmlPlanner.createBinder(context, resolver, List.of());
@@ -105,6 +109,16 @@ target = table;
     TableExpressions expressions = new TableExpressions(context, leaf);
     expressions.target = target;
     return expressions;
+  }
+
+  /** Sets the checks of the writers that are created from now on. Foreign-key actions have none. */
+  TableExpressions setChecks(WriteTarget.@Nullable Checks newChecks) {
+    checks = newChecks;
+    return this;
+  }
+
+  WriteTarget.@Nullable Checks getChecks() {
+    return checks;
   }
 
   Table getTarget() {

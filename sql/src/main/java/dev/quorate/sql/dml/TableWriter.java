@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>BEFORE ROW triggers, which can change the row or skip it.
- *   <li>{@link #prepareRow}: generated columns, NOT NULL, CHECK. It writes nothing, so the caller
- *       may still discard the row. A deletion has no such step.
+ *   <li>{@link #prepareRow}: generated columns, policies, NOT NULL, CHECK. It writes nothing, so
+ *       the caller may still discard the row. A deletion has no such step.
  *   <li>{@link #writeRow}: the row under its key, its annotation if it is published, the index
- *       entries, and then the events for the end of the statement.
+ *       entries, check options, and then the events for the end of the statement.
  * </ol>
  *
  * <p>The subclasses only supply the old and the new row, and the locks and dependencies of the old
@@ -41,6 +41,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
 
   /** Null if the table has none for this kind of write. */
   final @Nullable RowTriggers triggers;
+
+  /** Null if the statement has no policy and no check option. */
+  final @Nullable RowGuard guard;
 
   private final Table table;
   private final int columnCount;
@@ -61,6 +64,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       @Nullable RowTriggers triggers,
       Publication.Action action) {
     this.triggers = triggers;
+    guard = RowGuard.create(expressions);
     table = expressions.getTable();
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
@@ -182,7 +186,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    * rows and the indexes, and queues no event.
    */
   public boolean allowsBulkLoad() {
-    return triggers == null
+    return guard == null
+        && triggers == null
         && publisher == null
         && Arrays.stream(footprint.indexes()).noneMatch(index -> index.getIndex().isExclusion())
         && footprint.incomingKeys().length + footprint.outgoingKeys().length == 0;
@@ -213,7 +218,11 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    */
   final void prepareRow(
       ExecutionContext context, RowRules rules, @Nullable StoredRow before, Object[] newRow) {
-    if (!rules.completeAndTest(context, newRow)) {
+    boolean isValid = rules.completeAndTest(context, newRow);
+    if (guard != null) {
+      guard.checkPolicies(context, newRow);
+    }
+    if (!isValid) {
       throw rules.createViolation(
           context, before == null ? newRow : codec.decode(encodeUpdate(before, newRow)));
     }
@@ -258,6 +267,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     if (footprint.indexes().length > 0) {
       writeIndexEntries(context, before, after);
     }
+    if (after != null) {
+      checkViews(context, after);
+    }
     queueEvents(context, before, after, isRewrite);
     queueAfterTriggers(context, before, after);
     return after;
@@ -287,6 +299,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     }
     writeIndexEntries(context, before, null);
     target.writeIndexEntries(context, null, after);
+    target.checkViews(context, after);
     for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
       boolean staysInTable =
           targetAncestry.stream().anyMatch(table -> table.oid() == foreignKey.mapping.parent.oid());
@@ -307,6 +320,12 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
         && !Arrays.equals(
             row.value(), transaction.getForUpdate(row.key(), LockMode.UPDATE, ColumnMasks.NONE))) {
       throw LockRows.createTriggeredChangeError();
+    }
+  }
+
+  private void checkViews(ExecutionContext context, StoredRow row) {
+    if (guard != null) {
+      guard.checkViews(context, row.row(), () -> codec.decode(row.value()));
     }
   }
 

@@ -46,7 +46,8 @@ final class UpdateDependencies {
    * Classifies the columns of an update.
    *
    * @param firstSlot where the frame has the old row, or {@link Slot#NO_INDEX}
-   * @param keyColumns the columns of the affected indexes and foreign keys
+   * @param keyColumns the columns of the affected indexes and foreign keys, and of a {@link
+   *     RowGuard}
    * @param mayMove whether the whole row may be copied to another key
    */
   UpdateDependencies(

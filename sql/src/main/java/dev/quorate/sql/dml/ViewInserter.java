@@ -33,6 +33,9 @@ final class ViewInserter extends RowInserter {
 
   @Override
   public byte[] insert(ExecutionContext context, Object[] row) {
+    if (guard != null) {
+      guard.checkViews(context, row, () -> row);
+    }
     // The triggers have done the work.
     return NO_KEY;
   }

@@ -4,9 +4,7 @@ import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Operator;
@@ -34,19 +32,12 @@ record ViewModification(
     Operator rows,
     int firstSlot,
     @Nullable SortedMap<Integer, Scalar> assignments,
-    List<CompiledTrigger> triggers)
+    List<CompiledTrigger> triggers,
+    @Nullable RowGuard guard)
     implements Operator {
 
   static boolean isView(Catalog catalog, Table target) {
     return catalog.find(ViewDefinition.class, target.oid()) != null;
-  }
-
-  static boolean hasInsteadTrigger(Catalog catalog, ViewDefinition view, Privilege privilege) {
-    return catalog.getTriggers(view.oid()).stream()
-        .map(Trigger::action)
-        .anyMatch(action ->
-            action.timing() == TriggerStatement.Timing.INSTEAD_OF
-                && action.events().contains(Event.valueOf(privilege.name())));
   }
 
   static List<CompiledTrigger> compileTriggers(ExecutionContext context, Table view, Event event) {
@@ -59,7 +50,8 @@ record ViewModification(
       Binder binder,
       Binder.Target target,
       @Nullable SortedMap<Integer, Scalar> assignments,
-      List<Scalar> returnedValues) {
+      List<Scalar> returnedValues,
+      @Nullable RowGuard guard) {
     List<Scalar> consumers = new ArrayList<>(returnedValues);
     if (assignments != null) {
       consumers.addAll(assignments.values());
@@ -70,7 +62,8 @@ record ViewModification(
         binder.planViewTarget(target, consumers),
         target.table().getFirstSlot(),
         assignments,
-        compileTriggers(context, view, assignments == null ? Event.DELETE : Event.UPDATE));
+        compileTriggers(context, view, assignments == null ? Event.DELETE : Event.UPDATE),
+        guard);
   }
 
   @Override
@@ -92,6 +85,9 @@ record ViewModification(
               CompiledTrigger.fireInChain(
                   triggers, context, oldRow, computeNewRow(oldRow, frame, context));
           if (result != null) {
+            if (guard != null) {
+              guard.checkViews(context, result, () -> result);
+            }
             System.arraycopy(result, 0, frame, firstSlot, columnCount);
             return true;
           }

@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Privilege;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -31,16 +32,20 @@ public final class Violations {
                 SqlException.Field.SCHEMA,
                 context.getCatalog().get(Schema.class, table.schemaOid()).name())
             .with(SqlException.Field.TABLE, table.name());
+    // A handler in a SECURITY DEFINER function sees the error too.
     if (detail != null
-        && !context
-            .getCatalog()
-            .isSubjectToRowSecurity(context.getSecurity().getCallerRole(), table.acl())
-        && context
-            .getCatalog()
-            .hasPrivilege(context.getSecurity().getCallerRole(), table.acl(), Privilege.SELECT)) {
+        && canReadAll(context, context.getSecurity().getCallerRole(), table)
+        && canReadAll(context, context.getCurrentRole(), table)) {
       error.with(SqlException.Field.DETAIL, detail);
     }
     return error;
+  }
+
+  private static boolean canReadAll(ExecutionContext context, Role role, Table table) {
+    return !context.getCatalog().isSubjectToRowSecurity(role, table.acl())
+        && context
+            .getCatalog()
+            .hasColumnPrivilege(role, table.acl(), Privilege.SELECT, table.getLivePositions());
   }
 
   static String describeKey(

@@ -46,6 +46,9 @@ final class AlterParser {
     if (tokens.accept("publication")) {
       return PublicationParser.parseAlter(tokens);
     }
+    if (tokens.accept("policy")) {
+      return PolicyParser.parseAlter(tokens);
+    }
     if (tokens.accept("default", "privileges")) {
       return RoleParser.parseDefaultPrivileges(tokens);
     }
@@ -85,7 +88,9 @@ final class AlterParser {
       actions = List.of(new AlterAction.AttachIndex(tokens.parseQualifiedName()));
     } else if (kind == ObjectKind.TABLE && (tokens.isAt("attach") || tokens.isAt("detach"))) {
       actions = List.of(PartitionParser.parseAction(tokens));
-    } else if (kind == ObjectKind.TABLE || kind == ObjectKind.MATERIALIZED_VIEW) {
+    } else if (kind == ObjectKind.TABLE
+        || kind == ObjectKind.MATERIALIZED_VIEW
+        || (kind == ObjectKind.VIEW && tokens.isAt("alter"))) {
       actions = tokens.parseList(() -> parseTableAction(tokens));
     } else if (kind == ObjectKind.TYPE && tokens.peek(1).is("attribute")) {
       actions = tokens.parseList(() -> TypeDdlParser.parseAttributeAction(tokens));

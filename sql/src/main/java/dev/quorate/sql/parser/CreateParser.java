@@ -56,6 +56,10 @@ final class CreateParser {
     if (!orReplace && tokens.accept("subscription")) {
       return SubscriptionParser.parseCreate(tokens);
     }
+    if (!orReplace && tokens.accept("policy")) {
+      return PolicyParser.parseCreate(tokens);
+    }
+
     Persistence persistence = parsePersistence(tokens);
     if (tokens.accept("unique")) {
       tokens.expect("index");
@@ -288,10 +292,15 @@ final class CreateParser {
   private static DdlStatement parseView(TokenStream tokens, boolean orReplace) {
     QualifiedName name = tokens.parseQualifiedName();
     List<String> columnNames = tokens.parseOptionalNameList();
-    List<Option> options = OptionParser.parseWithOptions(tokens);
+    List<Option> options = new ArrayList<>(OptionParser.parseWithOptions(tokens));
     tokens.expect("as");
     Query query = QueryParser.parseQuery(tokens);
-    tokens.refuse("with", "WITH CHECK OPTION");
+    Position position = tokens.getPosition();
+    if (tokens.accept("with")) {
+      String scope = tokens.acceptEither("local", "cascaded") ? "local" : "cascaded";
+      tokens.expect("check", "option");
+      options.add(new Option("check_option", scope, List.of(), position));
+    }
     return new DdlStatement.CreateView(name, orReplace, columnNames, options, query);
   }
 

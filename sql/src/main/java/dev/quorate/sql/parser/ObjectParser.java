@@ -7,7 +7,6 @@ import dev.quorate.sql.ast.QualifiedName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,7 +29,6 @@ final class ObjectParser {
               "LARGE OBJECT",
               "OPERATOR",
               "PARAMETER",
-              "POLICY",
               "PROCEDURAL LANGUAGE",
               "RECURSIVE VIEW",
               "RULE",
@@ -44,8 +42,6 @@ final class ObjectParser {
               "TRUSTED LANGUAGE")
           .collect(
               Collectors.toMap(kind -> kind.split(" ")[0].toLowerCase(Locale.ROOT), kind -> kind));
-
-  private static final Set<String> DROPPABLE_UNSUPPORTED_KINDS = Set.of("policy");
 
   private ObjectParser() {}
 
@@ -127,8 +123,8 @@ final class ObjectParser {
       return RoleParser.parseDropOwned(tokens);
     }
 
-    if (DROPPABLE_UNSUPPORTED_KINDS.contains(tokens.peek().getSyntax())) {
-      return parseDropOfUnsupportedKind(tokens, tokens.next().text().toUpperCase(Locale.ROOT));
+    if (tokens.accept("policy")) {
+      return PolicyParser.parseDrop(tokens);
     }
     ObjectKind kind = parseKind(tokens, "DROP");
     if (kind.isRoutine()) {
@@ -138,24 +134,6 @@ final class ObjectParser {
     boolean ifExists = tokens.accept("if", "exists");
     List<QualifiedName> names = tokens.parseList(() -> parseObjectName(tokens, kind));
     return new DdlStatement.Drop(kind, names, ifExists, parseCascade(tokens), concurrently);
-  }
-
-  private static DdlStatement parseDropOfUnsupportedKind(TokenStream tokens, String kind) {
-    if (!tokens.accept("if", "exists")) {
-      throw tokens.createUnsupportedError("DROP " + kind);
-    }
-    List<QualifiedName> names =
-        switch (kind) {
-          case "POLICY" -> {
-            String name = tokens.parseName();
-            tokens.expect("on");
-            tokens.parseQualifiedName();
-            yield List.of(QualifiedName.of(name));
-          }
-          default -> tokens.parseList(tokens::parseQualifiedName);
-        };
-    parseCascade(tokens);
-    return new DdlStatement.DropUnsupportedKind(kind, names);
   }
 
   static DdlStatement parseCluster(TokenStream tokens) {
@@ -202,6 +180,10 @@ final class ObjectParser {
     if (tokens.accept("subscription")) {
       return SubscriptionParser.parseComment(tokens);
     }
+    if (tokens.accept("policy")) {
+      return PolicyParser.parseComment(tokens);
+    }
+
     ObjectKind kind;
     QualifiedName name;
     String member = null;

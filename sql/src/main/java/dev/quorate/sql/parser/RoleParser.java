@@ -70,8 +70,10 @@ final class RoleParser {
     boolean option =
         revoke
             && (tokens.accept("grant", "option", "for") || tokens.accept("admin", "option", "for"));
-    List<String> privileges = parsePrivileges(tokens);
+    List<DdlStatement.ColumnPrivilege> columnPrivileges = new ArrayList<>();
+    List<String> privileges = parsePrivileges(tokens, columnPrivileges);
     if (!tokens.accept("on")) {
+      refuseColumns(columnPrivileges, "a role");
       List<String> grantees = parseGrantees(tokens, revoke);
       return new DdlStatement.GrantRole(
           revoke, privileges, grantees, parseGrantEnd(tokens, revoke, "admin") || option);
@@ -80,6 +82,9 @@ final class RoleParser {
     ObjectKind kind = allInSchema ? parsePluralKind(tokens) : parseTargetKind(tokens);
     if (allInSchema) {
       tokens.expect("in", "schema");
+    }
+    if (kind != ObjectKind.TABLE) {
+      refuseColumns(columnPrivileges, "a " + kind.toString().toLowerCase(Locale.ROOT));
     }
     boolean namesRoutines = !allInSchema && kind.isRoutine();
     List<RoutineStatement.Signature> routines =
@@ -94,6 +99,7 @@ final class RoleParser {
         new DdlStatement.Grant(
             revoke,
             privileges,
+            List.copyOf(columnPrivileges),
             kind,
             allInSchema,
             objects,
@@ -117,7 +123,9 @@ final class RoleParser {
     }
     boolean revoke = tokens.expectEither("revoke", "grant");
     boolean option = revoke && tokens.accept("grant", "option", "for");
-    List<String> privileges = parsePrivileges(tokens);
+    List<DdlStatement.ColumnPrivilege> columnPrivileges = new ArrayList<>();
+    List<String> privileges = parsePrivileges(tokens, columnPrivileges);
+    refuseColumns(columnPrivileges, "a default privilege");
     tokens.expect("on");
     ObjectKind kind =
         tokens.accept("schemas")
@@ -126,7 +134,16 @@ final class RoleParser {
     List<String> grantees = parseGrantees(tokens, revoke);
     option |= parseGrantEnd(tokens, revoke, "grant");
     return new DdlStatement.AlterDefaultPrivileges(
-        roles, new DdlStatement.Grant(revoke, privileges, kind, true, schemas, grantees, option));
+        roles,
+        new DdlStatement.Grant(
+            revoke,
+            privileges,
+            List.copyOf(columnPrivileges),
+            kind,
+            true,
+            schemas,
+            grantees,
+            option));
   }
 
   /** Parses what follows {@code DROP}. */
@@ -146,15 +163,39 @@ final class RoleParser {
     return tokens.parseList(() -> parseRole(tokens));
   }
 
-  /** Returns no privileges for {@code ALL}. */
-  private static List<String> parsePrivileges(TokenStream tokens) {
-    if (!tokens.accept("all")) {
-      return tokens.parseList(() -> parsePrivilege(tokens));
+  /** Returns no privileges for {@code ALL}. Those with columns go to {@code columnPrivileges}. */
+  private static List<String> parsePrivileges(
+      TokenStream tokens, List<DdlStatement.ColumnPrivilege> columnPrivileges) {
+    if (tokens.accept("all")) {
+      tokens.accept("privileges");
+      if (tokens.isAt("(")) {
+        columnPrivileges.add(
+            new DdlStatement.ColumnPrivilege(List.of(), tokens.parseOptionalNameList()));
+      }
+      tokens.require(tokens.isAt("on"));
+      return List.of();
     }
-    tokens.accept("privileges");
-    tokens.refuse("(", "a column privilege");
-    tokens.require(tokens.isAt("on"));
-    return List.of();
+    List<String> privileges = new ArrayList<>();
+    do {
+      boolean isReserved =
+          tokens.isAt("select") || tokens.isAt("references") || tokens.isAt("create");
+      String privilege = isReserved ? tokens.next().text() : tokens.parseName();
+      if (tokens.isAt("(")) {
+        columnPrivileges.add(
+            new DdlStatement.ColumnPrivilege(List.of(privilege), tokens.parseOptionalNameList()));
+      } else {
+        privileges.add(privilege);
+      }
+    } while (tokens.accept(","));
+    return List.copyOf(privileges);
+  }
+
+  private static void refuseColumns(
+      List<DdlStatement.ColumnPrivilege> columnPrivileges, String targetName) {
+    if (!columnPrivileges.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION, "column names are not valid for " + targetName);
+    }
   }
 
   private static Option parseOption(TokenStream tokens) {
@@ -189,14 +230,6 @@ final class RoleParser {
       tokens.accept("group");
       return parseRole(tokens);
     });
-  }
-
-  private static String parsePrivilege(TokenStream tokens) {
-    boolean isReserved =
-        tokens.isAt("select") || tokens.isAt("references") || tokens.isAt("create");
-    String privilege = isReserved ? tokens.next().text() : tokens.parseName();
-    tokens.refuse("(", "a column privilege");
-    return privilege;
   }
 
   private static ObjectKind parsePluralKind(TokenStream tokens) {

@@ -24,13 +24,14 @@ public final class PlanPrinter {
   private final List<Subplan> subplans;
   private final boolean isAnalyzed;
   private final boolean showsCosts;
-private final boolean showsTiming;
+  private final boolean showsTiming;
 
   /** The body of a common table expression is printed only under its first scan. */
   private final Set<Operator> printed = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  public PlanPrinter(List<Subplan> subplans, boolean isAnalyzed, boolean showsCosts, boolean showsTiming) {
-this.showsTiming = showsTiming;
+  public PlanPrinter(
+      List<Subplan> subplans, boolean isAnalyzed, boolean showsCosts, boolean showsTiming) {
+    this.showsTiming = showsTiming;
     this.subplans = subplans;
     this.isAnalyzed = isAnalyzed;
     this.showsCosts = showsCosts;
@@ -69,7 +70,9 @@ this.showsTiming = showsTiming;
     if (operator instanceof Measured measured && isAnalyzed) {
       Measured.Totals totals = measured.getTotals();
       double loopCount = Math.max(totals.loopCount(), 1);
-      if (showsTiming) { node.put("Actual Total Time", totals.totalNanos() / NANOS_PER_MILLI / loopCount); }
+      if (showsTiming) {
+        node.put("Actual Total Time", totals.totalNanos() / NANOS_PER_MILLI / loopCount);
+      }
       node.put("Actual Rows", Math.round(totals.rowCount() / loopCount));
       node.put("Actual Loops", totals.loopCount());
     }
@@ -134,8 +137,20 @@ this.showsTiming = showsTiming;
       return isAnalyzed ? costs + " (never executed)" : costs;
     }
     double loopCount = totals.loopCount();
-    String times = showsTiming ? String.format(Locale.ROOT, "time=%.3f..%.3f ", totals.startupNanos() / NANOS_PER_MILLI / loopCount, totals.totalNanos() / NANOS_PER_MILLI / loopCount) : "";
-return String.format(Locale.ROOT, "%s (actual %srows=%d loops=%d)", costs, times, Math.round(totals.rowCount() / loopCount),
+    String times =
+        showsTiming
+            ? String.format(
+                Locale.ROOT,
+                "time=%.3f..%.3f ",
+                totals.startupNanos() / NANOS_PER_MILLI / loopCount,
+                totals.totalNanos() / NANOS_PER_MILLI / loopCount)
+            : "";
+    return String.format(
+        Locale.ROOT,
+        "%s (actual %srows=%d loops=%d)",
+        costs,
+        times,
+        Math.round(totals.rowCount() / loopCount),
         totals.loopCount());
   }
 

@@ -160,6 +160,7 @@ public final class SettingDefinitions {
         "enum",
         choose("serializable", "repeatable read", "read committed", "read uncommitted"));
     defineBoolean("default_transaction_read_only", "off");
+    defineBoolean("row_security", "on");
     BinaryOperator<String> refuse =
         (name, _) -> {
           throw SqlException.unsupported("setting " + name + " by name")
@@ -200,7 +201,6 @@ public final class SettingDefinitions {
     for (String name :
         List.of(
             "check_function_bodies",
-            "row_security",
             "synchronize_seqscans",
             "escape_string_warning",
             "jit",

@@ -48,7 +48,8 @@ public final class Settings {
       int boundRoleOid,
       List<String> searchPath,
       @Nullable ZoneId timeZone,
-      boolean hasExactFloatOutput) {
+      boolean hasExactFloatOutput,
+      boolean permitsRowSecurity) {
     /** Returns the environment of a plan that needs the privileges of the role {@code oid}. */
     public Environment withBoundRoleOid(int oid) {
       return new Environment(
@@ -58,7 +59,8 @@ public final class Settings {
           oid,
           searchPath,
           timeZone,
-          hasExactFloatOutput);
+          hasExactFloatOutput,
+          permitsRowSecurity);
     }
   }
 
@@ -97,7 +99,8 @@ public final class Settings {
                 Integer.parseInt(values.getOrDefault(BOUND_ROLE_OID, "0")),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
                 TimeZones.findSetting(get("TimeZone")),
-                extraFloatDigits > 0));
+                extraFloatDigits > 0,
+                get("row_security").equals("on")));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
     planCacheMode = get("plan_cache_mode");
     statementTimeoutMillis = getMillis("statement_timeout");

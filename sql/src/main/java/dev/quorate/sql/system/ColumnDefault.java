@@ -2,7 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.parser.Parser;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,10 +10,10 @@ import java.util.List;
 /**
  * The default or generation expression of a column. Its OID is valid in one catalog version only.
  */
-record ColumnDefault(int oid, Table table, int position, Expr expression) {
+record ColumnDefault(int oid, Relation table, int position, Expr expression) {
   static List<ColumnDefault> listDefaults(Catalog catalog) {
     List<ColumnDefault> defaults = new ArrayList<>();
-    for (Table table : catalog.list(Table.class)) {
+    for (Relation table : catalog.list(Relation.class)) {
       for (int position = 0; position < table.columns().size(); position++) {
         String text = table.columns().get(position).expression();
         if (text != null) {

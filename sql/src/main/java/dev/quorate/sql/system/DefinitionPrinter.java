@@ -45,7 +45,13 @@ final class DefinitionPrinter {
 
   /** Prints a stored expression. The expressions of an index are stored as one row constructor. */
   String printExpression(String stored) {
-    return printTree(Parser.parseExpression(stored));
+    ViewDefinition condition = PolicyRows.findCondition(context.getCatalog(), stored);
+    if (condition == null) {
+      return printTree(Parser.parseExpression(stored));
+    }
+    Expr expression =
+        replaceExtensionCalls(new ViewDeparser(condition, context).deparseCondition());
+    return pretty ? SqlPrinter.print(expression) : SqlPrinter.printParenthesized(expression);
   }
 
   private String printTree(Expr expression) {

@@ -19,6 +19,7 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.RangeType;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
@@ -87,6 +88,10 @@ final class DependencyRows {
                   SystemOids.PG_EXTENSION,
                   extension.oid()));
     }
+    for (Policy policy : catalog.list(Policy.class)) {
+      writer.addDependency(
+          SystemOids.PG_POLICY, policy.oid(), AUTOMATIC, PG_CLASS, policy.tableOid());
+    }
     for (Trigger trigger : catalog.list(Trigger.class)) {
       writer.writeTrigger(trigger);
     }
@@ -105,20 +110,30 @@ final class DependencyRows {
   static void writeRoleDependencies(Catalog catalog, CatalogRowBuilder rows) {
     for (CatalogObject object : catalog.list(CatalogObject.class)) {
       Acl acl = Acl.findFor(object);
-      if (acl == null) {
-        continue;
+      if (acl != null) {
+        NavigableSet<Integer> roleOids = new TreeSet<>(acl.listGranteeOids());
+        roleOids.add(acl.ownerOid());
+        roleOids.forEach(roleOid ->
+            addRoleDependency(
+                catalog, object, roleOid, roleOid == acl.ownerOid() ? "o" : "a", rows));
+      } else if (object instanceof Policy policy) {
+        policy
+            .roleOids()
+            .forEach(roleOid -> addRoleDependency(catalog, object, roleOid, "r", rows));
       }
-      NavigableSet<Integer> roleOids = new TreeSet<>(acl.grants().keySet());
-      roleOids.add(acl.ownerOid());
-      for (int roleOid : roleOids.tailSet(Catalog.FIRST_USER_OID)) {
-        rows.addRow()
-            .set("dbid", object.oid() == Catalog.DATABASE_OID ? 0 : Catalog.DATABASE_OID)
-            .set("classid", SystemOids.getClassOid(catalog, object.oid()))
-            .set("objid", object.oid())
-            .set("refclassid", SystemOids.PG_AUTHID)
-            .set("refobjid", roleOid)
-            .set("deptype", roleOid == acl.ownerOid() ? "o" : "a");
-      }
+    }
+  }
+
+  private static void addRoleDependency(
+      Catalog catalog, CatalogObject object, int roleOid, String kind, CatalogRowBuilder rows) {
+    if (roleOid >= Catalog.FIRST_USER_OID) {
+      rows.addRow()
+          .set("dbid", object.oid() == Catalog.DATABASE_OID ? 0 : Catalog.DATABASE_OID)
+          .set("classid", SystemOids.getClassOid(catalog, object.oid()))
+          .set("objid", object.oid())
+          .set("refclassid", SystemOids.PG_AUTHID)
+          .set("refobjid", roleOid)
+          .set("deptype", kind);
     }
   }
 
@@ -153,7 +168,7 @@ final class DependencyRows {
   }
 
   private void writeRelation(Relation relation) {
-    if (relation instanceof ViewDefinition view && view.isMaterializedQuery()) {
+    if (relation instanceof ViewDefinition view && view.isHidden()) {
       writeView(view);
       return;
     }
@@ -220,19 +235,22 @@ final class DependencyRows {
   }
 
   private void writeView(ViewDefinition view) {
-    addDependency(PG_REWRITE, view.oid(), INTERNAL, PG_CLASS, view.getRelationOid());
+    int classOid = view.isPolicyCondition() ? SystemOids.PG_POLICY : PG_REWRITE;
+    int oid = view.isPolicyCondition() ? view.getVisibleOid() : view.oid();
+    if (!view.isPolicyCondition()) {
+      addDependency(classOid, oid, INTERNAL, PG_CLASS, view.getVisibleOid());
+    }
     for (ViewDefinition.Reference reference : view.references()) {
-      addColumnDependencies(
-          PG_REWRITE, view.oid(), NORMAL, reference.oid(), reference.usedColumns());
+      addColumnDependencies(classOid, oid, NORMAL, reference.oid(), reference.usedColumns());
     }
     if (view.query().contains("::") || RoutineDefinition.mayBeCalledBy(view.query())) {
-      addConstantDependencies(PG_REWRITE, view.oid(), Parser.parseQuery(view.query()));
+      addConstantDependencies(classOid, oid, Parser.parseQuery(view.query()));
     }
     // A dump adds primary keys last, and postpones a view that needs one.
     for (Table table : ViewDeparser.findGroupedTables(view, context)) {
       for (Constraint.Unique key : table.getConstraints(Constraint.Unique.class)) {
         if (key.primary()) {
-          addDependency(PG_REWRITE, view.oid(), NORMAL, PG_CONSTRAINT, key.oid());
+          addDependency(classOid, oid, NORMAL, PG_CONSTRAINT, key.oid());
         }
       }
     }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class PrivilegeFunctions {
   private static final int MAX_PRIVILEGE_COUNT = 1_000;
   private static final int SYSTEM_COLUMN_COUNT = 6;
+  private static final String COLUMN_PRIVILEGES = "arwx";
   private static final String GRANT_OPTION = " WITH GRANT OPTION";
   private static final Pattern ROLE_PRIVILEGE =
       Pattern.compile("(MEMBER|USAGE)( WITH (ADMIN|GRANT) OPTION)?");
@@ -79,7 +80,7 @@ final class PrivilegeFunctions {
     defineInquiry(functions, "has_sequence_privilege", nameOrOid, PrivilegeFunctions::testSequence);
     Inquiry columnInquiry =
         (context, role, object, privileges) ->
-            testRelation(context, role, object, privileges, "arwx");
+            testRelation(context, role, object, privileges, COLUMN_PRIVILEGES);
     defineInquiry(functions, "has_any_column_privilege", nameOrOid, columnInquiry);
     defineInquiry(
         functions,
@@ -151,7 +152,7 @@ final class PrivilegeFunctions {
     return role != null ? role : Role.createGroup(Acl.PUBLIC, "public");
   }
 
-  private static @Nullable Relation findRelation(ExecutionContext context, Object nameOrOid) {
+  static @Nullable Relation findRelation(ExecutionContext context, Object nameOrOid) {
     return nameOrOid instanceof Long oid
         ? context.getCatalog().find(Relation.class, oid.intValue())
         : context
@@ -198,10 +199,16 @@ final class PrivilegeFunctions {
     if (relation == null) {
       return null;
     }
-    if (object.size() > 1 && object.getLast() instanceof String column) {
-      resolveColumn(relation, column);
-    } else if (object.size() > 1 && !hasColumn(relation, ((Long) object.getLast()).intValue())) {
-      return null;
+    List<Integer> positions = new ArrayList<>();
+    if (object.size() > 1) {
+      int number =
+          object.getLast() instanceof String column
+              ? resolveColumn(relation, column) + 1
+              : ((Long) object.getLast()).intValue();
+      if (!hasColumn(relation, number)) {
+        return null;
+      }
+      positions.add(number - 1);
     }
     Catalog catalog = context.getCatalog();
     Acl acl = RelationRows.getAcl(catalog, relation);
@@ -209,7 +216,10 @@ final class PrivilegeFunctions {
         privileges,
         validCodes,
         catalog.isMember(role, acl.ownerOid()),
-        privilege -> catalog.hasPrivilege(role, acl, privilege));
+        privilege ->
+            validCodes.equals(COLUMN_PRIVILEGES)
+                ? catalog.hasColumnPrivilege(role, acl, privilege, positions)
+                : catalog.hasPrivilege(role, acl, privilege));
   }
 
   /** A negative {@code number} denotes one of PostgreSQL's system columns. */

@@ -58,9 +58,12 @@ final class RelationRows {
             rows.set("relkind", "v")
                 .set(
                     "reloptions",
-                    view.securityBarrier() == null
+                    view.options().isEmpty()
                         ? null
-                        : ArrayValue.of(List.of("security_barrier=" + view.securityBarrier())))
+                        : ArrayValue.of(
+                            view.options().entrySet().stream()
+                                .map(option -> option.getKey() + "=" + option.getValue())
+                                .toList()))
                 .set("reltype", relation.oid())
                 .set("relhasrules", true)
                 .set("relhastriggers", !catalog.getTriggers(view.oid()).isEmpty())
@@ -105,6 +108,13 @@ final class RelationRows {
             .set("attrelid", relation.oid())
             .set("attnum", ++number)
             .set("attisdropped", column.dropped())
+            .set(
+                "attacl",
+                AclItems.formatAcl(
+                    catalog,
+                    getAcl(catalog, relation)
+                        .getColumnAcl(relation instanceof Index ? -1 : number - 1),
+                    ""))
             .set("attislocal", !isPartition)
             .set("attinhcount", isPartition ? 1 : 0)
             .set(
@@ -195,10 +205,12 @@ final class RelationRows {
   /** A view's rule has the OID of the view. */
   static void writeViewRules(Catalog catalog, CatalogRowBuilder rows) {
     for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
-      rows.addRow()
-          .set("oid", view.oid())
-          .set("ev_class", view.getRelationOid())
-          .set("ev_action", view.query());
+      if (!view.isPolicyCondition()) {
+        rows.addRow()
+            .set("oid", view.oid())
+            .set("ev_class", view.getVisibleOid())
+            .set("ev_action", view.query());
+      }
     }
   }
 
@@ -212,7 +224,7 @@ final class RelationRows {
   static List<Relation> listRelations(Catalog catalog) {
     List<Relation> relations = new ArrayList<>(catalog.listSystemRelations());
     for (Relation relation : catalog.list(Relation.class)) {
-      if (!(relation instanceof ViewDefinition view && view.isMaterializedQuery())) {
+      if (!(relation instanceof ViewDefinition view && view.isHidden())) {
         relations.add(relation);
       }
       if (relation instanceof Table table) {

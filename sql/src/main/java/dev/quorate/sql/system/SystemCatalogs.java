@@ -57,6 +57,7 @@ public final class SystemCatalogs implements Extension {
           Map.entry("pg_publication", PublicationRows::writePublications),
           Map.entry("pg_publication_rel", PublicationRows::writeTableMembers),
           Map.entry("pg_publication_namespace", PublicationRows::writeSchemaMembers),
+          Map.entry("pg_policy", PolicyRows::writePolicies),
           Map.entry("pg_enum", TypeRows::writeEnumLabels));
 
   /** The tables whose rows depend on the session or on the node. */
@@ -88,6 +89,8 @@ public final class SystemCatalogs implements Extension {
     RoutinePrinter.defineFunctions(functions);
     TriggerRows.defineFunctions(functions);
     PublicationRows.defineFunctions(functions);
+    PolicyRows.defineFunctions(functions);
+    UpdatabilityFunctions.defineFunctions(functions);
     SystemObjectNames.defineFunctions(functions);
   }
 

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.InstalledExtension;
+import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -30,6 +31,7 @@ final class SystemOids {
   static final int PG_EXTENSION = 3079;
   static final int PG_SUBSCRIPTION = 6100;
   static final int PG_PUBLICATION = 6104;
+  static final int PG_POLICY = 3256;
 
   static final int HEAP_ACCESS_METHOD = 2;
   static final int BTREE_ACCESS_METHOD = 403;
@@ -49,6 +51,7 @@ final class SystemOids {
       case Schema _ -> PG_NAMESPACE;
       case Trigger _ -> PG_TRIGGER;
       case Publication _ -> PG_PUBLICATION;
+      case Policy _ -> PG_POLICY;
       case RoutineDefinition _ -> PG_PROC;
       case UserType _ -> PG_TYPE;
 

@@ -243,3 +243,8 @@ CREATE TABLE pg_publication_rel (
 CREATE TABLE pg_publication_tables (
   pubname name, schemaname name, tablename name, attnames name[], rowfilter text
 ) WITH (oid = 12068);
+
+CREATE TABLE pg_policy (
+  oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
+  polqual pg_node_tree, polwithcheck pg_node_tree
+) WITH (oid = 3256);

@@ -72,3 +72,14 @@ CREATE VIEW pg_statio_user_tables AS
 SELECT relid, schemaname, relname, heap_blks_read, heap_blks_hit, idx_blks_read, idx_blks_hit
 FROM pg_statio_all_tables
 WHERE schemaname NOT IN ('pg_catalog', 'information_schema');
+
+CREATE VIEW pg_policies WITH (oid = 12018) AS
+SELECT n.nspname AS schemaname, c.relname AS tablename, p.polname AS policyname,
+  CASE WHEN p.polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END::text AS permissive,
+  CASE WHEN p.polroles = '{0}' THEN '{public}'
+    ELSE ARRAY(SELECT rolname FROM pg_roles WHERE oid = ANY (p.polroles) ORDER BY 1) END::name[] AS roles,
+  CASE p.polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE'
+    WHEN 'd' THEN 'DELETE' ELSE 'ALL' END::text AS cmd,
+  pg_get_expr(p.polqual, p.polrelid)::text AS qual,
+  pg_get_expr(p.polwithcheck, p.polrelid)::text AS with_check
+FROM pg_policy p JOIN pg_class c ON c.oid = p.polrelid JOIN pg_namespace n ON n.oid = c.relnamespace;

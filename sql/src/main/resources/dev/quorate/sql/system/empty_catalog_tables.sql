@@ -59,16 +59,6 @@ CREATE TABLE pg_parameter_acl (
   oid oid, parname text, paracl aclitem[]
 ) WITH (oid = 6243);
 
-CREATE TABLE pg_policies (
-  schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text,
-  qual text, with_check text
-) WITH (oid = 12018);
-
-CREATE TABLE pg_policy (
-  oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
-  polqual pg_node_tree, polwithcheck pg_node_tree
-) WITH (oid = 3256);
-
 CREATE TABLE pg_prepared_xacts (
   transaction xid, gid text, prepared timestamptz, owner name, database name
 ) WITH (oid = 12090);

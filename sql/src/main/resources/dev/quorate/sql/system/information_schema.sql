@@ -15,10 +15,11 @@ WHERE has_schema_privilege(oid, 'CREATE, USAGE');
 -- The tables and views on which the current role has any privilege.
 CREATE VIEW information_schema._pg_accessible_tables AS
 SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
-  c.relname AS table_name, c.oid, c.relkind, c.relpersistence, c.relowner, c.relacl
+  c.relname AS table_name, c.oid, c.relkind, c.relpersistence, c.relowner, c.relacl, c.reloptions
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind IN ('r', 'p', 'v')
-  AND has_table_privilege(c.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER');
+  AND (has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE, REFERENCES')
+    OR has_table_privilege(c.oid, 'DELETE, TRUNCATE, TRIGGER'));
 
 CREATE VIEW information_schema.tables AS
 SELECT table_catalog, table_schema, table_name,
@@ -27,17 +28,27 @@ SELECT table_catalog, table_schema, table_name,
   NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
   NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
   NULL::name AS user_defined_type_name,
-  CASE WHEN relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
+  CASE WHEN relkind IN ('r', 'p') OR pg_relation_is_updatable(oid::regclass, false) & 8 = 8
+    THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
   'NO'::varchar AS is_typed, NULL::varchar AS commit_action
 FROM information_schema._pg_accessible_tables;
 
 CREATE VIEW information_schema.views AS
 SELECT table_catalog, table_schema, table_name,
   CASE WHEN pg_has_role(relowner, 'USAGE') THEN pg_get_viewdef(oid) END::varchar AS view_definition,
-  'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable,
-  'NO'::varchar AS is_insertable_into, 'NO'::varchar AS is_trigger_updatable,
-  'NO'::varchar AS is_trigger_deletable, 'NO'::varchar AS is_trigger_insertable_into
-FROM information_schema._pg_accessible_tables
+  CASE WHEN 'check_option=cascaded' = ANY (reloptions) THEN 'CASCADED'
+    WHEN 'check_option=local' = ANY (reloptions) THEN 'LOCAL' ELSE 'NONE' END::varchar AS check_option,
+  CASE WHEN pg_relation_is_updatable(oid::regclass, false) & 20 = 20
+    THEN 'YES' ELSE 'NO' END::varchar AS is_updatable,
+  CASE WHEN pg_relation_is_updatable(oid::regclass, false) & 8 = 8
+    THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
+  CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid AND tgtype & 81 = 81)
+    THEN 'YES' ELSE 'NO' END::varchar AS is_trigger_updatable,
+  CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid AND tgtype & 73 = 73)
+    THEN 'YES' ELSE 'NO' END::varchar AS is_trigger_deletable,
+  CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid AND tgtype & 69 = 69)
+    THEN 'YES' ELSE 'NO' END::varchar AS is_trigger_insertable_into
+FROM information_schema._pg_accessible_tables r
 WHERE relkind = 'v';
 
 CREATE VIEW information_schema.columns AS
@@ -85,7 +96,8 @@ SELECT r.table_catalog, r.table_schema, r.table_name, a.attname AS column_name,
   CASE WHEN a.attgenerated = '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar AS is_generated,
   CASE WHEN a.attgenerated <> '' THEN pg_get_expr(d.adbin, d.adrelid) END::varchar
     AS generation_expression,
-  CASE WHEN r.relkind IN ('r', 'p') THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
+  CASE WHEN r.relkind IN ('r', 'p') OR pg_column_is_updatable(r.oid::regclass, a.attnum, false)
+    THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM information_schema._pg_accessible_tables r
   JOIN pg_attribute a ON a.attrelid = r.oid
   LEFT JOIN (pg_type dom JOIN pg_namespace dn ON dn.oid = dom.typnamespace)
@@ -95,7 +107,9 @@ FROM information_schema._pg_accessible_tables r
   LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
   LEFT JOIN (pg_depend o JOIN pg_sequence s ON s.seqrelid = o.objid AND o.deptype = 'i')
     ON o.refobjid = a.attrelid AND o.refobjsubid = a.attnum
-WHERE NOT a.attisdropped;
+WHERE NOT a.attisdropped
+  AND (pg_has_role(r.relowner, 'USAGE')
+    OR has_column_privilege(r.oid, a.attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.sequences AS
 SELECT current_database()::name AS sequence_catalog, n.nspname AS sequence_schema,
@@ -249,3 +263,20 @@ FROM pg_trigger t JOIN pg_class c ON c.oid = t.tgrelid JOIN pg_namespace n ON n.
     ON t.tgtype & e.mask <> 0
 WHERE pg_has_role(c.relowner, 'USAGE')
   OR has_table_privilege(c.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER');
+
+CREATE VIEW information_schema.column_privileges WITH (oid = 13360) AS
+SELECT DISTINCT pg_get_userbyid(p.grantor)::name AS grantor,
+  CASE WHEN p.grantee = 0 THEN 'PUBLIC' ELSE pg_get_userbyid(p.grantee) END::name AS grantee,
+  r.table_catalog, r.table_schema, r.table_name, a.attname AS column_name,
+  p.privilege_type::varchar AS privilege_type,
+  CASE WHEN p.grantee = r.relowner THEN 'YES' ELSE 'NO' END::varchar AS is_grantable
+FROM information_schema._pg_accessible_tables r JOIN pg_attribute a ON a.attrelid = r.oid,
+  aclexplode(coalesce(r.relacl, acldefault('r', r.relowner)) || a.attacl) p
+WHERE NOT a.attisdropped AND p.privilege_type IN ('INSERT', 'SELECT', 'UPDATE', 'REFERENCES')
+  AND (p.grantee = 0 OR pg_has_role(p.grantor, 'USAGE') OR pg_has_role(p.grantee, 'USAGE'));
+
+CREATE VIEW information_schema.role_column_grants WITH (oid = 13361) AS
+SELECT grantor, grantee, table_catalog, table_schema, table_name, column_name, privilege_type,
+  is_grantable
+FROM information_schema.column_privileges
+WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');

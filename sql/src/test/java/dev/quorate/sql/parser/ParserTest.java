@@ -119,7 +119,7 @@ class ParserTest {
           SELECT 'abc | 42601 | 8 | unterminated quoted string at or near "'abc"
           SELECT 1x | 42601 | 8 | trailing junk after numeric literal at or near "1x"
           SELECT $99999 | 42P02 | 8 | there is no parameter $99999
-          CREATE POLICY t | 0A000 | 8 | CREATE POLICY is not supported
+          CREATE RULE t | 0A000 | 8 | CREATE RULE is not supported
           CREATE OR REPLACE RULE r | 0A000 | 19 | CREATE RULE is not supported
           CREATE TABLE t (a int) INHERITS (u) | 0A000 | 24 | table inheritance is not supported
           ALTER TABLE t ENABLE RULE a | 0A000 | 15 | ALTER TABLE ... ENABLE RULE is not supported

@@ -92,10 +92,12 @@ class TimeZoneDataTest {
           AS $$ BEGIN RETURN t AT TIME ZONE '%s'; END $$;
         CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT get_time($1)::date';
         CREATE INDEX local_day ON event (get_day(happened))
-        """.formatted(zone));
+        """
+            .formatted(zone));
     storeOtherRulesForTehran();
 
-    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).hasSize(expectedNoticeCount);
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database)))
+        .hasSize(expectedNoticeCount);
   }
 
   @Test

@@ -1,0 +1,39 @@
+# Row-level security, column privileges and updatable views
+
+- Area: SQL
+- Decision: A policy's conditions are hidden views, bound behind a barrier; one `WriteTarget` resolves views, privileges and policies for every write
+- Measured: Not yet timed
+
+## Problem
+
+A warehouse could not be confined to its own rows. A table with row-level security enabled refused every statement
+with 42501, and a view could only be read.
+
+## How a policy is stored
+
+| Option | Verdict |
+|---|---|
+| An expression of the table, like a CHECK | Those cannot have subqueries, and most real policies look up a membership table |
+| A new kind of stored text | Renames, dependencies, enum labels and printing would each need new code |
+| **`SELECT FROM table WHERE condition`, as a view without a name** | Chosen. Views already have all of that |
+
+The price is that a policy cannot involve a temporary table.
+
+## How it is applied
+
+A scan becomes `Barrier(Filter(scan))`, with the [barrier of views](security-barriers.md). Plans are cached by role,
+catalog version and `row_security`. A setting is read at execution, so one plan serves all tenants.
+
+PostgreSQL rewrites a statement once for each view, and then adds the policies. Here `ViewStack` binds the views over one row of the
+table, so UPDATE, DELETE, INSERT and upserts keep their planners. SELECT policies apply to a write only if it reads a column of its target.
+`ColumnReads` finds that out while it checks column privileges, so the target's rows are bound last.
+
+`RowGuard` checks new rows in `TableWriter`, after BEFORE triggers and generated columns and before constraints.
+COPY FROM is refused as in PostgreSQL, and a subscription runs as a superuser, so neither bulk loads nor replication meet a policy.
+
+## Where PostgreSQL's behavior was not copied
+
+- `ON CONFLICT DO UPDATE ... WHERE` evaluates its condition on a hidden row, so `WHERE note::int > 0` quotes the note. Here the policy comes first.
+- A view's default writes a column without a privilege check, and any role can create a view.
+- A prepared statement kept its policies after `ALTER ROLE ... BYPASSRLS` in another session. Here every change of a role invalidates plans.
+- Adding a foreign key to a table with `FORCE ROW LEVEL SECURITY` validated only the rows that its owner could see.

@@ -81,6 +81,10 @@ public interface SchemaOperations {
   /** Marks the new {@code objectId} until this transaction ends. */
   void markUncommitted(long objectId);
 
+  default boolean hasUncommittedMark() {
+    return false;
+  }
+
   default boolean isMarkedUncommitted(long objectId) {
     return false;
   }

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import java.util.function.BooleanSupplier;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.function.Supplier;
@@ -8,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** The data of COPY FROM as one stream. */
 final class CopyInput extends InputStream {
   private final Supplier<byte @Nullable []> parts;
+  private final BooleanSupplier hasPartArrived;
   private ByteArrayInputStream part = new ByteArrayInputStream(Reply.NO_OUTPUT);
   private boolean isAtEnd;
 
   /** {@code parts} blocks until the next part has arrived, and returns null after the last. */
-  CopyInput(Supplier<byte @Nullable []> parts) {
+  CopyInput(Supplier<byte @Nullable []> parts, BooleanSupplier hasPartArrived) {
     this.parts = parts;
+    this.hasPartArrived = hasPartArrived;
   }
 
   @Override
@@ -24,6 +27,11 @@ final class CopyInput extends InputStream {
   @Override
   public int read(byte[] target, int offset, int length) {
     return length == 0 ? 0 : getPart().read(target, offset, length);
+  }
+
+  @Override
+  public int available() {
+    return part.available() > 0 || hasPartArrived.getAsBoolean() ? getPart().available() : 0;
   }
 
   private ByteArrayInputStream getPart() {

@@ -375,7 +375,7 @@ final class DataStatements {
   private CompletableFuture<Reply> relayCopyData() {
     ByteArrayOutputStream batch = new ByteArrayOutputStream();
     while (batch.size() < COPY_BATCH_BYTES
-        && session.input.peek() instanceof FrontendMessage.CopyData copyData) {
+        && session.input.peekOrResumeReading() instanceof FrontendMessage.CopyData copyData) {
       batch.writeBytes(copyData.data());
       session.input.poll();
     }

@@ -1,5 +1,8 @@
 package dev.quorate.sql.copy;
 
+import java.util.function.Function;
+import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.RowSecurity;
@@ -156,7 +159,7 @@ public final class CopyFromPlan implements StatementPlan {
     RowReader reader =
         isBinary
             ? new BinaryReader(input, columns, context)
-            : new DelimitedReader(input, options, columns, context);
+            : new DelimitedReader(input, options, columns, context, destination.findRowEncoder());
     try {
       long rowCount = copyRows(context, reader, destination);
       destination.finish();
@@ -186,7 +189,7 @@ public final class CopyFromPlan implements StatementPlan {
         }
         if (inserter.fireBeforeTriggers(context, row)) {
           inserter.prepare(context, row);
-          destination.addRow(row, reader.getLineNumber());
+          destination.addRow(row, reader.getEncodedRow(), reader.getLineNumber());
           rowCount++;
         } else if (countsSkippedRows) {
           rowCount++;
@@ -254,7 +257,16 @@ public final class CopyFromPlan implements StatementPlan {
       }
     }
 
-    void addRow(Object[] row, long lineNumber) {
+    /** Returns what encodes the values of a line, if they are the whole row of a bulk load. */
+    @Nullable Function<Object[], byte[]> findRowEncoder() {
+      if (bulkLoad == null || positions.length < table.getLivePositions().size()) {
+        return null;
+      }
+      RowCodec codec = new TableLayout(table).getRowCodec();
+      return values -> codec.encode(completeRow(context, values));
+    }
+
+    void addRow(Object[] row, byte @Nullable [] encodedRow, long lineNumber) {
       if (bulkLoad == null
           && mayBulkLoad
           && context.getTransaction().getUsedSizeFraction() > BULK_LOAD_SIZE_FRACTION) {
@@ -264,7 +276,7 @@ public final class CopyFromPlan implements StatementPlan {
       if (bulkLoad == null) {
         inserter.insert(context, row);
       } else {
-        bulkLoad.addRow(row, lineNumber);
+        bulkLoad.addRow(row, encodedRow, lineNumber);
       }
     }
 

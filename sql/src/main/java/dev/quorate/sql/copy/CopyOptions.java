@@ -91,10 +91,12 @@ final class CopyOptions {
   }
 
   String decode(byte[] bytes, int start, int end) {
+    if (isUtf8()) {
+      return Texts.decodeUtf8(bytes, start, end);
+    }
     ByteBuffer input = ByteBuffer.wrap(bytes, start, end - start);
     try {
-      return Texts.decodeUtf8(
-          isUtf8() ? input : StandardCharsets.UTF_8.encode(charset.newDecoder().decode(input)));
+      return Texts.decodeUtf8(StandardCharsets.UTF_8.encode(charset.newDecoder().decode(input)));
     } catch (CharacterCodingException e) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER,

@@ -42,6 +42,11 @@ final class LineReader {
     return lineNumber;
   }
 
+  /** Returns whether the start of the next row needs no wait for the client. */
+  boolean hasBufferedInput() throws IOException {
+    return position < limit || input.available() > 0;
+  }
+
   /** Reads the next row; returns false at the end of the input or at the {@code \.} marker. */
   boolean readLine() throws IOException {
     line.length = 0;

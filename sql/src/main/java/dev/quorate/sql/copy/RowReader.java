@@ -1,5 +1,6 @@
 package dev.quorate.sql.copy;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.IOException;
@@ -8,6 +9,11 @@ import java.io.IOException;
 interface RowReader {
   /** Sets one value for each column of the statement, or returns false at the end of the data. */
   boolean readRow(Object[] values) throws IOException;
+
+  /** Returns the last row as it is stored, if that has already been computed. */
+  default byte @Nullable [] getEncodedRow() {
+    return null;
+  }
 
   /** Returns the one-based number of the line at which the last row ended. */
   long getLineNumber();

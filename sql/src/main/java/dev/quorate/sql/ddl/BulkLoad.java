@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.IndexWriter;
@@ -66,8 +67,12 @@ public final class BulkLoad {
   }
 
   /** Adds a {@code row} that meets the table's NOT NULL and CHECK constraints. */
-  public void addRow(Object[] row, long lineNumber) {
-    output.addRow(row, lineNumber);
+  public void addRow(Object[] row, byte @Nullable [] encodedRow, long lineNumber) {
+    if (encodedRow == null) {
+      output.addRow(row, lineNumber);
+    } else {
+      output.addEncodedRow(row, encodedRow, lineNumber);
+    }
   }
 
   /** Writes the rows; {@code addLineNumber} completes the error for a duplicate. */

@@ -4,7 +4,6 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.codec.KeySpace;
-import dev.quorate.sql.ddl.EntrySorter.Entry;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.RowKeys;
 import dev.quorate.sql.dml.TableExpressions;
@@ -50,10 +49,16 @@ final class BulkWriter {
     }
   }
 
+  @FunctionalInterface
+  interface EntryConsumer {
+    void add(byte[] key, byte[] value, long lineNumber);
+  }
+
   /** What the statement's transaction writes before a loader takes over. */
   private static final int MAX_TRANSACTIONAL_BYTES = 2 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int ROW_ID_BLOCK_SIZE = 1_024;
 
   private final ExecutionContext context;
   private final Transaction transaction;
@@ -63,11 +68,16 @@ final class BulkWriter {
   private final List<IndexWriter> secondaryIndexes;
   private final List<Integer> storageIds;
 
-  /** The highest key written so far: of each secondary index, and last of the rows. */
+  /** The highest key written so far for each of {@link #storageIds}. */
   private final byte[][] highestKeys;
 
   private final EntrySorter sorter;
 
+  private final EntryConsumer entryConsumer = this::addEntry;
+  private final EntryBlock.Writer unorderedEntries = new EntryBlock.Writer();
+
+  private long nextRowId;
+  private long rowIdLimit;
   private long transactionalBytes;
   private @Nullable StorageLoader loader;
 
@@ -85,7 +95,7 @@ final class BulkWriter {
             .map(index -> new IndexWriter(expressions, index))
             .toList();
     this.storageIds = storageIds;
-    highestKeys = new byte[secondaryIndexes.size() + 1][0];
+    highestKeys = new byte[storageIds.size()][0];
     sorter = new EntrySorter(context);
   }
 
@@ -115,26 +125,58 @@ final class BulkWriter {
     addEncodedRow(row, layout.getRowCodec().encode(row), lineNumber);
   }
 
-  /** Adds the row {@code value}, of which {@code row} has at least the {@link #getKeyColumns}. */
+  /** Adds {@code row}, which is encoded as {@code value}. */
   void addEncodedRow(Object[] row, byte[] value, long lineNumber) {
-    byte[] key = keys.createKey(context, row);
-    addEntry(secondaryIndexes.size(), key, value, lineNumber);
-    addIndexEntries(key, row, lineNumber);
+    byte[] key = loader != null && keys.usesRowIds() ? takeRowIdKey() : keys.createKey(context, row);
+    addEntry(key, value, lineNumber);
+    computeIndexEntries(context, key, row, lineNumber, entryConsumer);
   }
 
-  void addIndexEntries(byte[] rowKey, Object[] row, long lineNumber) {
+  private byte[] takeRowIdKey() {
+    if (nextRowId == rowIdLimit) {
+      nextRowId = keys.reserveRowIds(context, ROW_ID_BLOCK_SIZE);
+      rowIdLimit = nextRowId + ROW_ID_BLOCK_SIZE;
+    }
+    return keys.encodeRowId(nextRowId++);
+  }
+
+  /** Returns whether helper threads may call {@link #computeIndexEntries}. */
+  boolean hasParallelSafeIndexes() {
+    return secondaryIndexes.stream().allMatch(IndexWriter::isParallelSafe);
+  }
+
+  /** Returns the key of {@code row}. Helper threads may call it if the table has a primary key. */
+  byte[] createRowKey(ExecutionContext threadContext, Object[] row) {
+    return keys.createKey(threadContext, row);
+  }
+
+  void computeIndexEntries(
+      ExecutionContext threadContext, byte[] rowKey, Object[] row, long lineNumber, EntryConsumer output) {
     for (int number = 0; number < secondaryIndexes.size(); number++) {
       byte[] locator = TableLayout.toLocator(rowKey);
       for (IndexWriter.Entry entry :
-          secondaryIndexes.get(number).computeEntries(context, row, locator)) {
-        addEntry(number, entry.key(), locator, lineNumber);
+          secondaryIndexes.get(number).computeEntries(threadContext, row, locator)) {
+        output.add(entry.key(), locator, lineNumber);
       }
     }
   }
 
+  /** Adds the entries of an {@link EntryBlock}. */
+  void addBlock(byte[] block) {
+    for (EntryBlock.Reader entry = new EntryBlock.Reader(block); entry.next(); ) {
+      byte[] key = entry.getKey();
+      if (raiseHighestKey(key)) {
+        write(key, entry.getValue());
+      } else {
+        unorderedEntries.add(entry);
+      }
+    }
+    sorter.addBlock(unorderedEntries.takeBlock());
+  }
+
   /** Writes all entries, and makes them visible to the statement. */
   void finish(DuplicateReporter reporter) {
-    for (Entry entry = sorter.takeEntry(); entry != null; ) {
+    for (EntryBlock.Reader entry = sorter.takeEntry(); entry != null; ) {
       entry = writeSortedIndex(entry, reporter);
     }
     sorter.close();
@@ -151,33 +193,49 @@ final class BulkWriter {
     }
   }
 
-  private void addEntry(int indexNumber, byte[] key, byte[] value, long lineNumber) {
-    if (Arrays.compareUnsigned(key, highestKeys[indexNumber]) > 0) {
-      highestKeys[indexNumber] = key;
+  private void addEntry(byte[] key, byte[] value, long lineNumber) {
+    if (raiseHighestKey(key)) {
       write(key, value);
     } else {
       sorter.add(key, value, lineNumber);
     }
   }
 
+  /** Returns false if {@code key} is not above all earlier keys of its index. */
+  private boolean raiseHighestKey(byte[] key) {
+    int storageId = KeySpace.getId(key);
+    int number = 0;
+    while (storageIds.get(number) != storageId) {
+      number++;
+    }
+    boolean isHighest = Arrays.compareUnsigned(key, highestKeys[number]) > 0;
+    if (isHighest) {
+      highestKeys[number] = key;
+    }
+    return isHighest;
+  }
+
   /** Writes the sorted entries of {@code first}'s index, and returns the entry after them. */
-  private @Nullable Entry writeSortedIndex(Entry first, DuplicateReporter reporter) {
-    int storageId = KeySpace.getId(first.key());
+  private EntryBlock.@Nullable Reader writeSortedIndex(EntryBlock.Reader first, DuplicateReporter reporter) {
+    byte[] from = first.getKey();
+    int storageId = KeySpace.getId(from);
     Index index =
         expressions.getTable().indexes().stream()
             .filter(candidate -> candidate.storageId() == storageId)
             .findFirst()
             .orElse(null);
     // Only a unique index has equal keys to look for among the entries that are already written.
-    byte[] from = first.key();
     byte[] to = index != null && index.isUnique() ? KeySpace.DATA.getPrefix(storageId + 1) : from;
     flush();
     try (KeyCursor written = transaction.scanWithoutValidation(from, to, false)) {
       boolean hasWritten = written.next();
       byte[] previousKey = null;
-      Entry entry = first;
-      while (entry != null && KeySpace.getId(entry.key()) == storageId) {
-        byte[] key = entry.key();
+      EntryBlock.Reader entry = first;
+      while (entry != null) {
+        byte[] key = entry.getKey();
+        if (KeySpace.getId(key) != storageId) {
+          break;
+        }
         while (hasWritten && Arrays.compareUnsigned(written.getKey(), key) < 0) {
           hasWritten = written.next();
         }
@@ -185,7 +243,7 @@ final class BulkWriter {
             || (hasWritten && Arrays.equals(key, written.getKey()))) {
           throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
         }
-        write(key, entry.value());
+        write(key, entry.getValue());
         previousKey = key;
         entry = sorter.takeEntry();
       }
@@ -232,12 +290,12 @@ final class BulkWriter {
     return layout.getRowCodec().decode(Objects.requireNonNull(value));
   }
 
-  private SqlException createDuplicateError(Index index, Entry entry, DuplicateReporter reporter) {
+  private SqlException createDuplicateError(Index index, EntryBlock.Reader entry, DuplicateReporter reporter) {
     // Rows sort before index entries, so the entry's row has been flushed.
-    byte[] value = entry.value();
+    byte[] value = entry.getValue();
     Object[] row = index.isPrimary() ? layout.getRowCodec().decode(value) : readRow(value);
     return reporter.createError(
-        context, new IndexWriter(expressions, index), row, entry.lineNumber());
+        context, new IndexWriter(expressions, index), row, entry.getLineNumber());
   }
 
   private void write(byte[] key, byte[] value) {

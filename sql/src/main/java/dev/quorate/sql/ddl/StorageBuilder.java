@@ -25,12 +25,15 @@ final class StorageBuilder {
     context.runActionAsOwner(
         table,
         () -> {
-          TableSweep.visitRows(
+          TableSweep.computeEntries(
               context,
               table,
               columns,
               EncodedPart.KEY,
-              (key, row) -> output.addIndexEntries(key, row, 0));
+              output.hasParallelSafeIndexes(),
+              (threadContext, key, row, entries) ->
+                  output.computeIndexEntries(threadContext, key, row, 0, entries),
+              output::addBlock);
           output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
         });
   }
@@ -80,22 +83,29 @@ final class StorageBuilder {
       context.editor.put(newTable);
       return;
     }
-    ExecutionContext execution = context.createExecutionContext();
     BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
     BitSet columns = output.getKeyColumns();
     int[] positions = columns.stream().toArray();
-    TableSweep.visitRows(
-        context,
-        oldTable,
-        columns,
-        EncodedPart.VALUE,
-        (value, row) -> {
-          for (int position : positions) {
-            checkNotNull(execution, newTable, position, row);
-          }
-          context.runActionAsOwner(newTable, () -> output.addEncodedRow(row, value, 0));
+    context.runActionAsOwner(
+        newTable,
+        () -> {
+          TableSweep.computeEntries(
+              context,
+              oldTable,
+              columns,
+              EncodedPart.VALUE,
+              newTable.findPrimaryKey() != null && output.hasParallelSafeIndexes(),
+              (threadContext, value, row, entries) -> {
+                for (int position : positions) {
+                  checkNotNull(threadContext, newTable, position, row);
+                }
+                byte[] key = output.createRowKey(threadContext, row);
+                entries.add(key, value, 0);
+                output.computeIndexEntries(threadContext, key, row, 0, entries);
+              },
+              output::addBlock);
+          output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
         });
-    context.runActionAsOwner(newTable, () -> output.finish(BulkWriter.DuplicateReporter.OF_BUILD));
     context.discardStorage(oldTable);
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Gather;
@@ -26,13 +27,20 @@ import java.util.function.Consumer;
 
 /**
  * Reads every row of a table whose lock keeps writers out, so the read is not validated. A large
- * table is read and decoded by several threads; the visitor always runs on the statement's own.
+ * table is read and decoded by several threads; a visitor always runs on the statement's own.
  */
 final class TableSweep {
   @FunctionalInterface
   interface Visitor {
     /** {@code row} is a new array, in which the requested columns are set. */
     void visit(byte[] encodedPart, Object[] row);
+  }
+
+  @FunctionalInterface
+  interface EntrySource {
+    /** Adds the entries of a row, which is as for a {@link Visitor}, to {@code output}. */
+    void computeEntries(
+        ExecutionContext threadContext, byte[] encodedPart, Object[] row, BulkWriter.EntryConsumer output);
   }
 
   /**
@@ -52,7 +60,7 @@ final class TableSweep {
   /** Small enough for every helper to have a partition within the default {@code work_mem}. */
   private static final int PARTITION_KEY_COUNT = 2_048;
 
-  private static final int MIN_PARTITION_COUNT = 10;
+  private static final int MIN_PARALLEL_KEY_COUNT = 10 * PARTITION_KEY_COUNT;
 
   private TableSweep() {}
 
@@ -68,18 +76,110 @@ final class TableSweep {
       return;
     }
     ExecutionContext execution = context.createExecutionContext();
-    // The frame holds the columns, the key, the value and the partition.
     int keySlot = table.columns().size();
-    Object[] frame = new Object[keySlot + 3];
-    int partSlot = part == EncodedPart.VALUE ? keySlot + 1 : keySlot;
-    frame[partSlot] = NO_BYTES;
-    StatementMemory.forgetScannedRows();
-    try (Cursor rows = planScan(execution, table, columns, part).open(frame, execution)) {
+    Object[] frame = createFrame(table);
+    List<Slot> slots = new ArrayList<>();
+    columns.stream()
+        .forEach(
+            position -> slots.add(new Slot(position, table.columns().get(position).type(), "")));
+    if (part != EncodedPart.NONE) {
+      slots.add(new Slot(getPartSlot(table, part), Types.BYTEA, ""));
+    }
+    TableScan scan = planScan(table, columns, part);
+    Operator plan = parallelize(execution, table, scan, scan, slots, PARTITION_KEY_COUNT);
+    try (Cursor rows = plan.open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
         refreshPeriodically(context, rowCount);
-        visitor.visit((byte[]) frame[partSlot], Arrays.copyOf(frame, keySlot));
+        visitor.visit((byte[]) frame[getPartSlot(table, part)], Arrays.copyOf(frame, keySlot));
       }
     }
+  }
+
+  /**
+   * Passes the entries of all rows to {@code output}, as {@link EntryBlock}s. If {@code
+   * isParallelSafe}, the threads that read the rows also compute and sort the entries.
+   */
+  static void computeEntries(
+      DdlContext context,
+      Table table,
+      BitSet columns,
+      EncodedPart part,
+      boolean isParallelSafe,
+      EntrySource source,
+      Consumer<byte[]> output) {
+    if (context.isKnownEmpty(table)) {
+      return;
+    }
+    ExecutionContext execution = context.createExecutionContext();
+    Object[] frame = createFrame(table);
+    TableScan scan = planScan(table, columns, part);
+    BlockScan blocks = new BlockScan(scan, table.columns().size(), getPartSlot(table, part), source);
+    List<Slot> slots = List.of(new Slot(blocks.getBlockSlot(), Types.BYTEA, ""));
+    // Small blocks of index entries would make the merge wide. Rows are mostly in order.
+    int keyCount = part == EncodedPart.KEY ? 4 * PARTITION_KEY_COUNT : 2 * PARTITION_KEY_COUNT;
+    Operator plan = isParallelSafe ? parallelize(execution, table, blocks, scan, slots, keyCount) : blocks;
+    try (Cursor cursor = plan.open(frame, execution)) {
+      while (cursor.next()) {
+        context.transaction.refreshSerializableSnapshot();
+        output.accept((byte[]) frame[blocks.getBlockSlot()]);
+      }
+    }
+  }
+
+  /** Reduces the rows of {@code scan} to blocks of entries. */
+  private record BlockScan(TableScan scan, int columnCount, int partSlot, EntrySource source)
+      implements Operator {
+    int getBlockSlot() {
+      return columnCount + 3;
+    }
+
+    @Override
+    public Cursor open(Object[] frame, QueryContext context) {
+      Cursor rows = scan.open(frame, context);
+      EntryBlock.Builder block = new EntryBlock.Builder();
+      BulkWriter.EntryConsumer output = block::add;
+      return new Cursor() {
+        private boolean hasRows = true;
+
+        @Override
+        public boolean next() {
+          int rowCount = 0;
+          for (; rowCount < REFRESH_INTERVAL_ROWS && !block.isFull() && nextRow(); rowCount++) {
+            source.computeEntries(
+                ExecutionContext.from(context), (byte[]) frame[partSlot], Arrays.copyOf(frame, columnCount), output);
+          }
+          frame[getBlockSlot()] = block.takeBlock();
+          return rowCount > 0;
+        }
+
+        private boolean nextRow() {
+          hasRows = hasRows && rows.next();
+          return hasRows;
+        }
+
+        @Override
+        public void close() {
+          rows.close();
+        }
+      };
+    }
+
+    @Override
+    public OperatorDescription describe() {
+      return scan.describe();
+    }
+  }
+
+  /** A frame holds the columns, the key, the value, the partition and a block of entries. */
+  private static Object[] createFrame(Table table) {
+    StatementMemory.forgetScannedRows();
+    Object[] frame = new Object[table.columns().size() + 4];
+    frame[getPartSlot(table, EncodedPart.NONE)] = NO_BYTES;
+    return frame;
+  }
+
+  private static int getPartSlot(Table table, EncodedPart part) {
+    return table.columns().size() + (part == EncodedPart.VALUE ? 1 : 0);
   }
 
   /** Reads {@code columns} of the rows that {@code reader} has, on one thread. It needs no lock. */
@@ -107,12 +207,10 @@ final class TableSweep {
     }
   }
 
-  private static Operator planScan(
-      ExecutionContext context, Table table, BitSet columns, EncodedPart part) {
+  private static TableScan planScan(Table table, BitSet columns, EncodedPart part) {
     int keySlot = table.columns().size();
     TableLayout layout = new TableLayout(table);
-    TableScan scan =
-        new TableScan(
+    return new TableScan(
             new TableReader(
                 layout,
                 0,
@@ -129,20 +227,16 @@ final class TableSweep {
             false,
             keySlot + 2,
             () -> OperatorDescription.of("Seq Scan on " + table.name()));
-    long partitionCount =
-        context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey())
-            / PARTITION_KEY_COUNT;
+  }
+
+  /** Returns {@code input}, or for a large table a plan that runs it on several threads. */
+  private static Operator parallelize(
+      ExecutionContext context, Table table, Operator input, TableScan scan, List<Slot> slots, int partitionKeyCount) {
+    TableLayout layout = new TableLayout(table);
+    long keyCount = context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey());
     int helperCount = context.getSession().getSettings().getMaxHelperCount();
-    if (partitionCount < MIN_PARTITION_COUNT || helperCount == 0) {
-      return scan;
-    }
-    List<Slot> slots = new ArrayList<>();
-    columns.stream()
-        .forEach(
-            position -> slots.add(new Slot(position, table.columns().get(position).type(), "")));
-    if (part != EncodedPart.NONE) {
-      slots.add(new Slot(part == EncodedPart.KEY ? keySlot : keySlot + 1, Types.BYTEA, ""));
-    }
-    return new Gather(scan, scan, new RowLayout(slots), helperCount, partitionCount, false);
+    return keyCount < MIN_PARALLEL_KEY_COUNT || helperCount == 0
+        ? input
+        : new Gather(input, scan, new RowLayout(slots), helperCount, keyCount / partitionKeyCount, false);
   }
 }

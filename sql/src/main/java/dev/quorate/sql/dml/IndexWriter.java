@@ -109,6 +109,12 @@ public final class IndexWriter {
         && (predicate == null || Scalars.isDeclaredImmutable(predicate));
   }
 
+  /** Returns whether helper threads may compute the entries. */
+  public boolean isParallelSafe() {
+    return Stream.concat(parts.stream(), Stream.ofNullable(predicate))
+        .allMatch(part -> Scalars.isImmutable(part) && !Scalars.callsUserRoutine(part));
+  }
+
   public Index getIndex() {
     return index;
   }
@@ -141,7 +147,8 @@ public final class IndexWriter {
   /** Returns the entries of {@code row} in an index of any kind. */
   public List<Entry> computeEntries(ExecutionContext context, Object[] row, byte[] locator) {
     if (!index.isInverted()) {
-      return Stream.ofNullable(computeEntry(context, row, locator)).toList();
+      Entry entry = computeEntry(context, row, locator);
+      return entry == null ? List.of() : List.of(entry);
     }
     if (!coversRow(context, row)) {
       return List.of();

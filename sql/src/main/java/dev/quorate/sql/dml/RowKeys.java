@@ -25,9 +25,22 @@ public final class RowKeys {
         index == null ? new int[0] : index.keys().stream().mapToInt(Index.Key::position).toArray();
   }
 
+  public boolean usesRowIds() {
+    return primaryKey == null;
+  }
+
+  /** Draws {@code count} consecutive row IDs in one step, and returns the first. */
+  public long reserveRowIds(ExecutionContext context, int count) {
+    return context.nextSequenceValue(tableOid, new SequenceRange(count, count, 1, Long.MAX_VALUE, false)) - count + 1;
+  }
+
+  public byte[] encodeRowId(long rowId) {
+    return codec.encode(new Object[] {rowId});
+  }
+
   public byte[] createKey(ExecutionContext context, Object[] row) {
     return primaryKey == null
-        ? codec.encode(new Object[] {context.nextSequenceValue(tableOid, ROW_IDS)})
+        ? encodeRowId(context.nextSequenceValue(tableOid, ROW_IDS))
         : primaryKey.checkLength(codec.encodeRow(row, positions));
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import java.util.function.Supplier;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
@@ -63,6 +64,26 @@ public final class HelperThreads {
     } finally {
       CompletableFuture.allOf(helpers.toArray(CompletableFuture[]::new)).join();
     }
+  }
+
+  /**
+   * Starts a short {@code task} on a free helper. If there is none, the task does not run, and the
+   * result is null.
+   */
+  public static <T> CompletableFuture<@Nullable T> trySupply(Supplier<T> task) {
+    if (!PERMITS.tryAcquire()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    MemoryConsumer consumer = StatementMemory.getConsumer();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (var _ = consumer == null ? null : StatementMemory.openForLongStatement(consumer)) {
+            return task.get();
+          } finally {
+            PERMITS.release();
+          }
+        },
+        THREADS);
   }
 
   private static void runAndRelease(Runnable task, @Nullable MemoryConsumer consumer) {

@@ -56,12 +56,6 @@ public final class Sorter implements AutoCloseable {
     this.memory = context.getWorkspace().createReservation();
   }
 
-  /** Returns a sorter of rows of {@code types}, in ascending order of their first value. */
-  public static Sorter createByFirstColumn(List<DataType> types, QueryContext context) {
-    OrderKey key = new OrderKey(new Slot(0, types.getFirst(), ""), false, false);
-    return new Sorter(RowLayout.ofTypes(types), new RowOrder(List.of(key)), UNBOUNDED, context);
-  }
-
   public void add(Object[] row) {
     if (cutoff != null && order.compare(row, cutoff) >= 0) {
       return;

@@ -39,10 +39,15 @@ public final class Workspace implements AutoCloseable {
   }
 
   public Reservation createReservation() {
-    return new Reservation();
+    return new Reservation(memoryLimitBytes);
   }
 
-  synchronized TemporaryFile createFile() {
+  /** Returns a reservation with a limit of its own. */
+  public Reservation createReservation(long limitBytes) {
+    return new Reservation(limitBytes);
+  }
+
+  public synchronized TemporaryFile createFile() {
     files.removeIf(TemporaryFile::isClosed);
     files.add(new TemporaryFile(temporaryDirectory));
     return files.getLast();
@@ -77,11 +82,13 @@ public final class Workspace implements AutoCloseable {
 
   /** The memory of one operator. */
   public final class Reservation {
-    private long limitBytes = memoryLimitBytes;
+    private long limitBytes;
     private long spillableBytes;
     private long requiredBytes;
 
-    private Reservation() {}
+    private Reservation(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
 
     /**
      * Returns whether the operator may hold {@code bytes} of rows that it could spill. After a
@@ -100,7 +107,7 @@ public final class Workspace implements AutoCloseable {
     }
 
     /** Throws 53200 unless the operator may hold {@code bytes} that it cannot spill. */
-    void require(long bytes) {
+    public void require(long bytes) {
       if (bytes > COUNTING_UNIT_BYTES && bytes > requiredBytes) {
         long addedBytes = roundUp(bytes - requiredBytes, COUNTING_UNIT_BYTES);
         addBytes(addedBytes, 0);

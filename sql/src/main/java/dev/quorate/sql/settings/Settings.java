@@ -188,6 +188,10 @@ public final class Settings {
     return Integer.parseInt(get("max_parallel_workers_per_gather"));
   }
 
+  public long getMaintenanceMemoryBytes() {
+    return SettingValues.parseKibibytes("maintenance_work_mem", get("maintenance_work_mem")) * 1024;
+  }
+
   public long getWorkMemoryBytes() {
     return workMemoryBytes;
   }

@@ -28,10 +28,18 @@ public final class Texts {
   public static String decodeUtf8(ByteBuffer input) {
     byte[] bytes = new byte[input.remaining()];
     input.get(bytes);
-    String text = new String(bytes, UTF_8);
+    return decodeUtf8(bytes, 0, bytes.length);
+  }
+
+  /** Is {@link #decodeUtf8(ByteBuffer)} for the bytes from {@code start} up to {@code end}. */
+  public static String decodeUtf8(byte[] source, int start, int end) {
+    String text = new String(source, start, end - start, UTF_8);
+    if (text.indexOf(0) < 0 && text.indexOf(0xfffd) < 0) {
+      return text;
+    }
+    byte[] bytes = Arrays.copyOfRange(source, start, end);
     // The lenient decoder is intrinsic and marks each malformed sequence with U+FFFD.
-    if (text.indexOf(0) >= 0
-        || (text.indexOf(0xfffd) >= 0 && !Arrays.equals(text.getBytes(UTF_8), bytes))) {
+    if (text.indexOf(0) >= 0 || !Arrays.equals(text.getBytes(UTF_8), bytes)) {
       int offset =
           text.indexOf(0) >= 0
               ? -1

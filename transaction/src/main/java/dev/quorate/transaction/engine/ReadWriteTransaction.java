@@ -374,6 +374,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public boolean hasUncommittedMark() {
+    return uncommittedObjectIds != null;
+  }
+
+  @Override
   public boolean isMarkedUncommitted(long objectId) {
     return uncommittedObjectIds != null && uncommittedObjectIds.contains(objectId);
   }

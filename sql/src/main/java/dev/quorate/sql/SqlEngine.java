@@ -280,11 +280,12 @@ public final class SqlEngine {
     return getPlan(statement, createContext(session, transaction)).effects();
   }
 
-  /** See {@link WriterExclusion#lockTargetTables}. */
+  /** See {@link WriterExclusion#lockTables}. */
   public void excludeWriters(
       SqlStatement statement, SessionState session, Transaction transaction) {
-    WriterExclusion.lockTargetTables(
-        createContext(session, transaction), statement.getSyntaxTree());
+    ExecutionContext context = createContext(session, transaction);
+    WriterExclusion.lockTables(
+        context, statement.getSyntaxTree(), getPlan(statement, context).tableOids());
   }
 
   /** Finds the effects of the rows of {@code query}, those in its views included. */
@@ -405,6 +406,10 @@ public final class SqlEngine {
     admitEffects(compiled.effects(), context);
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
       context.requireBlocking();
+    }
+    // A query without tables, such as that of the transaction's ID, is the same at any snapshot.
+    if (!(compiled.plan() instanceof DataPlan && compiled.tableOids().isEmpty())) {
+      transaction.restoreWaivedReads();
     }
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);

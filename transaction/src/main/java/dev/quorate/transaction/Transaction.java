@@ -99,6 +99,16 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   default void postponeSnapshot() {}
 
   /**
+   * Serializes the transaction at its present snapshot: the keys and ranges that it has read are
+   * not validated, unless {@link #restoreWaivedReads} follows. The caller must make sure that no
+   * transaction can read what this one writes before it commits.
+   */
+  default void waiveReads() {}
+
+  /** Must precede any later access to rows. It throws a serialization failure if a waived read has changed. */
+  default void restoreWaivedReads() {}
+
+  /**
    * Ends the transaction without blocking. The result completes when the commit is durable on a
    * quorum, or fails with {@link TransactionException}. Callbacks run on the protocol thread, so
    * they must only hand work over.

@@ -115,7 +115,7 @@ public sealed interface Request {
 
     /**
      * The statement keeps losing to concurrent writers, so a long one keeps them out of the tables
-     * that it changes.
+     * that it changes or, if it is an INSERT, reads.
      */
     public static final int EXCLUDE_WRITERS = 32;
 

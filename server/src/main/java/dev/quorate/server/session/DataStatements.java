@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
@@ -38,6 +39,9 @@ final class DataStatements {
 
   /** Later attempts may lock whole tables, which delays other writers. */
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
+
+  /** A longer INSERT does not lock the tables that it reads. See {@link WriterExclusion}. */
+  private static final long MAX_LOCKING_INSERT_NANOS = 1_500_000_000;
 
   private static final int COPY_BATCH_BYTES = 256 << 10;
 
@@ -306,6 +310,7 @@ final class DataStatements {
       Portal portal, ExecuteOptions options, int rowLimit, int attempt) {
     boolean isAlone = !session.state.isInTransactionBlock();
     SessionState.Checkpoint checkpoint = session.state.createCheckpoint();
+    long startNanos = attempt == MAX_OPTIMISTIC_ATTEMPTS ? System.nanoTime() : 0;
     return start(
             portal,
             options.describeFlags()
@@ -327,6 +332,11 @@ final class DataStatements {
                     && error != null
                     && error.getState() == SqlState.SERIALIZATION_FAILURE
                     && !FailoverBacklog.isRefusal(error)) {
+                  if (attempt == MAX_OPTIMISTIC_ATTEMPTS
+                      && portal.prepared.getCommand() == Command.PLAIN_INSERT
+                      && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS) {
+                    throw error.with(SqlException.Field.HINT, WriterExclusion.LONG_STATEMENT_HINT);
+                  }
                   return session
                       .block
                       .fail(error)

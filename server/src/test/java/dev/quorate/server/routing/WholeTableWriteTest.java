@@ -6,6 +6,9 @@ import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.startInBackground;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.server.session.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -22,13 +25,37 @@ class WholeTableWriteTest {
   private static final String SLOW_CONDITION = " WHERE id <> 1 OR pg_sleep(0.05)::text = ''";
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE item SET weight = 1", "DELETE FROM item"})
+  @ValueSource(strings = {"UPDATE item SET weight = 1", "DELETE FROM item",
+"INSERT INTO summary SELECT count(*) FROM item", "INSERT INTO item (weight) SELECT count(*) FROM item",
+"CREATE TABLE duplicate AS SELECT * FROM item", "CREATE MATERIALIZED VIEW duplicate AS SELECT * FROM item"})
   void autocommitWriteSucceedsBesideSteadyInserts(String sql, @TempDir Path directory)
       throws Exception {
+    runBesideInserts(directory, writer -> assertThat(execute(writer, sql + SLOW_CONDITION)).isPositive());
+  }
+
+  @Test
+  void longInsertDoesNotBlockTheWritersOfItsSource(@TempDir Path directory) throws Exception {
+    runBesideInserts(directory, writer ->
+        assertThatThrownBy(() -> execute(writer, "INSERT INTO summary SELECT count(*) FROM item" + SLOW_CONDITION.replace("0.05", "1.6")))
+            .hasFieldOrPropertyWithValue("SQLState", "40001")
+            .hasMessageContaining("READ COMMITTED"));
+  }
+
+  @Test
+  void requestedSourceLockHasATimeLimit(@TempDir Path directory) throws Exception {
+    runBesideInserts(directory, writer -> {
+        execute(writer, "SET quorate.exclude_writers = on");
+        assertThatThrownBy(() -> execute(writer, "INSERT INTO summary SELECT count(*) FROM item" + SLOW_CONDITION.replace("0.05", "60")))
+            .hasMessageContaining("blocked the writers");
+    });
+  }
+
+  private static void runBesideInserts(Path directory, ThrowingConsumer<Connection> test) throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Connection inserter = cluster.connect(COORDINATOR);
         Connection writer = cluster.connect(FOLLOWER)) {
       execute(writer, "CREATE TABLE item (id serial PRIMARY KEY, weight int)");
+      execute(writer, "CREATE TABLE summary (item_count int)");
       execute(writer, "INSERT INTO item DEFAULT VALUES");
       AtomicBoolean isStopped = new AtomicBoolean();
       Future<?> inserts =
@@ -39,7 +66,7 @@ class WholeTableWriteTest {
             return null;
           });
       try {
-        assertThat(execute(writer, sql + SLOW_CONDITION)).isPositive();
+        test.accept(writer);
       } finally {
         isStopped.set(true);
         inserts.get();

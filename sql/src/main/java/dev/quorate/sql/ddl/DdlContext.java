@@ -38,6 +38,7 @@ final class DdlContext {
   final Transaction transaction;
   private final ExecutionContext statementContext;
   private final boolean isTemporaryOnly;
+  private final boolean isOnlyWriter;
   private final Set<Integer> emptyTableOids = new HashSet<>();
 
   /**
@@ -52,12 +53,18 @@ final class DdlContext {
     this.statementContext = statementContext;
     this.transaction = transaction;
     this.isTemporaryOnly = isTemporaryOnly;
+    isOnlyWriter = !statementContext.isNested() && transaction.getWritePosition() == 0;
     if (isTemporaryOnly) {
       editor = store.startEditingTemporaryObjects(transaction, statementContext.getSession());
     } else {
       editor = store.startEditing(transaction, statementContext.getSession());
       PendingStorage.discardAbandoned(createExecutionContext());
     }
+  }
+
+  /** Returns whether this is a top-level statement of a transaction without earlier writes. */
+  boolean isOnlyWriter() {
+    return isOnlyWriter;
   }
 
   /** Throws if the statement has been canceled or has timed out. */

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.binder.Binder;
@@ -122,11 +123,10 @@ final class MaterializedViewDdl {
           Binder binder =
               DmlPlanner.createBinder(execution.forStoredExpressions(), resolver, List.of());
           binder.enableCustomPlans();
-          DataPlan plan = new DataPlan(binder, Parser.parseQuery(query.query()));
+          Query tree = Parser.parseQuery(query.query());
+ DataPlan plan = new DataPlan(binder, tree);
           CatalogReads.record(context.transaction, resolver.getReadIds());
-          long rowCount = plan.run(execution, row -> output.addRow(row, 0));
-          output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
-          return rowCount;
+          return QueryLoad.fillStorage(context, execution, tree, binder, plan, output);
         });
   }
 }

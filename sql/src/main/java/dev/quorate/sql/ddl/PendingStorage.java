@@ -20,7 +20,10 @@ final class PendingStorage {
 
   /** Must precede {@link #addRecord}. */
   static void lock(Transaction builder, int storageId) {
-    builder.getForUpdate(getLockKey(storageId), LockMode.EXCLUSIVE, ColumnMasks.NONE);
+    // A locking read can move the snapshot, and so invalidate the query that fills the storage.
+    if (!builder.tryLock(getLockKey(storageId), LockMode.EXCLUSIVE)) {
+      builder.getForUpdate(getLockKey(storageId), LockMode.EXCLUSIVE, ColumnMasks.NONE);
+    }
   }
 
   static void addRecord(Transaction side, int storageId) {

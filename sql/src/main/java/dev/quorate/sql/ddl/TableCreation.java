@@ -128,9 +128,7 @@ final class TableCreation {
       return new CommandResult("SELECT", plan.run(execution, row -> inserter.insert(writing, row)));
     }
     BulkWriter output = BulkWriter.forTable(context, table);
-    long rowCount = plan.run(execution, row -> output.addRow(row, 0));
-    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
-    return new CommandResult("SELECT", rowCount);
+    return new CommandResult("SELECT", QueryLoad.fillStorage(context, execution, statement.query(), binder, plan, output));
   }
 
   /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */

@@ -162,6 +162,17 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public void waiveReads() {
+    statements.checkNotStale();
+    statements.getMovingSnapshot().waiveReads();
+  }
+
+  @Override
+  public void restoreWaivedReads() {
+    statements.getMovingSnapshot().restoreWaivedReads();
+  }
+
+  @Override
   public void refreshSnapshot() {
     statements.getMovingSnapshot().advance();
     statements.getMovingSnapshot().catchUpIfLagging();

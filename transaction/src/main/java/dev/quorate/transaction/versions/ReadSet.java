@@ -107,6 +107,14 @@ final class ReadSet {
     mergeIfTooLarge();
   }
 
+  /** Keeps only the uses of tables. */
+  void moveRowReadsTo(ReadSet target) {
+    target.addAll(this);
+    int keptTableCount = tableCount;
+    clear();
+    tableCount = keptTableCount;
+  }
+
   void clear() {
     keyReads.clear();
     rangeReads.clear();

@@ -45,6 +45,11 @@ public final class Snapshot {
   /** Scans that need no validation while the transaction keeps its locks. */
   private @Nullable ReadSet lockedRanges;
 
+  /** Reads whose change stops no move, but sets {@link #hasChangedWaivedRead}. */
+  private @Nullable ReadSet waivedReads;
+
+  private boolean hasChangedWaivedRead;
+
   private PinnedView pinned;
   private Commit position;
 
@@ -243,6 +248,35 @@ public final class Snapshot {
     if (isolation == Isolation.READ_COMMITTED) {
       attemptReads.clear();
     }
+  }
+
+  /** Lets the snapshot move past changes of the keys and ranges read so far, until {@link #restoreWaivedReads}. */
+  public void waiveReads() {
+    if (isolation == Isolation.SERIALIZABLE) {
+      waivedReads = new ReadSet();
+      earlierReads.moveRowReadsTo(waivedReads);
+      attemptReads.moveRowReadsTo(waivedReads);
+      mayCatchUp = true;
+    }
+  }
+
+  public void restoreWaivedReads() {
+    if (hasChangedWaivedRead) {
+      throw createSerializationFailure();
+    }
+    if (waivedReads != null) {
+      earlierReads.addAll(waivedReads);
+      waivedReads = null;
+    }
+  }
+
+  /** Precedes each move to {@code target}, and returns whether the earlier reads allow it. */
+  private boolean validateEarlierReads(Commit target) {
+    if (waivedReads != null && !waivedReads.holdsBetween(position, target, rows, history)) {
+      waivedReads = null;
+      hasChangedWaivedRead = true;
+    }
+    return earlierReads.holdsBetween(position, target, rows, history);
   }
 
   public void recordKey(Key key, long columnMask) {
@@ -464,7 +498,7 @@ public final class Snapshot {
   /** Returns false, and keeps the position, if the reads of earlier statements no longer hold. */
   public boolean tryAdvancePastSchemaChanges() {
     Commit target = history.getLast();
-    if (isFixed || !earlierReads.holdsBetween(position, target, rows, history)) {
+    if (isFixed || !validateEarlierReads(target)) {
       return false;
     }
     stale = stale || !attemptReads.holdsBetween(position, target, rows, history);
@@ -527,7 +561,7 @@ public final class Snapshot {
     try {
       Commit target = unused.pinNewest();
       mayCatchUp =
-          earlierReads.holdsBetween(position, target, rows, history)
+          validateEarlierReads(target)
               && attemptReads.holdsBetween(position, target, rows, history);
       if (mayCatchUp) {
         PinnedView newest = unused;
@@ -561,7 +595,7 @@ public final class Snapshot {
 
   /** Moves to {@code target}, which the commit is to follow; returns false on a conflict. */
   public boolean tryCommitAfter(Commit target) {
-    boolean holds = earlierReads.holdsBetween(position, target, rows, history);
+    boolean holds = validateEarlierReads(target);
     if (holds) {
       position = target;
     }

@@ -1,0 +1,38 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.EffectCollector;
+import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.dml.DataPlan;
+import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.runtime.ExecutionContext;
+
+/**
+ * Fills new storage with the rows of a query. No other transaction can read that storage before the
+ * commit. So a transaction that does nothing else is serialized at the query's snapshot, and the
+ * writers of the query's tables neither wait for it nor make it fail. See journal/bulk-loads.md.
+ */
+final class QueryLoad {
+  private QueryLoad() {}
+
+  /** Runs {@code plan}, which {@code binder} has made of {@code query}, and returns its row count. */
+  static long fillStorage(
+      DdlContext ddl, ExecutionContext execution, Statement query, Binder binder, DataPlan plan, BulkWriter output) {
+    long rowCount = plan.run(execution, row -> output.addRow(row, 0));
+    if (ddl.isOnlyWriter() && isReadOnly(query, binder)) {
+      ddl.transaction.waiveReads();
+    }
+    output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+    return rowCount;
+  }
+
+  private static boolean isReadOnly(Statement query, Binder binder) {
+    EffectCollector effects = binder.getEffectCollector();
+    return !binder.locksRows()
+        && Trees.findAll(query, DataStatement.class).stream().allMatch(Query.class::isInstance)
+        && !effects.getDirectEffects().union(effects.computeIndirectEffects()).containsAny(PlanEffects.DATA_EFFECTS);
+  }
+}

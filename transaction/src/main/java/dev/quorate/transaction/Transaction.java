@@ -105,7 +105,10 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
    */
   default void waiveReads() {}
 
-  /** Must precede any later access to rows. It throws a serialization failure if a waived read has changed. */
+  /**
+   * Must precede any later access to rows. It throws a serialization failure if a waived read has
+   * changed.
+   */
   default void restoreWaivedReads() {}
 
   /**

@@ -1,8 +1,8 @@
 package dev.quorate.server.execution;
 
-import java.util.function.BooleanSupplier;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

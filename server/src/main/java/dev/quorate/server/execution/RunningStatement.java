@@ -323,7 +323,8 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   /** Sends {@code output}, which ends with CopyInResponse, and returns the client's data. */
   InputStream openCopyInput(byte[] output) {
     sendIntermediate(Reply.Status.AWAITING_COPY_DATA, output);
-    return new CopyInput(this::receiveCopyData, () -> Objects.requireNonNull(followUp, "followUp").isDone());
+    return new CopyInput(
+        this::receiveCopyData, () -> Objects.requireNonNull(followUp, "followUp").isDone());
   }
 
   /** Returns the next part of the data, or null at its end. */

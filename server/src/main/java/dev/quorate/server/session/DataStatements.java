@@ -2,7 +2,6 @@ package dev.quorate.server.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
@@ -17,6 +16,7 @@ import dev.quorate.server.session.BufferedResult.RowSink;
 import dev.quorate.sql.Command;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;

@@ -5,15 +5,15 @@ import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.startInBackground;
 import static org.assertj.core.api.Assertions.assertThat;
-
-import org.assertj.core.api.ThrowingConsumer;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.quorate.server.session.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,32 +25,52 @@ class WholeTableWriteTest {
   private static final String SLOW_CONDITION = " WHERE id <> 1 OR pg_sleep(0.05)::text = ''";
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE item SET weight = 1", "DELETE FROM item",
-"INSERT INTO summary SELECT count(*) FROM item", "INSERT INTO item (weight) SELECT count(*) FROM item",
-"CREATE TABLE duplicate AS SELECT * FROM item", "CREATE MATERIALIZED VIEW duplicate AS SELECT * FROM item"})
+  @ValueSource(
+      strings = {
+        "UPDATE item SET weight = 1",
+        "DELETE FROM item",
+        "INSERT INTO summary SELECT count(*) FROM item",
+        "INSERT INTO item (weight) SELECT count(*) FROM item",
+        "CREATE TABLE duplicate AS SELECT * FROM item",
+        "CREATE MATERIALIZED VIEW duplicate AS SELECT * FROM item"
+      })
   void autocommitWriteSucceedsBesideSteadyInserts(String sql, @TempDir Path directory)
       throws Exception {
-    runBesideInserts(directory, writer -> assertThat(execute(writer, sql + SLOW_CONDITION)).isPositive());
+    runBesideInserts(
+        directory, writer -> assertThat(execute(writer, sql + SLOW_CONDITION)).isPositive());
   }
 
   @Test
   void longInsertDoesNotBlockTheWritersOfItsSource(@TempDir Path directory) throws Exception {
-    runBesideInserts(directory, writer ->
-        assertThatThrownBy(() -> execute(writer, "INSERT INTO summary SELECT count(*) FROM item" + SLOW_CONDITION.replace("0.05", "1.6")))
-            .hasFieldOrPropertyWithValue("SQLState", "40001")
-            .hasMessageContaining("READ COMMITTED"));
+    runBesideInserts(
+        directory,
+        writer ->
+            assertThatThrownBy(() ->
+                    execute(
+                        writer,
+                        "INSERT INTO summary SELECT count(*) FROM item"
+                            + SLOW_CONDITION.replace("0.05", "1.6")))
+                .hasFieldOrPropertyWithValue("SQLState", "40001")
+                .hasMessageContaining("READ COMMITTED"));
   }
 
   @Test
   void requestedSourceLockHasATimeLimit(@TempDir Path directory) throws Exception {
-    runBesideInserts(directory, writer -> {
-        execute(writer, "SET quorate.exclude_writers = on");
-        assertThatThrownBy(() -> execute(writer, "INSERT INTO summary SELECT count(*) FROM item" + SLOW_CONDITION.replace("0.05", "60")))
-            .hasMessageContaining("blocked the writers");
-    });
+    runBesideInserts(
+        directory,
+        writer -> {
+          execute(writer, "SET quorate.exclude_writers = on");
+          assertThatThrownBy(() ->
+                  execute(
+                      writer,
+                      "INSERT INTO summary SELECT count(*) FROM item"
+                          + SLOW_CONDITION.replace("0.05", "60")))
+              .hasMessageContaining("blocked the writers");
+        });
   }
 
-  private static void runBesideInserts(Path directory, ThrowingConsumer<Connection> test) throws Exception {
+  private static void runBesideInserts(Path directory, ThrowingConsumer<Connection> test)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Connection inserter = cluster.connect(COORDINATOR);
         Connection writer = cluster.connect(FOLLOWER)) {

@@ -1,8 +1,5 @@
 package dev.quorate.sql.copy;
 
-import java.util.function.Function;
-import dev.quorate.sql.codec.RowCodec;
-import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.RowSecurity;
@@ -14,6 +11,7 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.BulkLoad;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
@@ -30,6 +28,7 @@ import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.TransactionException;
 import java.io.IOException;
@@ -38,6 +37,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */

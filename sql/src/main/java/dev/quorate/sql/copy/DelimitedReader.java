@@ -2,19 +2,14 @@ package dev.quorate.sql.copy;
 
 import static dev.quorate.sql.copy.RowReader.createFormatError;
 
-import java.util.Map;
-import java.util.function.Function;
-import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.dml.Violations;
-import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.TypeContext;
-import dev.quorate.transaction.StatementMemory;
+import dev.quorate.sql.runtime.ExecutionContext;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the text and CSV formats. */
@@ -40,7 +35,8 @@ final class DelimitedReader implements RowReader {
       List<Column> columns,
       ExecutionContext context,
       @Nullable Function<Object[], byte[]> rowEncoder) {
-    lines = new ParallelLines(new LineReader(input, options), options, columns, context, rowEncoder);
+    lines =
+        new ParallelLines(new LineReader(input, options), options, columns, context, rowEncoder);
     parser = new LineParser(options, columns, context);
     this.options = options;
     this.columns = columns;

@@ -2,10 +2,10 @@ package dev.quorate.sql.copy;
 
 import static dev.quorate.sql.copy.RowReader.createFormatError;
 
-import dev.quorate.transaction.StatementMemory;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +35,10 @@ final class LineParser {
     isCsv = options.format == CopyOptions.Format.CSV;
   }
 
-  /** Sets one of {@code values} for each column, from the first {@code length} bytes of {@code line}. */
+  /**
+   * Sets one of {@code values} for each column, from the first {@code length} bytes of {@code
+   * line}.
+   */
   void parseLine(byte[] line, int length, Object[] values) {
     splitLine(line, length);
     if (fields.size() > values.length && (values.length > 0 || length > 0)) {
@@ -102,7 +105,9 @@ final class LineParser {
       fields.add(null);
     } else {
       fields.add(
-          isPlain ? options.decode(bytes, start, end) : options.decode(field.bytes, 0, field.length));
+          isPlain
+              ? options.decode(bytes, start, end)
+              : options.decode(field.bytes, 0, field.length));
     }
     return end;
   }
@@ -111,9 +116,7 @@ final class LineParser {
   private int unquoteField(int start) {
     boolean isQuoted = false;
     int position = start;
-    for (;
-        position < lineEnd && (isQuoted || bytes[position] != options.delimiter);
-        position++) {
+    for (; position < lineEnd && (isQuoted || bytes[position] != options.delimiter); position++) {
       byte current = bytes[position];
       if (isQuoted
           && current == options.escape
@@ -152,9 +155,7 @@ final class LineParser {
     if (Character.digit(first, 8) >= 0) {
       return decodeDigits(start, 8, 3);
     }
-    if (first == 'x'
-        && start + 1 < lineEnd
-        && Character.digit(bytes[start + 1], 16) >= 0) {
+    if (first == 'x' && start + 1 < lineEnd && Character.digit(bytes[start + 1], 16) >= 0) {
       return decodeDigits(start + 1, 16, 2);
     }
     int index = RowWriter.ESCAPE_LETTERS.indexOf(first);

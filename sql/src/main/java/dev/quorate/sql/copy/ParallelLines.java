@@ -1,23 +1,23 @@
 package dev.quorate.sql.copy;
 
-import java.util.Arrays;
+import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.executor.HelperThreads;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ahead in a large input, and lets helper threads parse chunks of its lines. A helper stops at
- * a line that fails or needs the session, and the statement parses the rest of that chunk itself.
- * So rows, errors and effects are those of a serial run. See journal/bulk-loads.md.
+ * Reads ahead in a large input, and lets helper threads parse chunks of its lines. A helper stops
+ * at a line that fails or needs the session, and the statement parses the rest of that chunk
+ * itself. So rows, errors and effects are those of a serial run. See journal/bulk-loads.md.
  */
 final class ParallelLines {
   /** A line of the input. {@code values} is null unless a helper has parsed it. */
@@ -131,7 +131,9 @@ final class ParallelLines {
     ArrayDeque<Line> lines = new ArrayDeque<>();
     try {
       for (int sizeBytes = 0;
-          !isStopped && sizeBytes < CHUNK_BYTES && (lines.isEmpty() || reader.hasBufferedInput()); ) {
+          !isStopped
+              && sizeBytes < CHUNK_BYTES
+              && (lines.isEmpty() || reader.hasBufferedInput()); ) {
         Line line = readLine();
         if (line == null || line.length >= CHUNK_BYTES / 4) {
           isStopped = true;

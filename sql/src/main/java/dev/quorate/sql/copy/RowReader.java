@@ -1,9 +1,9 @@
 package dev.quorate.sql.copy;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the input of COPY FROM. */
 interface RowReader {

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.IndexWriter;
@@ -12,6 +11,7 @@ import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a table by replacing its storage, which the transaction size limit does not bound. It holds

@@ -127,7 +127,8 @@ final class BulkWriter {
 
   /** Adds {@code row}, which is encoded as {@code value}. */
   void addEncodedRow(Object[] row, byte[] value, long lineNumber) {
-    byte[] key = loader != null && keys.usesRowIds() ? takeRowIdKey() : keys.createKey(context, row);
+    byte[] key =
+        loader != null && keys.usesRowIds() ? takeRowIdKey() : keys.createKey(context, row);
     addEntry(key, value, lineNumber);
     computeIndexEntries(context, key, row, lineNumber, entryConsumer);
   }
@@ -151,7 +152,11 @@ final class BulkWriter {
   }
 
   void computeIndexEntries(
-      ExecutionContext threadContext, byte[] rowKey, Object[] row, long lineNumber, EntryConsumer output) {
+      ExecutionContext threadContext,
+      byte[] rowKey,
+      Object[] row,
+      long lineNumber,
+      EntryConsumer output) {
     for (int number = 0; number < secondaryIndexes.size(); number++) {
       byte[] locator = TableLayout.toLocator(rowKey);
       for (IndexWriter.Entry entry :
@@ -216,7 +221,8 @@ final class BulkWriter {
   }
 
   /** Writes the sorted entries of {@code first}'s index, and returns the entry after them. */
-  private EntryBlock.@Nullable Reader writeSortedIndex(EntryBlock.Reader first, DuplicateReporter reporter) {
+  private EntryBlock.@Nullable Reader writeSortedIndex(
+      EntryBlock.Reader first, DuplicateReporter reporter) {
     byte[] from = first.getKey();
     int storageId = KeySpace.getId(from);
     Index index =
@@ -290,7 +296,8 @@ final class BulkWriter {
     return layout.getRowCodec().decode(Objects.requireNonNull(value));
   }
 
-  private SqlException createDuplicateError(Index index, EntryBlock.Reader entry, DuplicateReporter reporter) {
+  private SqlException createDuplicateError(
+      Index index, EntryBlock.Reader entry, DuplicateReporter reporter) {
     // Rows sort before index entries, so the entry's row has been flushed.
     byte[] value = entry.getValue();
     Object[] row = index.isPrimary() ? layout.getRowCodec().decode(value) : readRow(value);

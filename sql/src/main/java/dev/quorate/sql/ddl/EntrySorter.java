@@ -104,7 +104,10 @@ final class EntrySorter implements AutoCloseable {
         file.append(ByteBuffer.wrap(output.takeBlock()));
       }
     }
-    levels.get(levelNumber).runs.add(new Run(file, startOffset, file.getSizeBytes(), maxBlockBytes));
+    levels
+        .get(levelNumber)
+        .runs
+        .add(new Run(file, startOffset, file.getSizeBytes(), maxBlockBytes));
   }
 
   @Override
@@ -169,7 +172,8 @@ final class EntrySorter implements AutoCloseable {
       mergeMemory.require(runs.stream().mapToLong(Run::maxBlockBytes).sum());
       heap =
           Stream.concat(
-                  memoryBlocks.stream().map(block -> new Source(block, Collections.emptyIterator())),
+                  memoryBlocks.stream()
+                      .map(block -> new Source(block, Collections.emptyIterator())),
                   runs.stream().map(RunBlocks::new).map(input -> new Source(input.next(), input)))
               .toArray(Source[]::new);
       size = heap.length;

@@ -1,8 +1,8 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogReads;
@@ -124,7 +124,7 @@ final class MaterializedViewDdl {
               DmlPlanner.createBinder(execution.forStoredExpressions(), resolver, List.of());
           binder.enableCustomPlans();
           Query tree = Parser.parseQuery(query.query());
- DataPlan plan = new DataPlan(binder, tree);
+          DataPlan plan = new DataPlan(binder, tree);
           CatalogReads.record(context.transaction, resolver.getReadIds());
           return QueryLoad.fillStorage(context, execution, tree, binder, plan, output);
         });

@@ -1,11 +1,11 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.binder.EffectCollector;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.EffectCollector;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -18,9 +18,16 @@ import dev.quorate.sql.runtime.ExecutionContext;
 final class QueryLoad {
   private QueryLoad() {}
 
-  /** Runs {@code plan}, which {@code binder} has made of {@code query}, and returns its row count. */
+  /**
+   * Runs {@code plan}, which {@code binder} has made of {@code query}, and returns its row count.
+   */
   static long fillStorage(
-      DdlContext ddl, ExecutionContext execution, Statement query, Binder binder, DataPlan plan, BulkWriter output) {
+      DdlContext ddl,
+      ExecutionContext execution,
+      Statement query,
+      Binder binder,
+      DataPlan plan,
+      BulkWriter output) {
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
     if (ddl.isOnlyWriter() && isReadOnly(query, binder)) {
       ddl.transaction.waiveReads();
@@ -33,6 +40,9 @@ final class QueryLoad {
     EffectCollector effects = binder.getEffectCollector();
     return !binder.locksRows()
         && Trees.findAll(query, DataStatement.class).stream().allMatch(Query.class::isInstance)
-        && !effects.getDirectEffects().union(effects.computeIndirectEffects()).containsAny(PlanEffects.DATA_EFFECTS);
+        && !effects
+            .getDirectEffects()
+            .union(effects.computeIndirectEffects())
+            .containsAny(PlanEffects.DATA_EFFECTS);
   }
 }

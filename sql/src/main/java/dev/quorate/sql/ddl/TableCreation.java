@@ -128,7 +128,9 @@ final class TableCreation {
       return new CommandResult("SELECT", plan.run(execution, row -> inserter.insert(writing, row)));
     }
     BulkWriter output = BulkWriter.forTable(context, table);
-    return new CommandResult("SELECT", QueryLoad.fillStorage(context, execution, statement.query(), binder, plan, output));
+    return new CommandResult(
+        "SELECT",
+        QueryLoad.fillStorage(context, execution, statement.query(), binder, plan, output));
   }
 
   /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */

@@ -1,12 +1,12 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Gather;
 import dev.quorate.sql.executor.KeyBounds;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
+import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.executor.RowLayout;
 import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.executor.TableScan;
@@ -40,7 +40,10 @@ final class TableSweep {
   interface EntrySource {
     /** Adds the entries of a row, which is as for a {@link Visitor}, to {@code output}. */
     void computeEntries(
-        ExecutionContext threadContext, byte[] encodedPart, Object[] row, BulkWriter.EntryConsumer output);
+        ExecutionContext threadContext,
+        byte[] encodedPart,
+        Object[] row,
+        BulkWriter.EntryConsumer output);
   }
 
   /**
@@ -113,11 +116,13 @@ final class TableSweep {
     ExecutionContext execution = context.createExecutionContext();
     Object[] frame = createFrame(table);
     TableScan scan = planScan(table, columns, part);
-    BlockScan blocks = new BlockScan(scan, table.columns().size(), getPartSlot(table, part), source);
+    BlockScan blocks =
+        new BlockScan(scan, table.columns().size(), getPartSlot(table, part), source);
     List<Slot> slots = List.of(new Slot(blocks.getBlockSlot(), Types.BYTEA, ""));
     // Small blocks of index entries would make the merge wide. Rows are mostly in order.
     int keyCount = part == EncodedPart.KEY ? 4 * PARTITION_KEY_COUNT : 2 * PARTITION_KEY_COUNT;
-    Operator plan = isParallelSafe ? parallelize(execution, table, blocks, scan, slots, keyCount) : blocks;
+    Operator plan =
+        isParallelSafe ? parallelize(execution, table, blocks, scan, slots, keyCount) : blocks;
     try (Cursor cursor = plan.open(frame, execution)) {
       while (cursor.next()) {
         context.transaction.refreshSerializableSnapshot();
@@ -146,7 +151,10 @@ final class TableSweep {
           int rowCount = 0;
           for (; rowCount < REFRESH_INTERVAL_ROWS && !block.isFull() && nextRow(); rowCount++) {
             source.computeEntries(
-                ExecutionContext.from(context), (byte[]) frame[partSlot], Arrays.copyOf(frame, columnCount), output);
+                ExecutionContext.from(context),
+                (byte[]) frame[partSlot],
+                Arrays.copyOf(frame, columnCount),
+                output);
           }
           frame[getBlockSlot()] = block.takeBlock();
           return rowCount > 0;
@@ -211,32 +219,38 @@ final class TableSweep {
     int keySlot = table.columns().size();
     TableLayout layout = new TableLayout(table);
     return new TableScan(
-            new TableReader(
-                layout,
-                0,
-                keySlot,
-                columns.stream().toArray(),
-                ColumnMasks.ALL,
-                part == EncodedPart.KEY,
-                true),
-            List.of(new KeyBounds(layout.getKeyCodec(), new Scalar[0], -1, false, null, List.of())),
-            null,
-            false,
-            null,
-            null,
-            false,
-            keySlot + 2,
-            () -> OperatorDescription.of("Seq Scan on " + table.name()));
+        new TableReader(
+            layout,
+            0,
+            keySlot,
+            columns.stream().toArray(),
+            ColumnMasks.ALL,
+            part == EncodedPart.KEY,
+            true),
+        List.of(new KeyBounds(layout.getKeyCodec(), new Scalar[0], -1, false, null, List.of())),
+        null,
+        false,
+        null,
+        null,
+        false,
+        keySlot + 2,
+        () -> OperatorDescription.of("Seq Scan on " + table.name()));
   }
 
   /** Returns {@code input}, or for a large table a plan that runs it on several threads. */
   private static Operator parallelize(
-      ExecutionContext context, Table table, Operator input, TableScan scan, List<Slot> slots, int partitionKeyCount) {
+      ExecutionContext context,
+      Table table,
+      Operator input,
+      TableScan scan,
+      List<Slot> slots,
+      int partitionKeyCount) {
     TableLayout layout = new TableLayout(table);
     long keyCount = context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey());
     int helperCount = context.getSession().getSettings().getMaxHelperCount();
     return keyCount < MIN_PARALLEL_KEY_COUNT || helperCount == 0
         ? input
-        : new Gather(input, scan, new RowLayout(slots), helperCount, keyCount / partitionKeyCount, false);
+        : new Gather(
+            input, scan, new RowLayout(slots), helperCount, keyCount / partitionKeyCount, false);
   }
 }

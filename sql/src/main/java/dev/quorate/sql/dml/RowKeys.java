@@ -31,7 +31,10 @@ public final class RowKeys {
 
   /** Draws {@code count} consecutive row IDs in one step, and returns the first. */
   public long reserveRowIds(ExecutionContext context, int count) {
-    return context.nextSequenceValue(tableOid, new SequenceRange(count, count, 1, Long.MAX_VALUE, false)) - count + 1;
+    return context.nextSequenceValue(
+            tableOid, new SequenceRange(count, count, 1, Long.MAX_VALUE, false))
+        - count
+        + 1;
   }
 
   public byte[] encodeRowId(long rowId) {

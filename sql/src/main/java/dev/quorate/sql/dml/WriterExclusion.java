@@ -1,26 +1,26 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import dev.quorate.sql.ast.DataStatement;
-import dev.quorate.sql.ast.FromItem;
-import dev.quorate.sql.ast.Statement;
-import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Lets a serializable statement commit whose scans other writers keep invalidating. */
 public final class WriterExclusion {

@@ -1,6 +1,5 @@
 package dev.quorate.sql.executor;
 
-import java.util.function.Supplier;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

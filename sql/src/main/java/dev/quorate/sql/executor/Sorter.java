@@ -1,8 +1,5 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.sql.expression.OrderKey;
-import dev.quorate.sql.expression.Slot;
-import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;

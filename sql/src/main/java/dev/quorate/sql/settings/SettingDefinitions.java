@@ -232,7 +232,7 @@ public final class SettingDefinitions {
         choose("auto", "force_generic_plan", "force_custom_plan"));
     define("xmloption", "content", "enum", choose("content", "document"));
     defineQuantity(
-        "maintenance_work_mem", "256MB", SettingUnit.KIBIBYTES, SettingValues::normalizeMemory);
+        "maintenance_work_mem", "64MB", SettingUnit.KIBIBYTES, SettingValues::normalizeMemory);
     defineQuantity(
         "deadlock_timeout", "1s", SettingUnit.MILLISECONDS, SettingValues::normalizeDuration);
     for (String name :

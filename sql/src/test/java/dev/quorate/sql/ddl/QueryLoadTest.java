@@ -46,7 +46,8 @@ class QueryLoadTest {
     database.setSideTransactionListener(() -> writer.execute(UPDATE));
     loader.execute(COPY);
     assertThat(loader.query("SELECT sum(weight) FROM item")).containsExactly("1");
-    assertThat(loader.query("SELECT count(*), sum(weight) FROM duplicate")).containsExactly("20000|0");
+    assertThat(loader.query("SELECT count(*), sum(weight) FROM duplicate"))
+        .containsExactly("20000|0");
   }
 
   @Test

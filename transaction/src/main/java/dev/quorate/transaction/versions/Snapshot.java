@@ -250,7 +250,10 @@ public final class Snapshot {
     }
   }
 
-  /** Lets the snapshot move past changes of the keys and ranges read so far, until {@link #restoreWaivedReads}. */
+  /**
+   * Lets the snapshot move past changes of the keys and ranges read so far, until {@link
+   * #restoreWaivedReads}.
+   */
   public void waiveReads() {
     if (isolation == Isolation.SERIALIZABLE) {
       waivedReads = new ReadSet();

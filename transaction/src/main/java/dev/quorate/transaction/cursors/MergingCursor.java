@@ -49,8 +49,14 @@ public final class MergingCursor implements KeyCursor {
     this.read = read;
     this.owner = openCursors.getOwner();
     this.openCursors = openCursors;
-    recentVersion = recentCommits.next();
-    ownVersion = ownWrites.next();
+    try {
+      recentVersion = recentCommits.next();
+      ownVersion = ownWrites.next();
+    } catch (RuntimeException | Error e) {
+      // Spilled writes can need the disk, and no list holds the range's iterator yet.
+      storedRows.close();
+      throw e;
+    }
     number = openCursors.add(this);
   }
 

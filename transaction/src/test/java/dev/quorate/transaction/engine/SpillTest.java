@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.storage.rows.RowStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -314,6 +315,21 @@ class SpillTest extends TransactionFixture {
     assertThatThrownBy(() -> putRows(writer, 0, 100, 1)).isInstanceOf(WouldBlockException.class);
     assertThat(listTemporaryDirectories()).isEmpty();
     writer.rollback().join();
+  }
+
+  @Test
+  void scanThatLeavesTheEventLoopReleasesItsIterator() {
+    Transaction writer = begin();
+    putRows(writer, 0, ROW_COUNT, 1);
+    writer.setBlocking(false);
+    assertThatThrownBy(() -> scan(writer, 0, 5, false)).isInstanceOf(WouldBlockException.class);
+    writer.rollback().join();
+
+    RowStore store = database.getCoordinator().store;
+    database.close();
+    boolean isFreed = store.isFreed();
+    openDatabase();
+    assertThat(isFreed).as("no iterator holds the store").isTrue();
   }
 
   /** Every transaction adds 1 to some rows, and readers check that each pair stays equal. */

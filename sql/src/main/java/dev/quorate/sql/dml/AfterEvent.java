@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.List;
@@ -11,7 +12,19 @@ import java.util.List;
  * effects of those before it, and appends its own events to the queue.
  */
 interface AfterEvent {
-  EndAction<AfterEvent> QUEUE = AfterEvent::runAll;
+  EndAction<AfterEvent> QUEUE = EndAction.createSpilling(AfterEvent::runAll, AfterEventCodec::new);
+
+  /** The heap size of an event, besides its values. */
+  int OVERHEAD_BYTES = 48;
+
+  default long estimateBytes() {
+    return OVERHEAD_BYTES;
+  }
+
+  /** By default the event stays in memory, which suits only those that no single row leaves. */
+  default EncodedEvent encode() {
+    return new EncodedEvent(_ -> this);
+  }
 
   /** Tells {@code finders} which children {@link #run} may look up. */
   default void announceLookups(ChildFinders finders) {}

@@ -31,6 +31,10 @@ final class CompiledTrigger {
   final Trigger trigger;
   final Relation relation;
   final Event event;
+
+  /** For the events of an AFTER ROW trigger, which only a table has. */
+  final TableRowCodec rowCodec;
+
   private final String schemaName;
   private final DataType rowType;
   private final int[] livePositions;
@@ -42,6 +46,7 @@ final class CompiledTrigger {
     this.trigger = trigger;
     this.relation = relation;
     this.event = event;
+    rowCodec = new TableRowCodec(() -> (Table) relation);
     schemaName = context.getCatalog().get(Schema.class, relation.schemaOid()).name();
     rowType = relation.getRowType();
     livePositions = relation.getLivePositions().stream().mapToInt(Integer::intValue).toArray();

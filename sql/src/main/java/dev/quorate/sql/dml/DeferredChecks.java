@@ -39,6 +39,10 @@ public final class DeferredChecks implements SessionState.Resource {
     PendingCheck(Object[] values, boolean isFromChild) {
       this(values, isFromChild, null);
     }
+
+    boolean isMove() {
+      return childRow != null && childRow.previousKey() != null;
+    }
   }
 
   /** A row that moved from {@code previousKey} needs a check only if it needed one there. */

@@ -38,6 +38,7 @@ public final class DeferredTriggers implements SessionState.Resource {
     context.getSecurity().requireUnrestricted("fire deferred trigger");
     List<RowTriggers.RowEvent> pending = getInstance(session).events;
     context.getTransaction().invalidateAccessLog();
+    context.getTransaction().reserveMemory(event.estimateBytes() + AfterEvent.OVERHEAD_BYTES);
     pending.add(event);
     session.addUndoAction(pending::removeLast);
     return true;

@@ -1,5 +1,8 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.type.Values;
+import dev.quorate.sql.dml.AfterEventCodec.Decoder;
+import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
@@ -52,6 +55,9 @@ final class ForeignKeyEnforcer {
    */
   private static final double MAX_DEFERRAL_SIZE_FRACTION = 0.05;
 
+  /** A missing parent takes several times the memory of its check, so only this many are held. */
+  private static final int CHECK_BATCH_SIZE = 65_536;
+
   /** A parent's key that is gone; {@code newParentRow} is null if the row was deleted. */
   private record Removal(
       ForeignKeyEnforcer enforcer, Reference reference, Object @Nullable [] newParentRow)
@@ -59,6 +65,22 @@ final class ForeignKeyEnforcer {
     @Override
     public void run(ExecutionContext context, ChildFinders finders) {
       context.runAsTrigger(() -> enforcer.applyActions(context, finders, this));
+    }
+
+    @Override
+    public long estimateBytes() {
+      return estimateReferenceBytes()
+          + (newParentRow == null ? 0 : Values.estimateRowBytes(newParentRow));
+    }
+
+    @Override
+    public EncodedEvent encode() {
+      return new EncodedEvent(
+          enforcer.removalDecoder,
+          enforcer.mapping.encodeReference(reference),
+          newParentRow == null
+              ? null
+              : enforcer.mapping.parentLayout.getRowCodec().encode(newParentRow));
     }
   }
 
@@ -70,6 +92,22 @@ final class ForeignKeyEnforcer {
       for (PendingReference orphaned : enforcer.findMissingParents(context, List.of(check))) {
         enforcer.requireNoChildren(context, finders, orphaned);
       }
+    }
+
+    @Override
+    public long estimateBytes() {
+      return estimateReferenceBytes() + DeferredChecks.estimateBytes(check);
+    }
+
+    @Override
+    public EncodedEvent encode() {
+      ChildRow row = check.childRow();
+      return new EncodedEvent(
+          enforcer.immediateCheckDecoder,
+          enforcer.mapping.encodeReference(reference),
+          check.isFromChild() ? new byte[0] : null,
+          row == null ? null : row.key(),
+          row == null ? null : row.previousKey());
     }
   }
 
@@ -89,10 +127,27 @@ final class ForeignKeyEnforcer {
         throw enforcer.mapping.createMissingParentError(context, reference);
       }
     }
+
+    @Override
+    public long estimateBytes() {
+      return estimateReferenceBytes() + childKey.length + childValue.length;
+    }
+
+    @Override
+    public EncodedEvent encode() {
+      return new EncodedEvent(
+          enforcer.repeatedCheckDecoder,
+          enforcer.mapping.encodeReference(reference),
+          childKey,
+          childValue);
+    }
   }
 
   final ForeignKeyMapping mapping;
   private final EndAction<PendingCheck> checkAction = this::runOrDeferChecks;
+  private final Decoder removalDecoder = this::decodeRemoval;
+  private final Decoder immediateCheckDecoder = this::decodeImmediateCheck;
+  private final Decoder repeatedCheckDecoder = this::decodeRepeatedCheck;
 
   // Compiled on first use, because foreign keys may form cycles.
   private final Map<Boolean, RowUpdater> childUpdaters = new ConcurrentHashMap<>();
@@ -110,6 +165,24 @@ final class ForeignKeyEnforcer {
       Catalog catalog, Table child, Constraint.ForeignKey constraint, ColumnMap writtenColumns) {
     this.writtenColumns = writtenColumns;
     mapping = new ForeignKeyMapping(catalog, child, constraint);
+  }
+
+  private Removal decodeRemoval(byte[][] fields) {
+    return new Removal(
+        this,
+        mapping.decodeReference(fields[0]),
+        fields[1] == null ? null : mapping.parentLayout.getRowCodec().decode(fields[1]));
+  }
+
+  private ImmediateCheck decodeImmediateCheck(byte[][] fields) {
+    Reference reference = mapping.decodeReference(fields[0]);
+    ChildRow row = fields[2] == null ? null : new ChildRow(fields[2], fields[3]);
+    return new ImmediateCheck(
+        this, reference, new PendingCheck(reference.values(), fields[1] != null, row));
+  }
+
+  private RepeatedCheck decodeRepeatedCheck(byte[][] fields) {
+    return new RepeatedCheck(this, mapping.decodeReference(fields[0]), fields[1], fields[2]);
   }
 
   /** Returns the referenced columns of the rows that {@link #checkReferencedRow} gets. */
@@ -191,6 +264,15 @@ final class ForeignKeyEnforcer {
 
   /** Throws 23503 if one of {@code checks} has children and no parent. */
   void runChecks(ExecutionContext context, List<PendingCheck> checks) {
+    // The check of a moved row depends on that of its previous key.
+    int batchSize =
+        checks.stream().anyMatch(PendingCheck::isMove) ? checks.size() : CHECK_BATCH_SIZE;
+    for (int start = 0; start < checks.size(); start += batchSize) {
+      runCheckBatch(context, checks.subList(start, Math.min(start + batchSize, checks.size())));
+    }
+  }
+
+  private void runCheckBatch(ExecutionContext context, List<PendingCheck> checks) {
     Collection<PendingReference> missingParents = findMissingParents(context, checks);
     try (ChildFinders finders = new ChildFinders(context)) {
       missingParents.forEach(
@@ -205,8 +287,7 @@ final class ForeignKeyEnforcer {
     for (PendingCheck check : checks) {
       Reference reference = mapping.fromValues(check.values());
       Key key = new Key(reference.key());
-      boolean isMove = check.childRow() != null && check.childRow().previousKey() != null;
-      if (orphaned.containsKey(key) || (!isMove && !lockParent(context, reference))) {
+      if (orphaned.containsKey(key) || (!check.isMove() && !lockParent(context, reference))) {
         orphaned
             .computeIfAbsent(key, _ -> new PendingReference(reference, check.isFromChild()))
             .addCheck(check, mapping.child.storageId());
@@ -232,6 +313,7 @@ final class ForeignKeyEnforcer {
 
   private void addCheck(ExecutionContext context, Reference reference, PendingCheck check) {
     if (DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
+      context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(check));
       context.getAfterEvents().addFinalAction(checkAction, check);
     } else {
       context
@@ -243,9 +325,6 @@ final class ForeignKeyEnforcer {
   private void runOrDeferChecks(ExecutionContext context, List<PendingCheck> checks) {
     if (DeferredChecks.tryDefer(context, mapping.child, mapping.constraint, checks)) {
       context.getTransaction().invalidateAccessLog();
-      context
-          .getTransaction()
-          .reserveMemory(checks.stream().mapToLong(DeferredChecks::estimateBytes).sum());
     } else {
       runChecks(context, checks);
     }

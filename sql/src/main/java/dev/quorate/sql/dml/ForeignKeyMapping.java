@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -82,6 +83,8 @@ public final class ForeignKeyMapping {
 
   /** An index of the child that starts with the foreign key's columns. */
   private final @Nullable Index childIndex;
+
+  private volatile @Nullable RowCodec referenceCodec;
 
   /** Throws 42804 or 0A000 if the two tables' columns cannot be compared. */
   public ForeignKeyMapping(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
@@ -184,6 +187,42 @@ public final class ForeignKeyMapping {
           KeySpace.PREFIX_LENGTH);
     }
     return new Reference(key, values);
+  }
+
+  /** Returns {@code reference} in the form of a temporary file. */
+  byte[] encodeReference(Reference reference) {
+    Object[] values = reference.values();
+    Object[] fields = new Object[2 * values.length];
+    for (int index = 0; index < values.length; index++) {
+      fields[2 * index + (values[index] instanceof String ? 1 : 0)] = values[index];
+    }
+    return getReferenceCodec().encode(fields);
+  }
+
+  Reference decodeReference(byte[] encoded) {
+    Object[] fields = getReferenceCodec().decode(encoded);
+    Object[] values = new Object[parentPositions.length];
+    Arrays.setAll(values, index -> fields[2 * index + (fields[2 * index] == null ? 1 : 0)]);
+    return fromValues(values);
+  }
+
+  /**
+   * Has two fields for each value, of which the second is for text, which can stand for a date. An
+   * integer can be wider than the parent's column.
+   */
+  private RowCodec getReferenceCodec() {
+    RowCodec codec = referenceCodec;
+    if (codec == null) {
+      List<DataType> types = new ArrayList<>();
+      for (int position : parentPositions) {
+        DataType type = parent.columns().get(position).type().getBaseType();
+        types.add(type.isInteger() ? Types.INT8 : type);
+        types.add(Types.TEXT);
+      }
+      codec = new RowCodec(types);
+      referenceCodec = codec;
+    }
+    return codec;
   }
 
   /** Returns the child, or the partitioned table from which it inherits the constraint. */

@@ -47,7 +47,8 @@ public final class IndexWriter {
   private final KeyCodec codec;
   private final List<Scalar> parts = new ArrayList<>();
   private final @Nullable Scalar predicate;
-  private final EndAction<Object[]> duplicateCheck = this::checkOrDeferDuplicates;
+  private final EndAction<Object[]> duplicateCheck =
+      EndAction.createSpilling(this::checkOrDeferDuplicates, this::createRowCodec);
 
   /** Null if the index is {@link IndexState#TRUSTED}. */
   private final @Nullable UntrustedIndex untrusted;
@@ -240,16 +241,23 @@ public final class IndexWriter {
   /** Throws 23505 if {@code row} has a duplicate, or queues the check of a deferred constraint. */
   public void checkOrDeferDuplicate(ExecutionContext context, Object[] row) {
     context.getTransaction().invalidateAccessLog();
-    context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(row));
     checkOrDeferDuplicates(context, List.<Object[]>of(row));
   }
 
   private void checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
     Constraint constraint = Objects.requireNonNull(table.findConstraintOf(index));
     List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
-    if (!DeferredChecks.tryDefer(context, table, constraint, checks)) {
+    if (DeferredChecks.tryDefer(context, table, constraint, checks)) {
+      context
+          .getTransaction()
+          .reserveMemory(checks.stream().mapToLong(DeferredChecks::estimateBytes).sum());
+    } else {
       checkDuplicates(context, rows);
     }
+  }
+
+  private TableRowCodec createRowCodec() {
+    return new TableRowCodec(() -> table);
   }
 
   /**
@@ -417,7 +425,6 @@ public final class IndexWriter {
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {
       transaction.invalidateAccessLog();
-      transaction.reserveMemory(DeferredChecks.estimateBytes(row));
       context.getAfterEvents().addFinalAction(duplicateCheck, row);
     }
   }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The row triggers of one table for one kind of write, and the transition tables that it feeds. */
 final class RowTriggers {
-  private static final int EVENT_OVERHEAD_BYTES = 48;
-
   /** The transition tables of the table that the statement names. */
   private record Capture(int relationOid, ColumnMap columns, boolean keepsOld, boolean keepsNew) {}
 
@@ -38,9 +37,34 @@ final class RowTriggers {
       }
     }
 
+    @Override
+    public long estimateBytes() {
+      return OVERHEAD_BYTES
+          + (oldRow == null ? 0 : Values.estimateRowBytes(oldRow))
+          + (newRow == null ? 0 : Values.estimateRowBytes(newRow));
+    }
+
+    @Override
+    public EncodedEvent encode() {
+      return new EncodedEvent(
+          new RowEventDecoder(trigger, state),
+          trigger.rowCodec.encodeNullable(oldRow),
+          trigger.rowCodec.encodeNullable(newRow));
+    }
+
     void fire(ExecutionContext context) {
       trigger.fire(
           context, oldRow, newRow, state == null ? Map.of() : state.readTables(trigger.trigger));
+    }
+  }
+
+  private record RowEventDecoder(CompiledTrigger trigger, @Nullable TriggerState state)
+      implements AfterEventCodec.Decoder {
+    @Override
+    public RowEvent decode(byte[][] fields) {
+      TableRowCodec codec = trigger.rowCodec;
+      return new RowEvent(
+          trigger, codec.decodeNullable(fields[0]), codec.decodeNullable(fields[1]), state);
     }
   }
 
@@ -128,7 +152,7 @@ final class RowTriggers {
   /** Queues the AFTER triggers of a written row, and adds it to the transition tables. */
   void queueAfter(
       ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
-    int referenceCount = captureRows(context, oldRow, newRow);
+    captureRows(context, oldRow, newRow);
     for (CompiledTrigger trigger : afterTriggers) {
       if (trigger.isApplicable(context, oldRow, newRow)) {
         TriggerState state =
@@ -138,10 +162,8 @@ final class RowTriggers {
         context
             .getAfterEvents()
             .addEndAction(AfterEvent.QUEUE, new RowEvent(trigger, oldRow, newRow, state));
-        referenceCount++;
       }
     }
-    reserveMemory(context, referenceCount, oldRow, newRow);
   }
 
   /**
@@ -150,37 +172,21 @@ final class RowTriggers {
    */
   void captureMove(
       ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
-    reserveMemory(context, captureRows(context, oldRow, newRow), oldRow, newRow);
+    captureRows(context, oldRow, newRow);
   }
 
-  private int captureRows(
+  private void captureRows(
       ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
     TriggerState state =
         capture == null ? null : TriggerState.findOpen(context, capture.relationOid(), event);
     if (capture == null || state == null) {
-      return 0;
+      return;
     }
     if (capture.keepsOld() && oldRow != null) {
       state.oldRows.add(capture.columns().toParentRow(oldRow));
     }
     if (capture.keepsNew() && newRow != null) {
       state.newRows.add(capture.columns().toParentRow(newRow));
-    }
-    return 1;
-  }
-
-  private static void reserveMemory(
-      ExecutionContext context,
-      int referenceCount,
-      Object @Nullable [] oldRow,
-      Object @Nullable [] newRow) {
-    if (referenceCount > 0) {
-      context
-          .getTransaction()
-          .reserveMemory(
-              (long) referenceCount * EVENT_OVERHEAD_BYTES
-                  + (oldRow == null ? 0 : Values.estimateRowBytes(oldRow))
-                  + (newRow == null ? 0 : Values.estimateRowBytes(newRow)));
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.executor.SpillingList;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.runtime.ExecutionContext;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class TriggerState {
   private record Key(int relationOid, Event event) {}
 
-  final List<Object[]> oldRows = new ArrayList<>();
-  final List<Object[]> newRows = new ArrayList<>();
+  final List<Object[]> oldRows;
+  final List<Object[]> newRows;
   boolean hasFiredBeforeTriggers;
 
   /** The number of times that the AFTER STATEMENT triggers were queued. Only the last one fires. */
   int queuedCount;
 
   private boolean isClosed;
+
+  private TriggerState(ExecutionContext context, int relationOid) {
+    Catalog catalog = context.getCatalog();
+    TableRowCodec codec = new TableRowCodec(() -> catalog.get(Table.class, relationOid));
+    oldRows = new SpillingList<>(codec, context::getWorkspace);
+    newRows = new SpillingList<>(codec, context::getWorkspace);
+  }
 
   static @Nullable TriggerState findOpen(ExecutionContext context, int relationOid, Event event) {
     TriggerState state =
@@ -36,7 +45,7 @@ final class TriggerState {
   static TriggerState open(ExecutionContext context, int relationOid, Event event) {
     TriggerState state = findOpen(context, relationOid, event);
     if (state == null) {
-      state = new TriggerState();
+      state = new TriggerState(context, relationOid);
       context.getAfterEvents().putState(new Key(relationOid, event), state);
     }
     return state;

@@ -1,5 +1,8 @@
 package dev.quorate.sql.runtime;
 
+import java.util.function.Supplier;
+import dev.quorate.sql.executor.Workspace;
+import dev.quorate.sql.executor.SpillingList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,16 +15,23 @@ import org.jspecify.annotations.Nullable;
 public final class AfterEventQueue {
   private record EndBatch<T>(EndAction<T> action, List<T> items) {
     void run(ExecutionContext context) {
-      action.run(context, items);
+      if (items instanceof SpillingList<T> spilling) {
+        spilling.drainBatches(batch -> action.run(context, batch));
+      } else {
+        action.run(context, items);
+      }
     }
   }
 
+  private final Supplier<Workspace> workspace;
   private @Nullable Map<EndAction<?>, EndBatch<?>> endBatches;
   private @Nullable Map<EndAction<?>, EndBatch<?>> finalBatches;
 
   private @Nullable Map<Object, Object> statesByKey;
 
-  AfterEventQueue() {}
+  AfterEventQueue(Supplier<Workspace> workspace) {
+    this.workspace = workspace;
+  }
 
   /** Returns what the statement's events have stored under {@code key}, if anything. */
   public <T> @Nullable T findState(Class<T> kind, Object key) {
@@ -46,13 +56,19 @@ public final class AfterEventQueue {
   }
 
   @SuppressWarnings("unchecked") // A batch is stored under its own action.
-  private static <T> Map<EndAction<?>, EndBatch<?>> addToBatch(
+  private <T> Map<EndAction<?>, EndBatch<?>> addToBatch(
       @Nullable Map<EndAction<?>, EndBatch<?>> batches, EndAction<T> action, T item) {
     Map<EndAction<?>, EndBatch<?>> result = batches == null ? new LinkedHashMap<>() : batches;
-    ((EndBatch<T>) result.computeIfAbsent(action, _ -> new EndBatch<>(action, new ArrayList<>())))
+    ((EndBatch<T>) result.computeIfAbsent(action, _ -> createBatch(action)))
         .items()
         .add(item);
     return result;
+  }
+
+  private <T> EndBatch<T> createBatch(EndAction<T> action) {
+    SpillingList.Codec<T> codec = action.createCodec();
+    return new EndBatch<>(
+        action, codec == null ? new ArrayList<>() : new SpillingList<>(codec, workspace));
   }
 
   /** Runs the scheduled actions, then those that they schedule, and then the final ones. */

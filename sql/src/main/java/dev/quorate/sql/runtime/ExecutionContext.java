@@ -595,7 +595,7 @@ public final class ExecutionContext implements QueryContext {
   /** Returns the work that follows the rows of this statement, and of no nested one. */
   public AfterEventQueue getAfterEvents() {
     if (afterEvents == null) {
-      afterEvents = new AfterEventQueue();
+      afterEvents = new AfterEventQueue(this::getWorkspace);
     }
     return afterEvents;
   }

@@ -33,6 +33,14 @@ public interface Replica {
   /** Appends a transaction's event and returns its LSN, or {@link #NOT_APPENDED}. */
   long append(long term, long transactionId, EventStatus status, byte[] payload);
 
+  /**
+   * Makes the last appended event count {@code extraBytes} more than its size in the apply backlog.
+   *
+   * @param slowsForMinority whether large transactions also slow down for any current follower that
+   *     has a full window of such bytes to apply
+   */
+  void addApplyCost(long extraBytes, boolean slowsForMinority);
+
   /** Returns which new work should wait. It takes constant time. */
   Backpressure getBackpressure();
 

@@ -53,6 +53,10 @@ final class CoordinatorRole implements ReplicaRole {
   /** The events that a majority has not applied, except those since the last flush. */
   private final ByteWindow applyWindow;
 
+  /** The costly events that some current follower has not applied. Its sessions wait for them. */
+  private final ByteWindow minorityApplyWindow;
+
+
   private long unflushedBytes;
 
   /**
@@ -73,6 +77,7 @@ final class CoordinatorRole implements ReplicaRole {
     this.node = node;
     term = node.state.getTerm();
     applyWindow = new ByteWindow(node.settings.maxInFlightBytes());
+    minorityApplyWindow = new ByteWindow(node.settings.maxInFlightBytes());
     followers = new FollowerGroup(node, unanimous);
     for (FollowerStream stream : followers.getStreams()) {
       Vote vote = votes.get(stream.followerId);
@@ -120,6 +125,13 @@ final class CoordinatorRole implements ReplicaRole {
     return lsn;
   }
 
+  void addApplyCost(long extraBytes, boolean slowsForMinority) {
+    unflushedBytes += extraBytes;
+    if (slowsForMinority) {
+      minorityApplyWindow.add(node.log.getLastLsn(), extraBytes);
+    }
+  }
+
   boolean needsNewTerm() {
     return maxIdCounter >= SWITCHOVER_ID_COUNTER;
   }
@@ -145,7 +157,7 @@ final class CoordinatorRole implements ReplicaRole {
     if (applyWindow.isFull()) {
       return Backpressure.ALL_BATCH_WORK;
     }
-    return margin.isCatchUpUrgent() ? Backpressure.BATCH_WORK : Backpressure.NONE;
+    return margin.isCatchUpUrgent() || minorityApplyWindow.isFull() ? Backpressure.BATCH_WORK : Backpressure.NONE;
   }
 
   @Override
@@ -278,6 +290,9 @@ final class CoordinatorRole implements ReplicaRole {
       unflushedBytes = 0;
     }
     applyWindow.releaseThrough(appliedLsn);
+    if (minorityApplyWindow.isFull()) {
+      minorityApplyWindow.releaseThrough(followers.getMinAppliedLsn(appliedLsn));
+    }
   }
 
   private void advanceCommit() {

@@ -1,5 +1,7 @@
 package dev.quorate.replication.protocol;
 
+import dev.quorate.replication.ReplicaStatus.Source;
+import dev.quorate.replication.ReplicaStatus.FollowerStatus;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import java.util.ArrayList;
@@ -89,6 +91,15 @@ final class FollowerGroup {
     }
     return Math.min(
         bestLsn, getMajorityValue(ownAppliedLsn, stream -> commitLsn - stream.getApplyBacklog()));
+  }
+
+  /** Returns the lowest of {@code maxLsn} and the applied LSNs of the current voters. */
+  long getMinAppliedLsn(long maxLsn) {
+    return voterStreams.stream()
+        .map(FollowerStream::getStatus)
+        .filter(follower -> follower.responsive() && follower.source() == Source.MEMORY)
+        .mapToLong(FollowerStatus::appliedLsn)
+        .reduce(maxLsn, Math::min);
   }
 
   int getMajority() {

@@ -272,6 +272,13 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public void addApplyCost(long extraBytes, boolean slowsForMinority) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
+      coordinator.addApplyCost(extraBytes, slowsForMinority);
+    }
+  }
+
+  @Override
   public Backpressure getBackpressure() {
     return node.getRole() instanceof CoordinatorRole coordinator
         ? coordinator.getBackpressure()

@@ -134,6 +134,23 @@ class LaggardTest {
   }
 
   @Test
+  void applyCostStopsBatchWorkForAMajorityAndSlowsItForOneFollower() {
+    for (int nodeId = 3; nodeId <= 5; nodeId++) {
+      scenario.getNode(nodeId).setApplierStalled(true);
+    }
+    scenario.begin(1).write();
+    scenario.getProcess(1).getReplica().addApplyCost(SMALL_LIMITS.maxInFlightBytes(), true);
+    scenario.runFor(200);
+    assertThat(getBackpressure()).isEqualTo(Backpressure.ALL_BATCH_WORK);
+    scenario.getNode(3).setApplierStalled(false);
+    scenario.getNode(4).setApplierStalled(false);
+    scenario.runFor(200);
+    assertThat(getBackpressure()).isEqualTo(Backpressure.BATCH_WORK);
+    scenario.getNode(5).kill();
+    scenario.waitUntil(() -> getBackpressure() == Backpressure.NONE);
+  }
+
+  @Test
   void catchUpPrecedesBatchWorkWhenOnlyThreeReplicasAreCurrent() {
     scenario.getNode(4).kill();
     scenario.getNode(5).kill();

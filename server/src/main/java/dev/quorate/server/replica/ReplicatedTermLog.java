@@ -1,5 +1,6 @@
 package dev.quorate.server.replica;
 
+import dev.quorate.transaction.apply.Payload;
 import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -157,6 +158,10 @@ final class ReplicatedTermLog implements TermLog {
       if (lsn == Replica.NOT_APPENDED || endReason != null) {
         close();
         return;
+      }
+      long extraCost = Payload.getExtraApplyCost(append.payload());
+      if (extraCost > 0) {
+        replica.addApplyCost(extraCost, Payload.isSorted(append.payload()));
       }
       groupBytes += LogEvent.HEADER_BYTES + append.payload().length;
     }

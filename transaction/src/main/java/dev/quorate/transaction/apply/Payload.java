@@ -50,6 +50,9 @@ public final class Payload {
   private static final int COMMIT_HEADER_BYTES = ACTIVE_HEADER_BYTES + Long.BYTES;
   private static final Change.Kind[] KINDS = Change.Kind.values();
 
+  /** Adding a key to a table file takes about as long as adding this many bytes of its value. */
+  private static final int SORTED_CHANGE_COST = 64;
+
   private Payload() {}
 
   public static byte[] encodeChanges(List<Change> changes) {
@@ -148,6 +151,23 @@ public final class Payload {
   public static int getDecodedSize(ByteBuffer payload) {
     int headerBytes = getHeaderSize(payload);
     return isCompressed(payload) ? headerBytes + payload.getInt(headerBytes) : payload.remaining();
+  }
+
+  /**
+   * Returns by how many bytes the work of applying {@code payload} exceeds its size. A takeover
+   * waits for that work, so the log's backlog is bounded by their sum.
+   */
+  public static long getExtraApplyCost(byte[] payload) {
+    if (payload.length == 0 || ((payload[0] & COMPRESSED) == 0 && !isSorted(payload))) {
+      return 0;
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(payload);
+    long changeCost = isSorted(payload) ? (long) SORTED_CHANGE_COST * getCount(buffer) : 0;
+    return getDecodedSize(buffer) - payload.length + changeCost;
+  }
+
+  public static boolean isSorted(byte[] payload) {
+    return (payload[0] & ~COMPRESSED) == SORTED;
   }
 
   private static boolean isCompressed(ByteBuffer payload) {

@@ -24,7 +24,7 @@ class DiskErrorIT {
 
   @Test
   void haltsAtAFailedSyncAndWaitsOutFullDisks() throws Exception {
-    try (LocalCluster cluster = startCluster();
+    try (LocalCluster cluster = startCluster(directory);
         PairWriters writers = new PairWriters(cluster, List.of(1, 2, 3))) {
       int failedId = cluster.waitForCoordinator();
       Process process = cluster.getProcess(failedId);
@@ -53,7 +53,7 @@ class DiskErrorIT {
 
   @Test
   void repairsUnreadableSectorsFromPeers() throws Exception {
-    try (LocalCluster cluster = startCluster()) {
+    try (LocalCluster cluster = startCluster(directory)) {
       runSql(
           cluster,
           1,
@@ -93,7 +93,7 @@ class DiskErrorIT {
     runCommand(cluster, "verify").assertSuccess();
   }
 
-  private LocalCluster startCluster() throws IOException, InterruptedException {
+  static LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
     String library = directory.resolve("disk_errors.so").toString();
     CommandResult.run(
             new ProcessBuilder(

@@ -225,6 +225,28 @@ class PointInTimeRecoveryIT {
   }
 
   @Test
+  void listsAndRestoresATransactionThatSpilled() throws Exception {
+    try (LocalCluster cluster =
+            AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start();
+        BackgroundCommand archiver = startArchiver(cluster)) {
+      runCommand(cluster, "backup", backup.toString()).assertSuccess();
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY, body text)");
+      runSql(cluster, 1, "INSERT INTO item VALUES (0)");
+      runSql(
+          cluster,
+          1,
+          "INSERT INTO item SELECT n, repeat('x', 10000) FROM generate_series(1, 9000) n");
+      runSql(cluster, 1, "DELETE FROM item WHERE id BETWEEN 2 AND 8999");
+      waitUntilArchived(cluster, archiver);
+    }
+    String[] insertion = listTransaction("--largest", "--table=item");
+    assertThat(insertion[3]).startsWith("item: 9000 ");
+    assertThat(restoreItems("before", "--before-transaction=" + insertion[1])).isEqualTo("0");
+    long lastLsn = LogArchive.open(archive, _ -> {}).getLastLsn();
+    assertThat(restoreItems("after", "--to-lsn=" + lastLsn)).isEqualTo("0,1,9000");
+  }
+
+  @Test
   void newArchiveContinuesABackupThatIsStillRunning() throws Exception {
     try (LocalCluster cluster =
         AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {

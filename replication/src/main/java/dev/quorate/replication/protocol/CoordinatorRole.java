@@ -56,7 +56,6 @@ final class CoordinatorRole implements ReplicaRole {
   /** The costly events that some current follower has not applied. Its sessions wait for them. */
   private final ByteWindow minorityApplyWindow;
 
-
   private long unflushedBytes;
 
   /**
@@ -157,7 +156,9 @@ final class CoordinatorRole implements ReplicaRole {
     if (applyWindow.isFull()) {
       return Backpressure.ALL_BATCH_WORK;
     }
-    return margin.isCatchUpUrgent() || minorityApplyWindow.isFull() ? Backpressure.BATCH_WORK : Backpressure.NONE;
+    return margin.isCatchUpUrgent() || minorityApplyWindow.isFull()
+        ? Backpressure.BATCH_WORK
+        : Backpressure.NONE;
   }
 
   @Override

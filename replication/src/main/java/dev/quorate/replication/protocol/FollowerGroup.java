@@ -1,9 +1,9 @@
 package dev.quorate.replication.protocol;
 
-import dev.quorate.replication.ReplicaStatus.Source;
-import dev.quorate.replication.ReplicaStatus.FollowerStatus;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
+import dev.quorate.replication.ReplicaStatus.FollowerStatus;
+import dev.quorate.replication.ReplicaStatus.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

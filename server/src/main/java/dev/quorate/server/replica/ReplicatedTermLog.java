@@ -1,6 +1,5 @@
 package dev.quorate.server.replica;
 
-import dev.quorate.transaction.apply.Payload;
 import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
@@ -9,6 +8,7 @@ import dev.quorate.server.peer.PeerVersions;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.apply.Payload;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -23,7 +23,7 @@ interface AfterEvent {
 
   /** By default the event stays in memory, which suits only those that no single row leaves. */
   default EncodedEvent encode() {
-    return new EncodedEvent(_ -> this);
+    return new EncodedEvent(_ -> this, List.of());
   }
 
   /** Tells {@code finders} which children {@link #run} may look up. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the events of one queue as the number of a decoder, which stays in memory, and fields. */
 final class AfterEventCodec implements SpillingList.Codec<AfterEvent> {
@@ -16,9 +17,8 @@ final class AfterEventCodec implements SpillingList.Codec<AfterEvent> {
     AfterEvent decode(byte[][] fields);
   }
 
-  /** An event's decoder and its at most four fields, any of which may be null. */
-  @SuppressWarnings("ArrayRecordComponent") // Encoded events are never compared.
-  record EncodedEvent(Decoder decoder, byte[]... fields) {}
+  /** An event's decoder and its fields, of which there are at most four. */
+  record EncodedEvent(Decoder decoder, List<byte @Nullable []> fields) {}
 
   private static final RowCodec CODEC =
       new RowCodec(List.of(Types.INT8, Types.BYTEA, Types.BYTEA, Types.BYTEA, Types.BYTEA));
@@ -43,7 +43,7 @@ final class AfterEventCodec implements SpillingList.Codec<AfterEvent> {
               decoders.add(decoder);
               return decoders.size() - 1L;
             });
-    System.arraycopy(encoded.fields(), 0, row, 1, encoded.fields().length);
+    System.arraycopy(encoded.fields().toArray(), 0, row, 1, encoded.fields().size());
     return CODEC.encode(row);
   }
 

@@ -1,8 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.type.Values;
-import dev.quorate.sql.dml.AfterEventCodec.Decoder;
-import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
@@ -12,6 +9,8 @@ import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.dml.AfterEventCodec.Decoder;
+import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.dml.DeferredChecks.ChildRow;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.dml.ForeignKeyMapping.Reference;
@@ -28,6 +27,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.LockMode;
@@ -77,10 +77,11 @@ final class ForeignKeyEnforcer {
     public EncodedEvent encode() {
       return new EncodedEvent(
           enforcer.removalDecoder,
-          enforcer.mapping.encodeReference(reference),
-          newParentRow == null
-              ? null
-              : enforcer.mapping.parentLayout.getRowCodec().encode(newParentRow));
+          Arrays.asList(
+              enforcer.mapping.encodeReference(reference),
+              newParentRow == null
+                  ? null
+                  : enforcer.mapping.parentLayout.getRowCodec().encode(newParentRow)));
     }
   }
 
@@ -104,10 +105,11 @@ final class ForeignKeyEnforcer {
       ChildRow row = check.childRow();
       return new EncodedEvent(
           enforcer.immediateCheckDecoder,
-          enforcer.mapping.encodeReference(reference),
-          check.isFromChild() ? new byte[0] : null,
-          row == null ? null : row.key(),
-          row == null ? null : row.previousKey());
+          Arrays.asList(
+              enforcer.mapping.encodeReference(reference),
+              check.isFromChild() ? new byte[0] : null,
+              row == null ? null : row.key(),
+              row == null ? null : row.previousKey()));
     }
   }
 
@@ -137,9 +139,7 @@ final class ForeignKeyEnforcer {
     public EncodedEvent encode() {
       return new EncodedEvent(
           enforcer.repeatedCheckDecoder,
-          enforcer.mapping.encodeReference(reference),
-          childKey,
-          childValue);
+          Arrays.asList(enforcer.mapping.encodeReference(reference), childKey, childValue));
     }
   }
 

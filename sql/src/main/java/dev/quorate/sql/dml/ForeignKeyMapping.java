@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -10,6 +9,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.Cast;

@@ -15,6 +15,7 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
@@ -47,8 +48,9 @@ public final class IndexWriter {
   private final KeyCodec codec;
   private final List<Scalar> parts = new ArrayList<>();
   private final @Nullable Scalar predicate;
-  private final EndAction<Object[]> duplicateCheck =
-      EndAction.createSpilling(this::checkOrDeferDuplicates, this::createRowCodec);
+  private final EndAction<Object[]> deferredCheck = this::checkOrDeferDuplicates;
+  private final EndAction<Object[]> immediateCheck =
+      EndAction.createSpilling(this::checkUnreservedDuplicates, this::createRowCodec);
 
   /** Null if the index is {@link IndexState#TRUSTED}. */
   private final @Nullable UntrustedIndex untrusted;
@@ -241,19 +243,41 @@ public final class IndexWriter {
   /** Throws 23505 if {@code row} has a duplicate, or queues the check of a deferred constraint. */
   public void checkOrDeferDuplicate(ExecutionContext context, Object[] row) {
     context.getTransaction().invalidateAccessLog();
-    checkOrDeferDuplicates(context, List.<Object[]>of(row));
+    checkUnreservedDuplicates(context, List.<Object[]>of(row));
   }
 
-  private void checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
-    Constraint constraint = Objects.requireNonNull(table.findConstraintOf(index));
+  /** Returns whether the check of {@code rows} is deferred. */
+  private boolean checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
     List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
-    if (DeferredChecks.tryDefer(context, table, constraint, checks)) {
+    if (DeferredChecks.tryDefer(context, table, getConstraint(), checks)) {
+      return true;
+    }
+    checkDuplicates(context, rows);
+    return false;
+  }
+
+  /** SET CONSTRAINTS in a routine can have deferred the check since {@code rows} were written. */
+  private void checkUnreservedDuplicates(ExecutionContext context, List<Object[]> rows) {
+    if (checkOrDeferDuplicates(context, rows)) {
       context
           .getTransaction()
-          .reserveMemory(checks.stream().mapToLong(DeferredChecks::estimateBytes).sum());
-    } else {
-      checkDuplicates(context, rows);
+          .reserveMemory(rows.stream().mapToLong(DeferredChecks::estimateBytes).sum());
     }
+  }
+
+  private void queueDuplicateCheck(ExecutionContext context, Object[] row) {
+    SessionState session = context.getSession();
+    if (session.isInTransactionBlock()
+        && DeferredChecks.isDeferred(session, table, getConstraint())) {
+      context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(row));
+      context.getAfterEvents().addFinalAction(deferredCheck, row);
+    } else {
+      context.getAfterEvents().addFinalAction(immediateCheck, row);
+    }
+  }
+
+  private Constraint getConstraint() {
+    return Objects.requireNonNull(table.findConstraintOf(index));
   }
 
   private TableRowCodec createRowCodec() {
@@ -425,7 +449,7 @@ public final class IndexWriter {
     transaction.put(entry.key(), locator, ColumnMasks.ALL);
     if (index.deferral() != null && isConstrained(context, row)) {
       transaction.invalidateAccessLog();
-      context.getAfterEvents().addFinalAction(duplicateCheck, row);
+      queueDuplicateCheck(context, row);
     }
   }
 

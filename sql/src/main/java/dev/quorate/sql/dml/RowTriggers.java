@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
@@ -8,6 +7,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.Trigger;
+import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
 import dev.quorate.sql.type.Values;
@@ -48,8 +48,8 @@ final class RowTriggers {
     public EncodedEvent encode() {
       return new EncodedEvent(
           new RowEventDecoder(trigger, state),
-          trigger.rowCodec.encodeNullable(oldRow),
-          trigger.rowCodec.encodeNullable(newRow));
+          Arrays.asList(
+              trigger.rowCodec.encodeNullable(oldRow), trigger.rowCodec.encodeNullable(newRow)));
     }
 
     void fire(ExecutionContext context) {

@@ -1,11 +1,11 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.executor.SpillingList;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.Trigger;
+import dev.quorate.sql.executor.SpillingList;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.HashMap;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.quorate.sql.runtime;
 
-import java.util.function.Supplier;
-import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.executor.SpillingList;
+import dev.quorate.sql.executor.Workspace;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The work that one statement has scheduled for the time when it has written all its rows. */
@@ -59,9 +59,7 @@ public final class AfterEventQueue {
   private <T> Map<EndAction<?>, EndBatch<?>> addToBatch(
       @Nullable Map<EndAction<?>, EndBatch<?>> batches, EndAction<T> action, T item) {
     Map<EndAction<?>, EndBatch<?>> result = batches == null ? new LinkedHashMap<>() : batches;
-    ((EndBatch<T>) result.computeIfAbsent(action, _ -> createBatch(action)))
-        .items()
-        .add(item);
+    ((EndBatch<T>) result.computeIfAbsent(action, _ -> createBatch(action))).items().add(item);
     return result;
   }
 

@@ -1,9 +1,9 @@
 package dev.quorate.sql.runtime;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.executor.SpillingList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Work that waits until a statement has written all its rows, such as a foreign key's action. */
 @FunctionalInterface

@@ -147,7 +147,9 @@ class SpilledStatementTest extends DatabaseTest {
   void deferrableUniqueIsCheckedAfterAllRows() {
     session.execute("ALTER TABLE parent ADD UNIQUE (amount) DEFERRABLE");
 
-    assertThat(session.getSqlState("UPDATE parent SET amount = least(amount + 1, %d)".formatted(ROW_COUNT)))
+    assertThat(
+            session.getSqlState(
+                "UPDATE parent SET amount = least(amount + 1, %d)".formatted(ROW_COUNT)))
         .isEqualTo("23505");
     assertThat(session.getSqlState("UPDATE parent SET amount = amount + 1")).isEqualTo("00000");
   }

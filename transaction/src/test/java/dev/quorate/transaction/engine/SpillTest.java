@@ -1,11 +1,11 @@
 package dev.quorate.transaction.engine;
 
-import dev.quorate.storage.rows.RowStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.rows.RowStore;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;

@@ -92,6 +92,8 @@
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <quorate.home>${project.basedir}/..</quorate.home>
+            <org.slf4j.simpleLogger.log.io.debezium>warn</org.slf4j.simpleLogger.log.io.debezium>
+            <org.slf4j.simpleLogger.log.org.apache.kafka>warn</org.slf4j.simpleLogger.log.org.apache.kafka>
             <junit.jupiter.execution.timeout.default>10 m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
           <environmentVariables>

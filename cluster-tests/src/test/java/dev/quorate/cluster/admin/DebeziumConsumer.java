@@ -22,6 +22,7 @@ final class DebeziumConsumer implements AutoCloseable {
   private final Map<String, Map<Object, List<String>>> rowsByTable = new ConcurrentHashMap<>();
   private DebeziumEngine<?> engine;
   private Thread thread;
+  private volatile boolean isStreaming;
 
   DebeziumConsumer(int port, Path directory) {
     offsetFile = directory.resolve("offsets");
@@ -64,6 +65,7 @@ final class DebeziumConsumer implements AutoCloseable {
     String table = envelope.getStruct("source").getString("table");
     Map<Object, List<String>> rows =
         rowsByTable.computeIfAbsent(table, _ -> new ConcurrentHashMap<>());
+    isStreaming = !envelope.getString("op").equals("r");
     Struct row = envelope.getStruct("after");
     String key = event.value().key().toString();
     if (row == null) {
@@ -75,6 +77,11 @@ final class DebeziumConsumer implements AutoCloseable {
               .map(column -> row.get(column).toString())
               .toList());
     }
+  }
+
+  /** Returns whether the last event came from the slot, and not from the initial snapshot. */
+  boolean isStreaming() {
+    return isStreaming;
   }
 
   Set<List<String>> getRows(String table) {

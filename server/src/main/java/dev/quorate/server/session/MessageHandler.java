@@ -340,6 +340,13 @@ final class MessageHandler {
     }
     Portal portal = session.portals.get(name, "portal");
     checkDescribable(portal.prepared);
+    // Execute may be in the next packet, and no reply is due before Flush or Sync.
+    if (input.peek() == null) {
+      return input
+          .awaitArrival()
+          .thenRun(session::restartStatementTimeout)
+          .thenCompose(_ -> describePortal(name));
+    }
     return dispatcher.describePortal(portal, DESCRIBE_PORTAL);
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Request;
+import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.settings.Settings;
@@ -45,6 +46,9 @@ final class Portal {
   /** The settings at Bind, which apply to the names and values of a statement that starts later. */
   @Nullable Settings boundSettings;
 
+  /** The columns that the client was told, for the statement or for this portal. */
+  @Nullable ResultSignature expectedResult;
+
   /** The time of its Execute messages so far. */
   long elapsedNanos;
 
@@ -55,6 +59,7 @@ final class Portal {
     this.prepared = prepared;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+    expectedResult = prepared.getResultSignature();
   }
 
   CompletableFuture<?> bindArguments() {
@@ -66,7 +71,7 @@ final class Portal {
         prepared.getSource(),
         parameters,
         resultFormats,
-        prepared.getResultSignature(),
+        expectedResult,
         rowLimit,
         flags);
   }

@@ -235,11 +235,11 @@ final class StatementDispatcher {
   /** Writes the RowDescription or NoData of {@code portal}. */
   CompletableFuture<?> describePortal(Portal portal, int describeFlags) {
     return analyze(portal.prepared)
-        .thenAccept(analyzed ->
-            writeDescription(
-                portal,
-                Objects.requireNonNull(analyzed.getDescription()).columns(),
-                describeFlags));
+        .thenAccept(analyzed -> {
+          portal.expectedResult = analyzed.getResultSignature();
+          writeDescription(
+              portal, Objects.requireNonNull(analyzed.getDescription()).columns(), describeFlags);
+        });
   }
 
   CompletableFuture<?> execute(Portal portal, ExecuteOptions options) {

@@ -58,6 +58,27 @@ class ProtocolTest {
   }
 
   @Test
+  void describedPortalNeverReturnsOtherColumns() throws IOException {
+    client.parse("", "INSERT INTO t VALUES (1) RETURNING *").bind("", "").add('D', 'P', "");
+    assertThat(client.add('H').readUntil('T')).isEqualTo("1 2 T");
+    addColumnInAnotherSession();
+    assertThat(client.execute("", 0).sync()).isEqualTo("E(0A000) Z(I)");
+  }
+
+  @Test
+  void describeWaitsForAnExecuteInALaterPacket() throws IOException {
+    client.parse("", "INSERT INTO t VALUES (1) RETURNING *").bind("", "").add('D', 'P', "").flush();
+    addColumnInAnotherSession();
+    assertThat(client.execute("", 0).sync()).isEqualTo("1 2 T D(1,5) C(INSERT 0 1) Z(I)");
+  }
+
+  private void addColumnInAnotherSession() throws IOException {
+    try (WireClient other = new WireClient(cluster.getPort(nodeId))) {
+      assertThat(other.query("ALTER TABLE t ADD size int DEFAULT 5")).endsWith("C(ALTER TABLE) Z(I)");
+    }
+  }
+
+  @Test
   void scriptIsOneTransactionUnlessItCommits() throws IOException {
     assertQuery(
         "INSERT INTO t VALUES (1); SELECT 1/0; INSERT INTO t VALUES (2)",

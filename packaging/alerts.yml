@@ -77,6 +77,19 @@ groups:
         annotations:
           summary: No comparison of all replicas has passed for three days.
 
+      - alert: QuorateSlotStalled
+        expr: max by (slot) (quorate_slot_retained_bytes / ignoring (slot) group_left quorate_slot_limit_bytes) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Replication slot {{ $labels.slot }} holds over half of the log's limit. Restart its consumer, or drop the slot.
+
+      - alert: QuorateSlotLost
+        expr: max by (slot) (quorate_slot_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Replication slot {{ $labels.slot }} has been invalidated. Its consumer needs a new slot and a new copy.
+
       # An age is NaN until the first backup or archive, and no comparison with NaN is true.
       - alert: QuorateArchiveStale
         expr: absent(quorate_archive_age_seconds < 120)

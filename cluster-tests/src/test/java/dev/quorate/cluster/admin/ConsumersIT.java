@@ -1,26 +1,29 @@
 package dev.quorate.cluster.admin;
 
-import java.sql.Statement;
-import java.sql.Connection;
-import dev.quorate.cli.local.LocalCluster;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.differential.PostgresServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Real consumers follow the ledger through kills of the coordinator and of their own node. */
 class ConsumersIT {
-  static final List<String> TABLES = List.of("account", "shipment", "shipment_event", "ledger_entry");
+  static final List<String> TABLES =
+      List.of("account", "shipment", "shipment_event", "ledger_entry");
 
-  private static final Path SCHEMA = Path.of(System.getProperty("quorate.home"), "benchmarks/ledger/schema.sql");
+  private static final Path SCHEMA =
+      Path.of(System.getProperty("quorate.home"), "benchmarks/ledger/schema.sql");
 
   @TempDir Path directory;
 
@@ -34,17 +37,25 @@ class ConsumersIT {
       subscription.execute(Files.readString(SCHEMA));
       runSql(cluster, 1, "CREATE PUBLICATION ledger FOR TABLE " + String.join(", ", TABLES));
       int coordinatorId = cluster.waitForCoordinator();
-      List<Integer> nodeIds = List.of(coordinatorId % 3 + 1, (coordinatorId + 1) % 3 + 1, coordinatorId);
-      String ports = nodeIds.stream().map(nodeId -> "" + cluster.getSqlPort(nodeId)).collect(Collectors.joining(","));
-      String source = "host=127.0.0.1,127.0.0.1,127.0.0.1 port=" + ports + " user=quorate dbname=quorate";
+      List<Integer> nodeIds =
+          List.of(coordinatorId % 3 + 1, (coordinatorId + 1) % 3 + 1, coordinatorId);
+      String ports =
+          nodeIds.stream()
+              .map(nodeId -> "" + cluster.getSqlPort(nodeId))
+              .collect(Collectors.joining(","));
+      String source =
+          "host=127.0.0.1,127.0.0.1,127.0.0.1 port=" + ports + " user=quorate dbname=quorate";
 
       // pg_recvlogical copies nothing, so it starts with empty tables. The others copy under load.
       try (RecvlogicalProcess recvlogical = new RecvlogicalProcess(source, directory);
           LedgerWriters writers = new LedgerWriters(cluster);
-          DebeziumConsumer debezium = new DebeziumConsumer(cluster.getSqlPort(nodeIds.getFirst()), directory)) {
-        subscription.execute("CREATE SUBSCRIPTION subscriber CONNECTION '" + source + "' PUBLICATION ledger");
+          DebeziumConsumer debezium =
+              new DebeziumConsumer(cluster.getSqlPort(nodeIds.getFirst()), directory)) {
+        subscription.execute(
+            "CREATE SUBSCRIPTION subscriber CONNECTION '" + source + "' PUBLICATION ledger");
         AdminCommands.waitUntilTrue(() ->
-            queryRows(subscriber, "SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'").isEmpty());
+            queryRows(subscriber, "SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'")
+                .isEmpty());
         PairWriters.waitUntil(debezium::isStreaming);
         waitUntilConfirmed(cluster, nodeIds.getFirst());
 
@@ -67,7 +78,9 @@ class ConsumersIT {
             String query = "SELECT " + LedgerWriters.COLUMNS_BY_TABLE.get(table) + " FROM " + table;
             Set<List<String>> expected = queryRows(connection, query);
             assertThat(expected).hasSizeGreaterThan(50);
-            assertThat(queryRows(subscriber, query)).as("subscriber's " + table).isEqualTo(expected);
+            assertThat(queryRows(subscriber, query))
+                .as("subscriber's " + table)
+                .isEqualTo(expected);
             assertThat(debezium.getRows(table)).as("Debezium's " + table).isEqualTo(expected);
             assertThat(Set.copyOf(received.get("public." + table).values()))
                 .as("pg_recvlogical's " + table)
@@ -76,7 +89,11 @@ class ConsumersIT {
         }
       }
       subscription.execute("DROP SUBSCRIPTION subscriber");
-      assertThat(runSql(cluster, coordinatorId, "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots"))
+      assertThat(
+              runSql(
+                  cluster,
+                  coordinatorId,
+                  "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots"))
           .isEqualTo("debezium recvlogical");
     }
   }
@@ -84,7 +101,10 @@ class ConsumersIT {
   /** Waits until all three consumers have confirmed the commits that precede the call. */
   private static void waitUntilConfirmed(LocalCluster cluster, int nodeId) throws SQLException {
     String position = runSql(cluster, nodeId, "SELECT pg_current_wal_lsn()");
-    String query = "SELECT count(*) FROM pg_replication_slots WHERE active AND confirmed_flush_lsn > '" + position + "'";
+    String query =
+        "SELECT count(*) FROM pg_replication_slots WHERE active AND confirmed_flush_lsn > '"
+            + position
+            + "'";
     AdminCommands.waitUntilTrue(() -> {
       // Debezium confirms a transaction only when it receives a later one.
       runSql(cluster, nodeId, "UPDATE account SET balance = balance WHERE id = 0");
@@ -92,7 +112,8 @@ class ConsumersIT {
     });
   }
 
-  private static Set<List<String>> queryRows(Connection connection, String query) throws SQLException {
+  private static Set<List<String>> queryRows(Connection connection, String query)
+      throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return Set.copyOf(AdminCommands.readRows(statement.executeQuery(query)));
     }

@@ -106,7 +106,8 @@ class DecodedWritesIT {
   void bulkLoadsSendTheirRowsAndRewritesSendNone() throws Exception {
     int rowCount = 30_000;
     List<String> keys = IntStream.rangeClosed(1, rowCount).mapToObj(Integer::toString).toList();
-    String series = "SELECT n AS id, lpad('', 300) AS label FROM generate_series(1, " + rowCount + ") AS n";
+    String series =
+        "SELECT n AS id, lpad('', 300) AS label FROM generate_series(1, " + rowCount + ") AS n";
     runSql(cluster, 1, CREATE_PUBLICATION);
     runSql(cluster, 1, CREATE_SLOT);
     try (SlotConsumer consumer = new SlotConsumer(cluster, 2, "billing");
@@ -136,7 +137,10 @@ class DecodedWritesIT {
   private static void copyItems(Connection connection, List<String> keys)
       throws SQLException, IOException {
     String rows = keys.stream().collect(Collectors.joining("\tlabel\n", "", "\tlabel\n"));
-    connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY item FROM STDIN", new StringReader(rows));
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY item FROM STDIN", new StringReader(rows));
   }
 
   /** The transaction's plans and its snapshot have no publication, so it may log no annotations. */
@@ -159,7 +163,8 @@ class DecodedWritesIT {
       throws Exception {
     try (Connection writer = cluster.connect(nodeId);
         Statement statement = writer.createStatement()) {
-      statement.execute("PREPARE add_item (int) AS INSERT INTO item VALUES ($1); EXECUTE add_item (1)");
+      statement.execute(
+          "PREPARE add_item (int) AS INSERT INTO item VALUES ($1); EXECUTE add_item (1)");
       statement.execute("BEGIN ISOLATION LEVEL " + isolation);
       statement.execute(writesFirst ? "EXECUTE add_item (2)" : "SELECT * FROM item WHERE id = 1");
       runSql(cluster, 1, CREATE_PUBLICATION);
@@ -180,7 +185,9 @@ class DecodedWritesIT {
         consumer.finish();
       }
       assertThat(String.join(" ", keys))
-          .as("%s on node %d, writesFirst %b, isCommitted %b", isolation, nodeId, writesFirst, isCommitted)
+          .as(
+              "%s on node %d, writesFirst %b, isCommitted %b",
+              isolation, nodeId, writesFirst, isCommitted)
           .isEqualTo(runSql(cluster, 1, visibleKeys + 1));
     }
   }
@@ -232,8 +239,16 @@ class DecodedWritesIT {
       try (SlotConsumer consumer = new SlotConsumer(cluster, round % 3 + 1, "billing")) {
         for (int count = 0; count <= expected.size() / 12 && !received.containsKey("0"); count++) {
           consumer.readTransaction(message -> {
-            List<String> names = COLUMN_NAME.matcher(message.detail()).results().map(match -> match.group()).toList();
-            assertThat(received.put(message.newRow().getFirst(), message.table() + names + message.newRow())).isNull();
+            List<String> names =
+                COLUMN_NAME
+                    .matcher(message.detail())
+                    .results()
+                    .map(match -> match.group())
+                    .toList();
+            assertThat(
+                    received.put(
+                        message.newRow().getFirst(), message.table() + names + message.newRow()))
+                .isNull();
           });
         }
         consumer.confirm();
@@ -272,7 +287,8 @@ class DecodedWritesIT {
         Statement statement = connection.createStatement()) {
       for (int count = 0; !changes.isDone(); count++) {
         String isolation = count % 2 == 0 ? "READ COMMITTED" : "SERIALIZABLE";
-        tryInsertRow(statement, "BEGIN ISOLATION LEVEL " + isolation, tableNumber, lastId, expected);
+        tryInsertRow(
+            statement, "BEGIN ISOLATION LEVEL " + isolation, tableNumber, lastId, expected);
       }
     }
     return null;
@@ -280,13 +296,18 @@ class DecodedWritesIT {
 
   /** Runs {@code start} and an insertion, and adds the row to {@code expected} if they commit. */
   private static boolean tryInsertRow(
-      Statement statement, String start, int tableNumber, AtomicInteger lastId, Map<String, String> expected)
+      Statement statement,
+      String start,
+      int tableNumber,
+      AtomicInteger lastId,
+      Map<String, String> expected)
       throws SQLException {
     try {
       statement.execute(start);
       ResultSet result =
           statement.executeQuery(
-              "INSERT INTO item%d (id) VALUES (%d) RETURNING *".formatted(tableNumber, lastId.incrementAndGet()));
+              "INSERT INTO item%d (id) VALUES (%d) RETURNING *"
+                  .formatted(tableNumber, lastId.incrementAndGet()));
       List<String> names = new ArrayList<>();
       for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
         names.add(result.getMetaData().getColumnLabel(column));

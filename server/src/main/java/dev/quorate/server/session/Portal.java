@@ -2,8 +2,8 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Request;
-import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.server.execution.ResultSignature;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.settings.Settings;
 import java.util.concurrent.CompletableFuture;
@@ -68,11 +68,6 @@ final class Portal {
 
   Request.Execute createRequest(int flags, int rowLimit) {
     return new Request.Execute(
-        prepared.getSource(),
-        parameters,
-        resultFormats,
-        expectedResult,
-        rowLimit,
-        flags);
+        prepared.getSource(), parameters, resultFormats, expectedResult, rowLimit, flags);
   }
 }

@@ -74,7 +74,8 @@ class ProtocolTest {
 
   private void addColumnInAnotherSession() throws IOException {
     try (WireClient other = new WireClient(cluster.getPort(nodeId))) {
-      assertThat(other.query("ALTER TABLE t ADD size int DEFAULT 5")).endsWith("C(ALTER TABLE) Z(I)");
+      assertThat(other.query("ALTER TABLE t ADD size int DEFAULT 5"))
+          .endsWith("C(ALTER TABLE) Z(I)");
     }
   }
 

@@ -125,6 +125,11 @@ final class SharedLoop extends SingleThreadIoEventLoop {
     return getNumOfRegisteredChannels();
   }
 
+  /** Returns null until the home thread has started, or without /proc. */
+  @Nullable Path getHomeThreadDirectory() {
+    return homeThreadDirectory;
+  }
+
   SchedulerStatistics readHomeThreadStatistics() {
     Path directory = homeThreadDirectory;
     return directory == null ? SchedulerStatistics.ZERO : SchedulerStatistics.read(directory);

@@ -12,7 +12,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
@@ -66,13 +68,21 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   /** Starts a group that adjusts its number of threads by {@link ThreadCountPolicy}. */
   public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
     SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
-    var _ =
-        group
-            .loops
-            .getFirst()
-            .scheduleWithFixedDelay(
-                group::adjustThreadCount, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
+    group.scheduleSamples(group::adjustThreadCount);
+    LoopPinner pinner = new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()));
+    group.scheduleSamples(() -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
     return group;
+  }
+
+  private void scheduleSamples(Runnable task) {
+    var _ = loops.getFirst().scheduleWithFixedDelay(task, 0, SAMPLE_INTERVAL_NANOS, NANOSECONDS);
+  }
+
+  /** Threads that poll all loops have no reason to stay on one core. */
+  private List<Path> listPinnableThreads() {
+    return isSharing()
+        ? List.of()
+        : loops.stream().map(SharedLoop::getHomeThreadDirectory).filter(Objects::nonNull).toList();
   }
 
   @Override

@@ -1,14 +1,15 @@
 package dev.quorate.server.replica;
 
+import static dev.quorate.server.os.ThreadPolicy.getThreadId;
+
+import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.sql.executor.SchedulerStatistics;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Runs RocksDB's compaction threads under {@code SCHED_IDLE}, for as long as that does not starve
@@ -69,21 +70,13 @@ final class CompactionPriority implements AutoCloseable {
   }
 
   private void addNewThreads() {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      threads
+    ThreadPolicy.listThreads().stream()
           .filter(thread -> !samplesByThread.containsKey(thread))
           .filter(thread -> readFile(thread.resolve("comm")).strip().equals(threadName))
           .forEach(thread -> {
             ThreadPolicy.setIdle(getThreadId(thread), true);
             samplesByThread.put(thread, Sample.NONE);
           });
-    } catch (IOException | UncheckedIOException _) {
-      // The process is out of file descriptors. The next scan finds the threads.
-    }
-  }
-
-  private static int getThreadId(Path thread) {
-    return Integer.parseInt(thread.getFileName().toString());
   }
 
   /** Returns an empty string for a thread that has ended. */

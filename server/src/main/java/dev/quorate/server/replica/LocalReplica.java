@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;

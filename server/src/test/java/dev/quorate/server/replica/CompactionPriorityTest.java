@@ -3,6 +3,7 @@ package dev.quorate.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.sql.executor.SchedulerStatistics;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -32,6 +32,9 @@ public final class HelperThreads {
 
   private HelperThreads() {}
 
+  /** Makes the static initializer count the cores now, and not on a thread that is pinned to one. */
+  public static void initialize() {}
+
   /**
    * On a helper, pauses in proportion to the time that it has waited for a core since the last
    * call. A low kernel priority would do the same, but could hold up the JVM's safepoints.

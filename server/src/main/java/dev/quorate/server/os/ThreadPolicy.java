@@ -1,8 +1,17 @@
-package dev.quorate.server.replica;
+package dev.quorate.server.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -10,13 +19,20 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.CompletableFuture;
 
-/** Linux's scheduling policy of single threads. */
-final class ThreadPolicy {
+/** Linux's scheduling policy and CPU affinity of single threads. */
+public final class ThreadPolicy {
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
 
+  /** The size of glibc's {@code cpu_set_t}. */
+  private static final long CPU_SET_BYTES = 128;
+
+  private static final MethodHandle GET_AFFINITY =
+      findFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle SET_AFFINITY =
+      findFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
   private static final MethodHandle SET_SCHEDULER =
       findFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle GET_PRIORITY = findFunction("getpriority", JAVA_INT, JAVA_INT);
@@ -44,7 +60,7 @@ final class ThreadPolicy {
    * Returns whether a thread may leave {@code SCHED_IDLE}, which takes {@code CAP_SYS_NICE} or an
    * {@code RLIMIT_NICE} of 20. A temporary thread tries to undo a nice value, which takes the same.
    */
-  static boolean isReversible() {
+  public static boolean isReversible() {
     return CompletableFuture.supplyAsync(
             () -> {
               int nice = call(GET_PRIORITY, PRIO_PROCESS, CALLING_THREAD);
@@ -57,10 +73,43 @@ final class ThreadPolicy {
   }
 
   /** Does nothing if the thread has ended. */
-  static void setIdle(int threadId, boolean isIdle) {
+  public static void setIdle(int threadId, boolean isIdle) {
     try (Arena arena = Arena.ofConfined()) {
       // The parameter is a static priority, which is 0 under both policies.
       call(SET_SCHEDULER, threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, arena.allocate(JAVA_INT));
     }
+  }
+
+  /** Returns the cores that the thread may use, or none if it has ended or the call is refused. */
+  public static BitSet getAffinity(int threadId) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment cpuSet = arena.allocate(CPU_SET_BYTES, Long.BYTES);
+      call(GET_AFFINITY, threadId, CPU_SET_BYTES, cpuSet);
+      return BitSet.valueOf(cpuSet.toArray(JAVA_LONG));
+    }
+  }
+
+  /** Does nothing if the thread has ended or the call is refused. */
+  public static void setAffinity(int threadId, BitSet cores) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment cpuSet = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      call(SET_AFFINITY, threadId, cpuSet.byteSize(), cpuSet);
+    }
+  }
+
+  /**
+   * Returns the directories in /proc of this process's threads, or none while the process is out of
+   * file descriptors.
+   */
+  public static List<Path> listThreads() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      return threads.toList();
+    } catch (IOException | UncheckedIOException _) {
+      return List.of();
+    }
+  }
+
+  public static int getThreadId(Path threadDirectory) {
+    return Integer.parseInt(threadDirectory.getFileName().toString());
   }
 }

@@ -1,0 +1,143 @@
+package dev.quorate.server.loops;
+
+import static dev.quorate.server.os.ThreadPolicy.getThreadId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.server.os.ThreadPolicy;
+import dev.quorate.sql.executor.SchedulerStatistics;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The clock is simulated, so that the utilization does not depend on the load of the host. */
+@Timeout(60)
+class LoopPinnerTest {
+  private record TestThread(ExecutorService executor, Path directory) {
+    BitSet getAffinity() {
+      return ThreadPolicy.getAffinity(getThreadId(directory));
+    }
+  }
+
+  private final List<ExecutorService> executors = new ArrayList<>();
+  private final BitSet cores = new BitSet();
+  private TestThread reference;
+  private List<TestThread> loops;
+  private LoopPinner pinner;
+  private long nowNanos;
+
+  @BeforeEach
+  void startThreads() throws Exception {
+    reference = startThread();
+    reference.getAffinity().stream().limit(2).forEach(cores::set);
+    assumeTrue(cores.cardinality() == 2);
+    loops = List.of(startThread(), startThread());
+    for (TestThread thread : List.of(reference, loops.get(0), loops.get(1))) {
+      ThreadPolicy.setAffinity(getThreadId(thread.directory()), cores);
+    }
+    pinner = new LoopPinner(getThreadId(reference.directory()));
+    adjustAffinity(loops);
+  }
+
+  @AfterEach
+  void stopThreads() {
+    executors.forEach(ExecutorService::close);
+  }
+
+  @Test
+  void pinsBusyLoopsAndReleasesIdleOnes() throws Exception {
+    adjustAffinity(loops);
+    assertThat(loops).extracting(TestThread::getAffinity).containsOnly(cores);
+
+    pinLoops();
+
+    adjustAffinity(loops);
+    assertThat(loops).extracting(TestThread::getAffinity).containsOnly(cores);
+  }
+
+  @Test
+  void resetsTheAffinityThatANewThreadInherits() throws Exception {
+    pinLoops();
+    TestThread worker = loops.getFirst().executor().submit(this::startThread).get();
+    assertThat(worker.getAffinity().cardinality()).isEqualTo(1);
+
+    pinner.adjustAffinity(listDirectories(loops), nowNanos);
+
+    assertThat(worker.getAffinity()).isEqualTo(cores);
+    assertThat(loops.getFirst().getAffinity().cardinality()).isEqualTo(1);
+  }
+
+  @Test
+  void releasesLoopsThatStartToShareThreads() throws Exception {
+    pinLoops();
+    TestThread worker = loops.getFirst().executor().submit(this::startThread).get();
+
+    adjustAffinity(List.of());
+
+    assertThat(loops).extracting(TestThread::getAffinity).containsOnly(cores);
+    assertThat(worker.getAffinity()).isEqualTo(cores);
+  }
+
+  @Test
+  void followsAChangeOfTheProcessAffinity() throws Exception {
+    pinLoops();
+    BitSet oneCore = loops.getFirst().getAffinity();
+    ThreadPolicy.setAffinity(getThreadId(reference.directory()), oneCore);
+    adjustAffinity(loops);
+
+    // There are now more loops than cores.
+    consumeCpu();
+    adjustAffinity(loops);
+
+    assertThat(loops).extracting(TestThread::getAffinity).containsOnly(oneCore);
+  }
+
+  private void pinLoops() throws Exception {
+    consumeCpu();
+    adjustAffinity(loops);
+    assertThat(loops)
+        .extracting(loop -> loop.getAffinity().stream().boxed().toList())
+        .isEqualTo(cores.stream().mapToObj(List::of).toList());
+  }
+
+  private void consumeCpu() throws Exception {
+    for (TestThread loop : loops) {
+      long endNanos = readRunNanos(loop) + LoopPinner.LOAD_INTERVAL_NANOS / 2;
+      loop.executor()
+          .submit(() -> {
+            while (readRunNanos(loop) < endNanos) {
+              Thread.onSpinWait();
+            }
+          })
+          .get();
+    }
+  }
+
+  private static long readRunNanos(TestThread thread) {
+    return SchedulerStatistics.read(thread.directory()).runNanos();
+  }
+
+  private void adjustAffinity(List<TestThread> threads) {
+    nowNanos += LoopPinner.LOAD_INTERVAL_NANOS;
+    pinner.adjustAffinity(listDirectories(threads), nowNanos);
+  }
+
+  private static List<Path> listDirectories(List<TestThread> threads) {
+    return threads.stream().map(TestThread::directory).toList();
+  }
+
+  private TestThread startThread() throws ExecutionException, InterruptedException {
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    executors.add(executor);
+    return new TestThread(
+        executor, executor.submit(() -> SchedulerStatistics.CURRENT_THREAD.toRealPath()).get());
+  }
+}

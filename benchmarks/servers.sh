@@ -36,10 +36,15 @@ stop_servers() {
 }
 
 # start_servers quorate|postgresql: sets port, user and conninfo to those of the coordinator or the primary.
-# The client_ variables spread clients over Quorate's CLIENT_NODES: all, followers or coordinator. That needs libpq 16.
 start_servers() {
     "start_$1"
     conninfo="host=127.0.0.1 port=$port user=$user dbname=$user"
+    select_client_hosts "$1"
+}
+
+# select_client_hosts quorate|postgresql: sets the client_ variables.
+# They spread clients over Quorate's CLIENT_NODES: all, followers or coordinator. That needs libpq 16.
+select_client_hosts() {
     client_addresses=127.0.0.1 client_ports=$port client_conninfo=$conninfo
     if [[ $1 == quorate && ${CLIENT_NODES:-all} != coordinator ]]; then
         client_addresses=$(list_client_hosts "$coordinator" | sed 's/:[0-9]*//g')

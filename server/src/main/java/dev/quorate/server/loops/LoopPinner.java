@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /**
  * Pins each event loop's thread to its own core, while there is one loop for each core and the
  * loops are busy. A thread that wakes on a busy machine otherwise often queues behind another loop.
+ * A pinned loop cannot move away from a background thread, so those get a lower priority meanwhile.
  * One thread at a time calls it. See journal/loop-affinity.md.
  *
  * <p>On a pinned thread, {@link Runtime#availableProcessors} returns 1, so code that a loop can run
@@ -22,24 +25,38 @@ import java.util.Set;
 final class LoopPinner {
   static final long LOAD_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  // The mean utilization of the loops. Below it, a free core is likely, and an unpinned thread finds it.
-  private static final double MIN_UTILIZATION_TO_PIN = 0.45;
-  private static final double MIN_UTILIZATION_WHILE_PINNED = 0.35;
+  static final int BACKGROUND_NICE_INCREMENT = 8;
+
+  /** No request waits for these, unless they fall so far behind that the loops become idle. */
+  private static final Pattern BACKGROUND_THREAD_NAME =
+      Pattern.compile("row-writer.*|rocksdb:high|ZWorker.*|C2 Compiler.*");
+
+  // Fractions of all cores. Below either, an unpinned thread is likely to find a free core, or the
+  // cores are shared with other processes, against which no thread should lose priority.
+  private static final double MIN_LOOP_UTILIZATION = 0.3;
+  private static final double MIN_PROCESS_UTILIZATION = 0.55;
+
+  /** Both thresholds are this much lower while the loops are pinned. */
+  private static final double HYSTERESIS = 0.1;
 
   /** A thread can start another between a scan's listing and its reset. */
   private static final int SCANS_AFTER_UNPINNING = 3;
 
   private final int referenceThreadId;
+  private final LongSupplier processCpuNanos;
+  private final boolean canRestorePriority = ThreadPolicy.isReversible();
   private BitSet cores = new BitSet();
   private List<Path> loopThreads = List.of();
   private boolean isPinned;
   private long lastSampleNanos;
-  private long lastRunNanos;
+  private long lastLoopNanos;
+  private long lastProcessNanos;
   private Set<Path> knownThreads = Set.of();
   private int remainingScanCount;
 
-  /** The affinity of {@code referenceThreadId} is that of the process, and may change. */
-  LoopPinner(int referenceThreadId) {
+  /** The affinity and priority of {@code referenceThreadId} are those of the process, and may change. */
+  LoopPinner(int referenceThreadId, LongSupplier processCpuNanos) {
+    this.processCpuNanos = processCpuNanos;
     this.referenceThreadId = referenceThreadId;
     HelperThreads.initialize();
   }
@@ -51,13 +68,11 @@ final class LoopPinner {
       cores = currentCores;
       setPinned(false);
       loopThreads = threads;
-      measureUtilization(nowNanos);
+      sampleLoad(nowNanos);
     } else if (threads.size() > 1
         && threads.size() == cores.cardinality()
         && nowNanos - lastSampleNanos >= LOAD_INTERVAL_NANOS) {
-      setPinned(
-          measureUtilization(nowNanos)
-              >= (isPinned ? MIN_UTILIZATION_WHILE_PINNED : MIN_UTILIZATION_TO_PIN));
+      setPinned(sampleLoad(nowNanos));
     }
     if (isPinned || remainingScanCount > 0) {
       remainingScanCount = isPinned ? SCANS_AFTER_UNPINNING : remainingScanCount - 1;
@@ -65,15 +80,20 @@ final class LoopPinner {
     }
   }
 
-  /** Returns the mean utilization of the loops since the previous call. */
-  private double measureUtilization(long nowNanos) {
-    long runNanos =
+  /** Returns whether the load since the previous call is high enough for pinning. */
+  private boolean sampleLoad(long nowNanos) {
+    long loopNanos =
         loopThreads.stream().mapToLong(thread -> SchedulerStatistics.read(thread).runNanos()).sum();
-    double utilization =
-        (double) (runNanos - lastRunNanos) / (nowNanos - lastSampleNanos) / loopThreads.size();
-    lastRunNanos = runNanos;
+    long processNanos = processCpuNanos.getAsLong();
+    double capacityNanos = (double) (nowNanos - lastSampleNanos) * cores.cardinality();
+    double margin = isPinned ? HYSTERESIS : 0;
+    boolean isBusy =
+        loopNanos - lastLoopNanos >= (MIN_LOOP_UTILIZATION - margin) * capacityNanos
+            && processNanos - lastProcessNanos >= (MIN_PROCESS_UTILIZATION - margin) * capacityNanos;
+    lastLoopNanos = loopNanos;
+    lastProcessNanos = processNanos;
     lastSampleNanos = nowNanos;
-    return utilization;
+    return isBusy;
   }
 
   private void setPinned(boolean shouldPin) {
@@ -84,6 +104,7 @@ final class LoopPinner {
     if (shouldPin && remainingScanCount == 0) {
       knownThreads = Set.copyOf(ThreadPolicy.listThreads());
     }
+    knownThreads.stream().filter(LoopPinner::isBackground).forEach(this::updatePriority);
     int[] coreIds = cores.stream().toArray();
     for (int index = 0; index < loopThreads.size(); index++) {
       BitSet affinity = cores;
@@ -95,7 +116,7 @@ final class LoopPinner {
     }
   }
 
-  /** A thread inherits the affinity of its creator, and the loops create the workers. */
+  /** A thread inherits the affinity and priority of its creator, and the loops create the workers. */
   private void resetNewThreads() {
     List<Path> threads = ThreadPolicy.listThreads();
     if (threads.isEmpty()) {
@@ -105,8 +126,20 @@ final class LoopPinner {
     for (Path thread : threads) {
       if (!knownThreads.contains(thread) && !loopIds.contains(getThreadId(thread))) {
         ThreadPolicy.setAffinity(getThreadId(thread), cores);
+        updatePriority(thread);
       }
     }
     knownThreads = Set.copyOf(threads);
+  }
+
+  private void updatePriority(Path thread) {
+    if (canRestorePriority) {
+      int increment = isPinned && isBackground(thread) ? BACKGROUND_NICE_INCREMENT : 0;
+      ThreadPolicy.trySetNice(getThreadId(thread), ThreadPolicy.getNice(referenceThreadId) + increment);
+    }
+  }
+
+  private static boolean isBackground(Path thread) {
+    return BACKGROUND_THREAD_NAME.matcher(ThreadPolicy.readName(thread)).matches();
   }
 }

@@ -69,7 +69,7 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
     SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
     group.scheduleSamples(group::adjustThreadCount);
-    LoopPinner pinner = new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()));
+    LoopPinner pinner = new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()), SYSTEM::getProcessCpuTime);
     group.scheduleSamples(() -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
     return group;
   }

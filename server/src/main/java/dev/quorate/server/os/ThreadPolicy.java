@@ -2,7 +2,6 @@ package dev.quorate.server.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,13 +62,19 @@ public final class ThreadPolicy {
   public static boolean isReversible() {
     return CompletableFuture.supplyAsync(
             () -> {
-              int nice = call(GET_PRIORITY, PRIO_PROCESS, CALLING_THREAD);
-              return call(SET_PRIORITY, PRIO_PROCESS, CALLING_THREAD, nice + 1) == 0
-                  && call(GET_PRIORITY, PRIO_PROCESS, CALLING_THREAD) > nice
-                  && call(SET_PRIORITY, PRIO_PROCESS, CALLING_THREAD, nice) == 0;
+              int nice = getNice(CALLING_THREAD);
+              return trySetNice(CALLING_THREAD, nice + 1) && getNice(CALLING_THREAD) > nice && trySetNice(CALLING_THREAD, nice);
             },
             Thread.ofPlatform().daemon()::start)
         .join();
+  }
+
+  public static int getNice(int threadId) {
+    return call(GET_PRIORITY, PRIO_PROCESS, threadId);
+  }
+
+  public static boolean trySetNice(int threadId, int nice) {
+    return call(SET_PRIORITY, PRIO_PROCESS, threadId, nice) == 0;
   }
 
   /** Does nothing if the thread has ended. */
@@ -106,6 +111,24 @@ public final class ThreadPolicy {
       return threads.toList();
     } catch (IOException | UncheckedIOException _) {
       return List.of();
+    }
+  }
+
+  /** Returns the first 15 bytes of the thread's name. */
+  public static String readName(Path threadDirectory) {
+    return readFile(threadDirectory.resolve("comm")).strip();
+  }
+
+  public static boolean isRunnable(Path threadDirectory) {
+    return readFile(threadDirectory.resolve("stat")).contains(") R ");
+  }
+
+  /** Returns an empty string for a thread that has ended. */
+  private static String readFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException _) {
+      return "";
     }
   }
 

@@ -4,8 +4,6 @@ import static dev.quorate.server.os.ThreadPolicy.getThreadId;
 
 import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.sql.executor.SchedulerStatistics;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -58,7 +56,7 @@ final class CompactionPriority implements AutoCloseable {
       Sample before = entry.getValue();
       Sample after =
           new Sample(
-              readFile(entry.getKey().resolve("stat")).contains(") R "),
+              ThreadPolicy.isRunnable(entry.getKey()),
               SchedulerStatistics.read(entry.getKey()).runNanos());
       entry.setValue(after);
       hasStarved |=
@@ -72,20 +70,11 @@ final class CompactionPriority implements AutoCloseable {
   private void addNewThreads() {
     ThreadPolicy.listThreads().stream()
           .filter(thread -> !samplesByThread.containsKey(thread))
-          .filter(thread -> readFile(thread.resolve("comm")).strip().equals(threadName))
+          .filter(thread -> ThreadPolicy.readName(thread).equals(threadName))
           .forEach(thread -> {
             ThreadPolicy.setIdle(getThreadId(thread), true);
             samplesByThread.put(thread, Sample.NONE);
           });
-  }
-
-  /** Returns an empty string for a thread that has ended. */
-  private static String readFile(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (IOException _) {
-      return "";
-    }
   }
 
   /** Restores the normal policy. */

@@ -25,6 +25,10 @@ class LoopPinnerTest {
     BitSet getAffinity() {
       return ThreadPolicy.getAffinity(getThreadId(directory));
     }
+
+    int getNice() {
+      return ThreadPolicy.getNice(getThreadId(directory));
+    }
   }
 
   private final List<ExecutorService> executors = new ArrayList<>();
@@ -33,6 +37,7 @@ class LoopPinnerTest {
   private List<TestThread> loops;
   private LoopPinner pinner;
   private long nowNanos;
+  private long processCpuNanos;
 
   @BeforeEach
   void startThreads() throws Exception {
@@ -43,12 +48,16 @@ class LoopPinnerTest {
     for (TestThread thread : List.of(reference, loops.get(0), loops.get(1))) {
       ThreadPolicy.setAffinity(getThreadId(thread.directory()), cores);
     }
-    pinner = new LoopPinner(getThreadId(reference.directory()));
+    pinner = new LoopPinner(getThreadId(reference.directory()), () -> processCpuNanos);
     adjustAffinity(loops);
   }
 
   @AfterEach
   void stopThreads() {
+    if (pinner != null) {
+      // This restores the priority of the JVM's own threads.
+      adjustAffinity(List.of());
+    }
     executors.forEach(ExecutorService::close);
   }
 
@@ -76,6 +85,35 @@ class LoopPinnerTest {
   }
 
   @Test
+  void doesNotPinUnlessBothTheLoopsAndTheProcessAreBusy() throws Exception {
+    consumeCpu();
+    processCpuNanos += LoopPinner.LOAD_INTERVAL_NANOS;
+    adjustAffinity(loops);
+    assertThat(loops).extracting(TestThread::getAffinity).containsOnly(cores);
+
+    processCpuNanos += 2 * LoopPinner.LOAD_INTERVAL_NANOS;
+    adjustAffinity(loops);
+    assertThat(loops).extracting(TestThread::getAffinity).containsOnly(cores);
+  }
+
+  @Test
+  void lowersThePriorityOfBackgroundThreadsWhileTheLoopsArePinned() throws Exception {
+    int normalNice = reference.getNice();
+    assumeTrue(ThreadPolicy.isReversible() && normalNice <= 0);
+    TestThread writer = startThread();
+    writer.executor().submit(() -> Thread.currentThread().setName("row-writer")).get();
+
+    pinLoops();
+    TestThread child = writer.executor().submit(this::startThread).get();
+    pinner.adjustAffinity(listDirectories(loops), nowNanos);
+
+    assertThat(writer.getNice()).isEqualTo(normalNice + LoopPinner.BACKGROUND_NICE_INCREMENT);
+    assertThat(child.getNice()).isEqualTo(normalNice);
+    adjustAffinity(loops);
+    assertThat(writer.getNice()).isEqualTo(normalNice);
+  }
+
+  @Test
   void releasesLoopsThatStartToShareThreads() throws Exception {
     pinLoops();
     TestThread worker = loops.getFirst().executor().submit(this::startThread).get();
@@ -95,6 +133,7 @@ class LoopPinnerTest {
 
     // There are now more loops than cores.
     consumeCpu();
+    processCpuNanos += 2 * LoopPinner.LOAD_INTERVAL_NANOS;
     adjustAffinity(loops);
 
     assertThat(loops).extracting(TestThread::getAffinity).containsOnly(oneCore);
@@ -102,6 +141,7 @@ class LoopPinnerTest {
 
   private void pinLoops() throws Exception {
     consumeCpu();
+    processCpuNanos += 2 * LoopPinner.LOAD_INTERVAL_NANOS;
     adjustAffinity(loops);
     assertThat(loops)
         .extracting(loop -> loop.getAffinity().stream().boxed().toList())

@@ -40,10 +40,11 @@ parse_run() {
     local setting
     driver=pgbench rate=0 seconds=$default_seconds isolation='' hosts=all clients=128
     for setting in ${1//,/ }; do
-        [[ $setting =~ ^(driver=(pgbench|jdbc)|(clients|rate|seconds)=(0|[1-9][0-9]*)|hosts=(all|followers|coordinator)|isolation=read-committed)$ ]] ||
+        [[ $setting =~ ^(driver=(pgbench|jdbc)|(clients|rate|seconds)=(0|[1-9][0-9]*)|rate=[1-9][0-9]*%|hosts=(all|followers|coordinator)|isolation=read-committed)$ ]] ||
             { echo "invalid setting of a run: $setting" >&2 && exit 2; }
         declare -g "$setting"
     done
+    [[ $rate != *% ]] || rate=$((${closed_loop_rate:?a rate in percent must follow a closed-loop run} * ${rate%\%} / 100))
     # One transaction in five is a read.
     offered_rate=$((rate * 5 / 4))
     CLIENT_NODES=$hosts select_client_hosts "$system"
@@ -53,7 +54,8 @@ declare -A runs_by_system=([quorate]=${QUORATE_RUNS:-clients=128} [postgresql]=$
 for ((round = 1; round <= round_count; round++)); do
     for system in ${SYSTEMS:-quorate postgresql}; do
         start_servers "$system"
-        read -ra runs -d '' <<<"${runs_by_system[$system]}" || true # Without a NUL, read reports the end of the input.
+        read -r -d '' -a runs <<<"${runs_by_system[$system]}" || true # Without a NUL, read reports the end of the input.
+        unset closed_loop_rate
         parse_run "${runs[0]}"
         "$ledger" load "$conninfo" "${SHIPMENTS:-1000000}"
         # Only Quorate compiles its code, so PostgreSQL needs no more than to fill its caches.
@@ -62,7 +64,9 @@ for ((round = 1; round <= round_count; round++)); do
         for run in "${runs[@]}"; do
             parse_run "$run"
             "measure_with_$driver" | tee "$work_directory/output" >&2
-            echo "round=$round system=$system $run $(tail -n 1 "$work_directory/output")"
+            result=$(tail -n 1 "$work_directory/output")
+            echo "round=$round system=$system $run offered_write_tps=$rate $result"
+            ((rate > 0)) || closed_loop_rate=$(grep -oP 'write_tps=\K[0-9]+' <<<"$result")
         done
         "$ledger" check "$conninfo" >&2
         stop_servers

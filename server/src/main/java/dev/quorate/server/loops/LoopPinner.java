@@ -54,7 +54,10 @@ final class LoopPinner {
   private Set<Path> knownThreads = Set.of();
   private int remainingScanCount;
 
-  /** The affinity and priority of {@code referenceThreadId} are those of the process, and may change. */
+  /**
+   * The affinity and priority of {@code referenceThreadId} are those of the process, and may
+   * change.
+   */
   LoopPinner(int referenceThreadId, LongSupplier processCpuNanos) {
     this.processCpuNanos = processCpuNanos;
     this.referenceThreadId = referenceThreadId;
@@ -89,7 +92,8 @@ final class LoopPinner {
     double margin = isPinned ? HYSTERESIS : 0;
     boolean isBusy =
         loopNanos - lastLoopNanos >= (MIN_LOOP_UTILIZATION - margin) * capacityNanos
-            && processNanos - lastProcessNanos >= (MIN_PROCESS_UTILIZATION - margin) * capacityNanos;
+            && processNanos - lastProcessNanos
+                >= (MIN_PROCESS_UTILIZATION - margin) * capacityNanos;
     lastLoopNanos = loopNanos;
     lastProcessNanos = processNanos;
     lastSampleNanos = nowNanos;
@@ -116,7 +120,9 @@ final class LoopPinner {
     }
   }
 
-  /** A thread inherits the affinity and priority of its creator, and the loops create the workers. */
+  /**
+   * A thread inherits the affinity and priority of its creator, and the loops create the workers.
+   */
   private void resetNewThreads() {
     List<Path> threads = ThreadPolicy.listThreads();
     if (threads.isEmpty()) {
@@ -135,7 +141,8 @@ final class LoopPinner {
   private void updatePriority(Path thread) {
     if (canRestorePriority) {
       int increment = isPinned && isBackground(thread) ? BACKGROUND_NICE_INCREMENT : 0;
-      ThreadPolicy.trySetNice(getThreadId(thread), ThreadPolicy.getNice(referenceThreadId) + increment);
+      ThreadPolicy.trySetNice(
+          getThreadId(thread), ThreadPolicy.getNice(referenceThreadId) + increment);
     }
   }
 

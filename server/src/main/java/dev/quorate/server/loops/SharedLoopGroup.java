@@ -11,8 +11,8 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -69,8 +69,10 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
     SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
     group.scheduleSamples(group::adjustThreadCount);
-    LoopPinner pinner = new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()), SYSTEM::getProcessCpuTime);
-    group.scheduleSamples(() -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
+    LoopPinner pinner =
+        new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()), SYSTEM::getProcessCpuTime);
+    group.scheduleSamples(
+        () -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
     return group;
   }
 

@@ -3,20 +3,21 @@ package dev.quorate.server.os;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.BitSet;
-import java.util.List;
-import java.util.stream.Stream;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Linux's scheduling policy and CPU affinity of single threads. */
 public final class ThreadPolicy {
@@ -63,7 +64,9 @@ public final class ThreadPolicy {
     return CompletableFuture.supplyAsync(
             () -> {
               int nice = getNice(CALLING_THREAD);
-              return trySetNice(CALLING_THREAD, nice + 1) && getNice(CALLING_THREAD) > nice && trySetNice(CALLING_THREAD, nice);
+              return trySetNice(CALLING_THREAD, nice + 1)
+                  && getNice(CALLING_THREAD) > nice
+                  && trySetNice(CALLING_THREAD, nice);
             },
             Thread.ofPlatform().daemon()::start)
         .join();

@@ -69,12 +69,12 @@ final class CompactionPriority implements AutoCloseable {
 
   private void addNewThreads() {
     ThreadPolicy.listThreads().stream()
-          .filter(thread -> !samplesByThread.containsKey(thread))
-          .filter(thread -> ThreadPolicy.readName(thread).equals(threadName))
-          .forEach(thread -> {
-            ThreadPolicy.setIdle(getThreadId(thread), true);
-            samplesByThread.put(thread, Sample.NONE);
-          });
+        .filter(thread -> !samplesByThread.containsKey(thread))
+        .filter(thread -> ThreadPolicy.readName(thread).equals(threadName))
+        .forEach(thread -> {
+          ThreadPolicy.setIdle(getThreadId(thread), true);
+          samplesByThread.put(thread, Sample.NONE);
+        });
   }
 
   /** Restores the normal policy. */

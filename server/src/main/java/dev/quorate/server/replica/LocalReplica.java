@@ -2,7 +2,6 @@ package dev.quorate.server.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
@@ -19,6 +18,7 @@ import dev.quorate.server.CloseStack;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.NodeStatus;
+import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.peer.PeerEndpoint;
 import dev.quorate.server.peer.PeerStreams;

@@ -32,7 +32,9 @@ public final class HelperThreads {
 
   private HelperThreads() {}
 
-  /** Makes the static initializer count the cores now, and not on a thread that is pinned to one. */
+  /**
+   * Makes the static initializer count the cores now, and not on a thread that is pinned to one.
+   */
   public static void initialize() {}
 
   /**

@@ -128,4 +128,8 @@ public record NodeStatus(
   public boolean hasServedClusterVersion() {
     return clusterVersion != null && clusterVersion >= ClusterVersion.OLDEST_SERVED.getNumber();
   }
+
+  public boolean supportsDatabases() {
+    return clusterVersion != null && clusterVersion >= ClusterVersion.V4.getNumber();
+  }
 }

@@ -90,8 +90,7 @@ final class EngineStatements implements NestedStatements {
   }
 
   private Catalog getCatalog(ExecutionContext caller) {
-    return catalogStore.getCatalog(
-        caller.getTransaction(), caller.getSession().getTemporaryObjects());
+    return catalogStore.getCatalog(caller.getTransaction(), caller.getSession());
   }
 
   private final class Prepared implements NestedStatement {

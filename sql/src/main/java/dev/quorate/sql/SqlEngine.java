@@ -5,6 +5,7 @@ import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
@@ -97,7 +98,9 @@ public final class SqlEngine {
             new DomainConstraints(),
             temporaryDirectory,
             transactionFactory,
-            context -> readNewestCatalog(context, readerFactory),
+            context ->
+                readNewestCatalog(context, readerFactory)
+                    .inDatabase(context.getCatalog().getDatabaseOid()),
             new UnindexedRowScans(),
             new EngineStatements(this, catalogStore),
             new RoutineCache(BuiltInExtensions.LANGUAGES),
@@ -105,7 +108,8 @@ public final class SqlEngine {
                 .map(Extension::findSubscriptionHost)
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElse(null));
+                .orElse(null),
+            List.copyOf(extensions));
     classifier = new StatementClassifier(environment.functions());
   }
 
@@ -130,7 +134,7 @@ public final class SqlEngine {
     return statements.isEmpty() ? null : statements.getFirst();
   }
 
-  /** Returns the catalog as {@code transaction} sees it, for roles and types. */
+  /** Returns the default database's catalog, as {@code transaction} sees it. */
   public Catalog getCatalog(Transaction transaction) {
     return catalogStore.getCatalog(transaction);
   }
@@ -147,7 +151,8 @@ public final class SqlEngine {
   public void raiseClusterVersion(Transaction transaction, ClusterVersion version) {
     transaction.runStatement(() -> {
       CatalogUpgrade.run(
-          createContext(MigrationTransactions.createSession(), transaction),
+          createContext(
+              SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, 0), transaction),
           catalogStore,
           version,
           editor -> Migration.raiseClusterVersion(editor, version));
@@ -182,7 +187,7 @@ public final class SqlEngine {
       SessionState session, Transaction transaction, Object[] parameters) {
     return new ExecutionContext(
         environment,
-        catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
+        catalogStore.getCatalog(transaction, session),
         session,
         transaction,
         parameters);
@@ -200,7 +205,7 @@ public final class SqlEngine {
     CompiledStatement plan =
         findCachedPlan(
             statement,
-            catalogStore.getCatalog(transaction, session.getTemporaryObjects()),
+            catalogStore.getCatalog(transaction, session),
             session.getSettings().getEnvironment(),
             session.getStatementTimestamp());
     return (plan != null ? plan : getPlan(statement, createContext(session, transaction)))
@@ -351,8 +356,7 @@ public final class SqlEngine {
     Set<Object> outerScans = StatementMemory.listCountedScans();
     Supplier<CommandResult> attempt =
         () -> {
-          Catalog catalog =
-              catalogStore.getCatalog(transaction, caller.getSession().getTemporaryObjects());
+          Catalog catalog = catalogStore.getCatalog(transaction, caller.getSession());
           ExecutionContext context = caller.createNested(catalog, parameters);
           context.setVariables(statement.getVariables());
           return executeInContext(statement, context, sink);
@@ -573,9 +577,12 @@ public final class SqlEngine {
             error.getFields().get(SqlException.Field.ROUTINE))) {
       return error;
     }
-    catalogStore.tryRerunWithLaterLabels(transaction);
+    catalogStore.tryRerunWithLaterLabels(transaction, context.getCatalog().getDatabaseOid());
     transaction.refreshSnapshot();
-    if (catalogStore.getCatalog(transaction).equals(context.getCatalog().getPermanent())) {
+    if (catalogStore
+        .getCatalog(transaction)
+        .getVersionKey()
+        .equals(context.getCatalog().getVersionKey())) {
       return error;
     }
     transaction.requestRerun();

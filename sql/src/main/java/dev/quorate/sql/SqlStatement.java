@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A parsed statement with its declared parameter types and its plans. It is thread-safe. */
 public final class SqlStatement {
   /** The number of role, search path and time zone combinations whose plans are kept. */
-  private static final int MAX_PLAN_COUNT = 16;
+  private static final int MAX_PLAN_COUNT = 128;
 
   private static final CompiledStatement[] NO_PLANS = {};
 
@@ -257,7 +257,7 @@ public final class SqlStatement {
     Stream<CompiledStatement> kept =
         Arrays.stream(plans)
             .filter(old ->
-                old.catalog().getPermanent() == plan.catalog().getPermanent()
+                old.catalog().getVersionKey().equals(plan.catalog().getVersionKey())
                     && !(old.catalog() == plan.catalog()
                         && old.environment().equals(plan.environment())));
     plans =

@@ -2,8 +2,10 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.builtin.Notifications;
@@ -66,6 +68,8 @@ final class StatementCompiler {
     context.chargeWork(statement.getText().length() / CHARACTERS_PER_WORK_UNIT);
     long startNanos = System.nanoTime();
     long startBytes = HeapMonitor.getAllocatedBytes();
+    Trees.findAll(statement.getSyntaxTree(), QualifiedName.class)
+        .forEach(context.getCatalog()::requireOwnName);
     NameResolver resolver = createResolver();
     List<DataType> declaredTypes =
         Objects.requireNonNullElseGet(

@@ -32,37 +32,42 @@ class ScriptTest {
   @ParameterizedTest
   @MethodSource("listScripts")
   void matchesPostgresql(Path script, @TempDir Path directory) throws IOException {
-    List<String> lines = Files.readAllLines(script);
-    SoftAssertions assertions = new SoftAssertions();
     try (TestDatabase database = new TestDatabase(directory);
         TestSession session = database.connect()) {
-      for (int index = 0; index < lines.size(); index++) {
-        String sql = lines.get(index);
-        if (sql.startsWith("--") || sql.startsWith(INDENT)) {
-          continue;
-        }
-        while (sql.split("\\$\\$", -1).length % 2 == 0) {
-          sql = String.join("\n", sql, lines.get(++index));
-        }
-        List<String> expected =
-            lines.stream()
-                .skip(index + 1L)
-                .takeWhile(line -> line.startsWith(INDENT))
-                .map(line -> line.substring(INDENT.length()))
-                .toList();
-        assertions
-            .assertThat(String.join("; ", run(session, sql)))
-            .as("line %d: %s", index + 1, sql)
-            .isEqualTo(String.join("; ", expected));
-        if (index % 3 == 0) {
-          database.switchEngine();
-        }
+      runScript(script, database, session);
+    }
+  }
+
+  static void runScript(Path script, TestDatabase database, TestSession session)
+      throws IOException {
+    List<String> lines = Files.readAllLines(script);
+    SoftAssertions assertions = new SoftAssertions();
+    for (int index = 0; index < lines.size(); index++) {
+      String sql = lines.get(index);
+      if (sql.startsWith("--") || sql.startsWith(INDENT)) {
+        continue;
+      }
+      while (sql.split("\\$\\$", -1).length % 2 == 0) {
+        sql = String.join("\n", sql, lines.get(++index));
+      }
+      List<String> expected =
+          lines.stream()
+              .skip(index + 1L)
+              .takeWhile(line -> line.startsWith(INDENT))
+              .map(line -> line.substring(INDENT.length()))
+              .toList();
+      assertions
+          .assertThat(String.join("; ", run(session, sql)))
+          .as("line %d: %s", index + 1, sql)
+          .isEqualTo(String.join("; ", expected));
+      if (index % 3 == 0) {
+        database.switchEngine();
       }
     }
     assertions.assertAll();
   }
 
-  private static List<String> run(TestSession session, String sql) {
+  static List<String> run(TestSession session, String sql) {
     try {
       TestSession.Result result = session.execute(sql);
       List<String> output = new ArrayList<>();

@@ -72,6 +72,17 @@ public final class TestDatabase implements AutoCloseable {
     return new TestSession(this, user);
   }
 
+  /** It checks no privilege, as a login does. */
+  public TestSession connectTo(String databaseName, String user) {
+    try (TestSession session = connect()) {
+      String oid =
+          session
+              .query("SELECT oid FROM pg_database WHERE datname = '" + databaseName + "'")
+              .getFirst();
+      return new TestSession(this, user, Integer.parseInt(oid));
+    }
+  }
+
   public EmbeddedDatabase getStorage() {
     return storage;
   }

@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
@@ -99,10 +100,14 @@ public final class TestSession implements AutoCloseable {
   private SessionSettings settingsAfterEnd;
 
   TestSession(TestDatabase database, String user) {
+    this(database, user, DatabaseDefinition.DEFAULT_OID);
+  }
+
+  TestSession(TestDatabase database, String user, int databaseOid) {
     this.database = database;
     state =
         new SessionState(
-            "quorate", LAST_PROCESS_ID.incrementAndGet(), SessionSettings.create(user, Map.of()));
+            databaseOid, LAST_PROCESS_ID.incrementAndGet(), SessionSettings.create(user, Map.of()));
   }
 
   public void setTransactionDecorator(UnaryOperator<Transaction> decorator) {

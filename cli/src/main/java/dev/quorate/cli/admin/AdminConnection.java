@@ -54,17 +54,28 @@ class AdminConnection implements AutoCloseable {
   }
 
   /** Returns the OIDs of the stored tables. */
-  List<Long> listTableOids() throws SQLException {
+  List<Long> listTableOids() throws SQLException, IOException {
     List<Long> oids = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'r' AND oid >= 16384 ORDER BY oid")) {
+                "SELECT oid FROM " + getStorageRelation() + " WHERE relkind = 'r' ORDER BY oid")) {
       while (rows.next()) {
         oids.add(rows.getLong(1));
       }
     }
     return oids;
+  }
+
+  /** Before cluster version 4 there is one database, and a node may lack the view. */
+  private String getStorageRelation() throws SQLException, IOException {
+    return fetchStatus().supportsDatabases()
+        ? "pg_catalog.quorate_storage"
+        : """
+        (SELECT c.oid, relfilenode, relkind, current_database() AS datname, nspname, relname
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+         WHERE relkind IN ('r', 'i') AND c.oid >= 16384) AS storage\
+        """;
   }
 
   /** Returns the status of the node that this session is on. */
@@ -118,17 +129,16 @@ class AdminConnection implements AutoCloseable {
     return Json.parse((String) callFunction("quorate_backup_status"), BackupStatus.class);
   }
 
-  TableNames fetchTableNames() throws SQLException {
+  TableNames fetchTableNames() throws SQLException, IOException {
     // The text of a regclass would depend on the search path.
     TableNames names = new TableNames(Map.of(), Set.of());
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
                 "SELECT relfilenode::int8, relkind = 'i',"
-                    + " CASE WHEN nspname = 'public' THEN '' ELSE quote_ident(nspname) || '.' END"
-                    + " || quote_ident(relname)"
-                    + " FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace"
-                    + " WHERE relkind IN ('r', 'i') AND c.oid >= 16384")) {
+                    + " CASE WHEN datname <> 'quorate' THEN format('%I.%I.', datname, nspname)"
+                    + " WHEN nspname = 'public' THEN '' ELSE quote_ident(nspname) || '.' END || quote_ident(relname) FROM "
+                    + getStorageRelation())) {
       while (rows.next()) {
         int storageId = (int) rows.getLong(1);
         if (rows.getBoolean(2)) {

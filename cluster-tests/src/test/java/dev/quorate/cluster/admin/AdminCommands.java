@@ -35,8 +35,13 @@ final class AdminCommands {
 
   /** Returns the first value of the result, or null if the statement has none. */
   static String runSql(LocalCluster cluster, int nodeId, String sql) throws SQLException {
-    try (Connection connection = cluster.connect(nodeId);
-        Statement statement = connection.createStatement()) {
+    try (Connection connection = cluster.connect(nodeId)) {
+      return runSql(connection, sql);
+    }
+  }
+
+  static String runSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       if (!statement.execute(sql)) {
         return null;
       }

@@ -22,6 +22,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -384,6 +385,44 @@ class PointInTimeRecoveryIT {
         "--data-dir=" + directory.resolve(name),
         members,
         target);
+  }
+
+  @Test
+  void restoresTheDatabasesOfTheBackupAndOfTheArchive() throws Exception {
+    String time;
+    try (LocalCluster cluster =
+            AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start();
+        BackgroundCommand archiver = startArchiver(cluster)) {
+      runSql(cluster, 1, "CREATE DATABASE billing");
+      runInDatabase(
+          cluster, "billing", "CREATE TABLE item AS SELECT 1 AS id; CREATE INDEX ON item (id)");
+      waitUntilArchived(cluster, archiver);
+      runCommand(cluster, "backup", backup.toString()).assertSuccess();
+      runSql(cluster, 1, "CREATE DATABASE copy TEMPLATE billing");
+      runInDatabase(cluster, "copy", "INSERT INTO item VALUES (2)");
+      time = runSql(cluster, 1, "SELECT clock_timestamp()");
+      runSql(cluster, 1, "DROP DATABASE billing");
+      waitUntilArchived(cluster, archiver);
+    }
+
+    assertThat(listTransaction("--table=billing.public.item")[3]).contains("all rows discarded");
+    runRestore("restored", "--members=1", "--to-time=" + time).assertSuccess();
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("restored")).nodeCount(1).start()) {
+      assertThat(runInDatabase(cluster, "billing", "SELECT sum(id) FROM item")).isEqualTo("1");
+      assertThat(runInDatabase(cluster, "copy", "SELECT sum(id) FROM item")).isEqualTo("3");
+      assertThat(runCommand(cluster, "verify").assertSuccess()).contains("All indexes");
+    }
+  }
+
+  private static String runInDatabase(LocalCluster cluster, String database, String sql)
+      throws SQLException {
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/%s?user=quorate"
+                .formatted(cluster.getSqlPort(1), database))) {
+      return AdminCommands.runSql(connection, sql);
+    }
   }
 
   private String restoreItems(String name, String target) throws Exception {

@@ -62,7 +62,7 @@ class ClientsIT {
   @Test
   void psqlDescribesAndCopies() throws Exception {
     assertSameOutput(endpoint -> endpoint.runPsql("-f", "psql_application.sql"));
-    assertThat(quorate.queryText("\\l")).startsWith("quorate|quorate|UTF8|");
+    assertThat(quorate.queryText("\\l")).contains("\nquorate|quorate|UTF8|");
   }
 
   @Test

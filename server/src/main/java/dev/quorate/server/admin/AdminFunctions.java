@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class AdminFunctions implements Extension {
   private static final int TRANSACTIONS_OID = 15_901;
   private static final int LOCKS_OID = 15_902;
+  private static final int STORAGE_OID = 15_903;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final LocalReplica replica;
@@ -139,16 +140,25 @@ final class AdminFunctions implements Extension {
             LOCKS_OID,
             "quorate_locks",
             LockView.COLUMNS,
-            context -> LockView.listRows(context, router)));
+            context -> LockView.listRows(context, router)),
+        createView(STORAGE_OID, "quorate_storage", StorageView.COLUMNS, StorageView::listRows));
   }
 
   private static @Nullable String verifyTable(ExecutionContext context, Object[] arguments) {
-    Table table = context.getCatalog().find(Table.class, ((Long) arguments[0]).intValue());
-    if (table == null) {
-      return null;
+    for (Catalog database : context.getCatalog().listDatabaseCatalogs()) {
+      // Only the session's own catalog has its temporary tables.
+      Catalog catalog =
+          database.getDatabaseOid() == context.getCatalog().getDatabaseOid()
+              ? context.getCatalog()
+              : database;
+      Table table = catalog.find(Table.class, ((Long) arguments[0]).intValue());
+      if (table != null) {
+        context.getTransaction().lockTable(table.oid(), TableLockMode.READ);
+        return String.join(
+            "\n", new TableVerifier(context.withCatalog(catalog), table).findProblems());
+      }
     }
-    context.getTransaction().lockTable(table.oid(), TableLockMode.READ);
-    return String.join("\n", new TableVerifier(context, table).findProblems());
+    return null;
   }
 
   private static int getNodeId(Object[] arguments) {

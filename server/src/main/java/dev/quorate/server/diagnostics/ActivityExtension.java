@@ -4,23 +4,28 @@ import dev.quorate.server.execution.BackendActivity;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.FunctionRegistry;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.VirtualTable;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.Types;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class ActivityExtension implements Extension {
   private static final int NODE_ACTIVITY_OID = 15_900;
   private static final int CLUSTER_ACTIVITY_OID = 15_920;
+
+  /** As in PostgreSQL, a session that is closing gets this long to leave its database. */
+  private static final Duration SESSION_END_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration SESSION_POLL_INTERVAL = Duration.ofMillis(20);
+
   private static final List<Column> COLUMNS =
       List.of(
           Column.of("datid", Types.OID),
@@ -96,6 +107,37 @@ final class ActivityExtension implements Extension {
     define(builder, "pg_blocking_pids(int4) int4[]", this::listBlockers);
   }
 
+  @Override
+  public void requireNoSessions(
+      ExecutionContext context, DatabaseDefinition database, boolean terminates) {
+    long deadlineNanos = System.nanoTime() + SESSION_END_TIMEOUT.toNanos();
+    DiagnosticRequest request = new DiagnosticRequest.ListDatabaseSessions(database.oid());
+    Set<Integer> signaledIds = new HashSet<>();
+    while (true) {
+      List<Integer> processIds =
+          inspector.queryReachableNodes(context, request, Integer[].class).stream()
+              .flatMap(Arrays::stream)
+              .filter(id -> id != context.getSession().getProcessId())
+              .toList();
+      if (processIds.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new SqlException(
+                SqlState.OBJECT_IN_USE,
+                "database \"" + database.name() + "\" is being accessed by other users")
+            .with(
+                SqlException.Field.DETAIL,
+                "Other sessions using the database: " + processIds.size() + ".");
+      }
+      if (terminates) {
+        processIds.stream().filter(signaledIds::add).forEach(id -> sendSignal(context, id, true));
+      }
+      LockSupport.parkNanos(SESSION_POLL_INTERVAL.toNanos());
+      context.chargeWork(0);
+    }
+  }
+
   private static void define(
       FunctionRegistry.Builder builder,
       String declaration,
@@ -155,6 +197,15 @@ final class ActivityExtension implements Extension {
 
   private boolean signal(ExecutionContext context, int processId, boolean terminates) {
     context.startUnrepeatableEffect();
+    boolean isSent = sendSignal(context, processId, terminates);
+    if (!isSent) {
+      ClusterInspector.addWarning(context, "PID " + processId + " is not a session");
+    }
+    return isSent;
+  }
+
+  /** Returns false if there is no such session. */
+  private boolean sendSignal(ExecutionContext context, int processId, boolean terminates) {
     int nodeId = inspector.getNodeId(processId);
     ClusterInspector.SignalResult result =
         inspector.listNodeIds(context).contains(nodeId)
@@ -164,17 +215,12 @@ final class ActivityExtension implements Extension {
                 new DiagnosticRequest.SignalSession(processId, terminates, Viewer.of(context)),
                 ClusterInspector.SignalResult.class)
             : ClusterInspector.SignalResult.NOT_FOUND;
-    return switch (result) {
-      case SENT -> true;
-      case NOT_FOUND -> {
-        ClusterInspector.addWarning(context, "PID " + processId + " is not a session");
-        yield false;
-      }
-      case DENIED ->
-          throw new SqlException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "must be a superuser, or the same role, to signal session " + processId);
-    };
+    if (result == ClusterInspector.SignalResult.DENIED) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "must be a superuser, or the same role, to signal session " + processId);
+    }
+    return result == ClusterInspector.SignalResult.SENT;
   }
 
   private Object[] createRow(
@@ -192,9 +238,12 @@ final class ActivityExtension implements Extension {
       waitEventType = backend.waitEventType();
       waitEvent = backend.waitEvent();
     }
+    int databaseOid =
+        Objects.requireNonNullElse(session.databaseOid(), DatabaseDefinition.DEFAULT_OID);
+    DatabaseDefinition database = context.getCatalog().find(DatabaseDefinition.class, databaseOid);
     return new Object[] {
-      (long) Catalog.DATABASE_OID,
-      Identifiers.DATABASE_NAME,
+      (long) databaseOid,
+      database == null ? null : database.name(),
       (long) session.processId(),
       user == null ? null : user.name(),
       session.applicationName(),

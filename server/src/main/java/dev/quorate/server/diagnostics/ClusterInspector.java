@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /** Sends the requests of a running statement to other nodes, and answers those for this node. */
 final class ClusterInspector {
@@ -55,6 +56,8 @@ final class ClusterInspector {
       }
       case DiagnosticRequest.ListSessions() ->
           sessions.listActivities().toArray(SessionActivity[]::new);
+      case DiagnosticRequest.ListDatabaseSessions(int oid) ->
+          sessions.listProcessIds(oid).toArray(Integer[]::new);
       case DiagnosticRequest.ListBackends() -> {
         Coordinator coordinator = node.getCoordinatorView().localCoordinator();
         yield coordinator == null
@@ -83,7 +86,18 @@ final class ClusterInspector {
 
   /** Returns the answers that arrive in time. The client gets a warning for each other member. */
   <T> List<T> queryAllNodes(ExecutionContext context, DiagnosticRequest request, Class<T> type) {
-    return queryNodes(context, listNodeIds(context), request, type, "node ");
+    return queryNodes(
+        context,
+        listNodeIds(context),
+        request,
+        type,
+        omission -> addWarning(context, "the result omits node " + omission));
+  }
+
+  /** Is {@link #queryAllNodes} without warnings. */
+  <T> List<T> queryReachableNodes(
+      ExecutionContext context, DiagnosticRequest request, Class<T> type) {
+    return queryNodes(context, listNodeIds(context), request, type, _ -> {});
   }
 
   /** Returns no answer, with a warning, if the coordinator is unknown or does not answer. */
@@ -93,7 +107,12 @@ final class ClusterInspector {
       addWarning(context, "the result omits the waits on the coordinator, because there is none");
       return List.of();
     }
-    return queryNodes(context, List.of(coordinatorId), request, type, "the waits on coordinator ");
+    return queryNodes(
+        context,
+        List.of(coordinatorId),
+        request,
+        type,
+        omission -> addWarning(context, "the result omits the waits on coordinator " + omission));
   }
 
   /** Asks the coordinator for its backends. It neither blocks nor lists them on this thread. */
@@ -129,7 +148,7 @@ final class ClusterInspector {
       List<Integer> nodeIds,
       DiagnosticRequest request,
       Class<T> type,
-      String omissionPrefix) {
+      Consumer<String> omissionHandler) {
     context.requireBlocking();
     Map<Integer, CompletableFuture<T>> pendingAnswers = new TreeMap<>();
     nodeIds.forEach(nodeId -> pendingAnswers.put(nodeId, send(nodeId, request, type)));
@@ -138,9 +157,7 @@ final class ClusterInspector {
       try {
         answers.add(answer.join());
       } catch (CompletionException failure) {
-        addWarning(
-            context,
-            "the result omits " + omissionPrefix + nodeId + ": " + describeFailure(failure));
+        omissionHandler.accept(nodeId + ": " + describeFailure(failure));
       }
     });
     return answers;

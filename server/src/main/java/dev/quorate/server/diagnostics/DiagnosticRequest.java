@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(DiagnosticRequest.GetStatistics.class),
   @JsonSubTypes.Type(DiagnosticRequest.ResetStatistics.class),
   @JsonSubTypes.Type(DiagnosticRequest.ListSessions.class),
+  @JsonSubTypes.Type(DiagnosticRequest.ListDatabaseSessions.class),
   @JsonSubTypes.Type(DiagnosticRequest.ListBackends.class),
   @JsonSubTypes.Type(DiagnosticRequest.SignalSession.class)
 })
@@ -18,6 +19,9 @@ public sealed interface DiagnosticRequest {
   record ResetStatistics() implements DiagnosticRequest {}
 
   record ListSessions() implements DiagnosticRequest {}
+
+  /** Asks for process IDs, from cluster version 4. */
+  record ListDatabaseSessions(int databaseOid) implements DiagnosticRequest {}
 
   record ListBackends() implements DiagnosticRequest {}
 

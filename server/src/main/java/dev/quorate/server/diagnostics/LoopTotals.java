@@ -5,6 +5,7 @@ package dev.quorate.server.diagnostics;
  * of another loop. See journal/diagnostics.md.
  */
 final class LoopTotals extends ExecutionTotals {
+  final int databaseOid;
   final int roleOid;
   final long queryId;
 
@@ -15,12 +16,16 @@ final class LoopTotals extends ExecutionTotals {
   @SuppressWarnings({"unused", "MultiVariableDeclaration"})
   private long padding1, padding2, padding3, padding4, padding5, padding6, padding7, padding8;
 
-  LoopTotals(int roleOid, long queryId) {
+  LoopTotals(int databaseOid, int roleOid, long queryId) {
+    this.databaseOid = databaseOid;
     this.roleOid = roleOid;
     this.queryId = queryId;
   }
 
-  boolean matches(int otherRoleOid, long otherQueryId) {
-    return queryId == otherQueryId && roleOid == otherRoleOid && !isRemoved;
+  boolean matches(int otherDatabaseOid, int otherRoleOid, long otherQueryId) {
+    return queryId == otherQueryId
+        && roleOid == otherRoleOid
+        && databaseOid == otherDatabaseOid
+        && !isRemoved;
   }
 }

@@ -10,6 +10,8 @@ public interface SessionDirectory {
 
   List<SessionActivity> listActivities();
 
+  List<Integer> listProcessIds(int databaseOid);
+
   @Nullable SessionActivity findActivity(int processId);
 
   /** Returns once no later statement of the session can be affected. */

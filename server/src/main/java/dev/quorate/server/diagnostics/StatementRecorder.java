@@ -28,8 +28,14 @@ public final class StatementRecorder {
    * @param earlierNanos 0, unless this continues a suspended execution that had taken that long
    */
   public void recordSuccess(
-      int roleOid, long queryId, String sql, long earlierNanos, long nanos, long rowCount) {
-    ExecutionTotals totals = getTotals(roleOid, queryId, sql);
+      int databaseOid,
+      int roleOid,
+      long queryId,
+      String sql,
+      long earlierNanos,
+      long nanos,
+      long rowCount) {
+    ExecutionTotals totals = getTotals(databaseOid, roleOid, queryId, sql);
     if (earlierNanos == 0 || totals.callCount == 0) {
       totals.addCall(nanos / NANOS_PER_MILLI, rowCount);
     } else {
@@ -38,8 +44,8 @@ public final class StatementRecorder {
     statementTimes.record(nanos);
   }
 
-  public void recordFailure(int roleOid, long queryId, String sql, long nanos) {
-    getTotals(roleOid, queryId, sql).addFailure(nanos / NANOS_PER_MILLI);
+  public void recordFailure(int databaseOid, int roleOid, long queryId, String sql, long nanos) {
+    getTotals(databaseOid, roleOid, queryId, sql).addFailure(nanos / NANOS_PER_MILLI);
     statementTimes.record(nanos);
   }
 
@@ -47,18 +53,18 @@ public final class StatementRecorder {
     commitTimes.record(nanos);
   }
 
-  private ExecutionTotals getTotals(int roleOid, long queryId, String sql) {
-    int index = (2 * (Long.hashCode(queryId) + roleOid)) & (CACHE_SIZE - 1);
+  private ExecutionTotals getTotals(int databaseOid, int roleOid, long queryId, String sql) {
+    int index = (2 * (Long.hashCode(queryId) + databaseOid + roleOid)) & (CACHE_SIZE - 1);
     LoopTotals newer = cachedTotals[index];
-    if (newer != null && newer.matches(roleOid, queryId)) {
+    if (newer != null && newer.matches(databaseOid, roleOid, queryId)) {
       return newer;
     }
     LoopTotals older = cachedTotals[index + 1];
-    if (older != null && older.matches(roleOid, queryId)) {
+    if (older != null && older.matches(databaseOid, roleOid, queryId)) {
       return older;
     }
     LoopTotals totals =
-        table.findOrCreate(new StatementTable.Key(roleOid, queryId), sql, loopIndex);
+        table.findOrCreate(StatementTable.Key.of(databaseOid, roleOid, queryId), sql, loopIndex);
     cachedTotals[index + 1] = newer;
     cachedTotals[index] = totals;
     return totals;

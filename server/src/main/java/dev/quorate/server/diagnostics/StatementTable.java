@@ -1,5 +1,7 @@
 package dev.quorate.server.diagnostics;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.parser.StatementNormalizer;
 import dev.quorate.sql.type.DateTimes;
 import java.util.ArrayList;
@@ -24,7 +26,20 @@ final class StatementTable {
 
   private static final int EVICTED_FRACTION_DIVISOR = 10;
 
-  record Key(int roleOid, long queryId) {}
+  /** {@code otherDatabaseOid} is null for the default database, as at cluster version 3. */
+  record Key(
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer otherDatabaseOid,
+      int roleOid,
+      long queryId) {
+    static Key of(int databaseOid, int roleOid, long queryId) {
+      return new Key(
+          databaseOid == DatabaseDefinition.DEFAULT_OID ? null : databaseOid, roleOid, queryId);
+    }
+
+    int resolveDatabaseOid() {
+      return Objects.requireNonNullElse(otherDatabaseOid, DatabaseDefinition.DEFAULT_OID);
+    }
+  }
 
   record Row(Key key, String text, long startTimestamp, ExecutionTotals totals) {}
 
@@ -91,7 +106,7 @@ final class StatementTable {
     if (entries.size() >= capacity && !entries.containsKey(key)) {
       evictCheapestEntries();
     }
-    LoopTotals totals = new LoopTotals(key.roleOid(), key.queryId());
+    LoopTotals totals = new LoopTotals(key.resolveDatabaseOid(), key.roleOid(), key.queryId());
     entries.computeIfAbsent(key, _ -> new Entry(key, text, loopCount)).totalsByLoop[loopIndex] =
         totals;
     return totals;

@@ -102,7 +102,7 @@ final class StatisticsExtension implements Extension {
     ExecutionTotals totals = row.totals();
     return new Object[] {
       (long) roleOid,
-      (long) Catalog.DATABASE_OID,
+      (long) row.key().resolveDatabaseOid(),
       true,
       viewer.canInspect(roleOid) ? row.key().queryId() : null,
       viewer.filterQuery(roleOid, row.text()),

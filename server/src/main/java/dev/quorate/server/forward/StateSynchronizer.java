@@ -3,6 +3,7 @@ package dev.quorate.server.forward;
 import static dev.quorate.server.forward.ForwardingCodec.readString;
 import static dev.quorate.server.forward.ForwardingCodec.writeString;
 
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
@@ -45,7 +46,15 @@ final class StateSynchronizer {
   static StateSynchronizer readIdentity(ByteBuf input) {
     return new StateSynchronizer(
         new SessionState(
-            readString(input), input.readInt(), readSettings(input, readString(input))));
+            readDatabaseOid(input), input.readInt(), readSettings(input, readString(input))));
+  }
+
+  /** The default database is sent by name, as at cluster version 3, and any other by its OID. */
+  private static int readDatabaseOid(ByteBuf input) {
+    String text = readString(input);
+    return text.equals(DatabaseDefinition.DEFAULT_NAME)
+        ? DatabaseDefinition.DEFAULT_OID
+        : Integer.parseInt(text);
   }
 
   SessionState getState() {
@@ -53,7 +62,12 @@ final class StateSynchronizer {
   }
 
   void writeIdentity(ByteBuf output) {
-    writeString(output, state.getDatabaseName());
+    int databaseOid = state.getDatabaseOid();
+    writeString(
+        output,
+        databaseOid == DatabaseDefinition.DEFAULT_OID
+            ? DatabaseDefinition.DEFAULT_NAME
+            : Integer.toString(databaseOid));
     writeString(output.writeInt(state.getProcessId()), getUser());
     writeSettings(output);
   }

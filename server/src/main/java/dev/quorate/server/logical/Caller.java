@@ -5,4 +5,4 @@ package dev.quorate.server.logical;
  *
  * @param interruptCheck throws if the operation is to stop waiting
  */
-public record Caller(int processId, Runnable interruptCheck) {}
+public record Caller(int databaseOid, int processId, Runnable interruptCheck) {}

@@ -96,6 +96,13 @@ public final class LogicalReplication implements AutoCloseable {
     }
   }
 
+  public String readDatabaseName(int databaseOid) {
+    return readApplied((reader, _) -> getEngine().getCatalog(reader))
+        .inDatabase(databaseOid)
+        .getDatabase()
+        .name();
+  }
+
   public long getClusterId() {
     return registry.replica.requestReplicaStatus().join().clusterId();
   }
@@ -147,6 +154,7 @@ public final class LogicalReplication implements AutoCloseable {
                     Slot.Checkpoint start = readApplied(LogicalReplication::createCheckpoint);
                     return new Slot(
                         name,
+                        caller.databaseOid(),
                         id,
                         isTemporary,
                         Positions.afterEvent(start.lsn()),
@@ -297,7 +305,7 @@ public final class LogicalReplication implements AutoCloseable {
       PgOutputEncoder.Sink sink) {
     Catalog catalog =
         readApplied((reader, _) -> {
-          Catalog current = getEngine().getCatalog(reader);
+          Catalog current = getEngine().getCatalog(reader).inDatabase(slot.databaseOid());
           for (String name : options.publicationNames()) {
             if (current.findPublication(name) == null) {
               throw Publication.createMissingError(name);

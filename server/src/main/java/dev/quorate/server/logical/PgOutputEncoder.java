@@ -16,6 +16,7 @@ import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.apply.Payload;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class PgOutputEncoder {
       }
       case TRUNCATE -> encodeTruncation(position, annotation);
       case MESSAGE, NON_TRANSACTIONAL_MESSAGE -> {
-        if (options.sendsMessages()) {
+        if (options.sendsMessages() && annotation.number() == getCatalog().getDatabaseOid()) {
           encodeMessage(position, annotation);
         }
       }
@@ -121,7 +122,7 @@ final class PgOutputEncoder {
   private @Nullable TableMapping findMapping(int tableOid, Publication.Action action) {
     Optional<TableMapping> mapping = mappingsByOid.get(tableOid);
     if (mapping == null) {
-      // The catalog of a slot that precedes the first publication can lack the table.
+      // The table may be of another database, or the slot may precede the first publication.
       mapping =
           Optional.ofNullable(getCatalog().find(Table.class, tableOid))
               .map(table -> TableMapping.create(context, table, options.publicationNames()));
@@ -217,14 +218,14 @@ final class PgOutputEncoder {
       beginIfNeeded(position);
     }
     byte[] content = annotation.content();
-    int prefixLength = annotation.number();
+    int prefixLength = Unpooled.wrappedBuffer(content).bytesBefore((byte) 0);
+    int messageLength = content.length - prefixLength - 1;
     startMessage(position, PgOutput.MESSAGE)
         .writeBoolean(isTransactional)
         .writeLong(position)
-        .writeBytes(content, 0, prefixLength)
-        .writeByte(0)
-        .writeInt(content.length - prefixLength)
-        .writeBytes(content, prefixLength, content.length - prefixLength);
+        .writeBytes(content, 0, prefixLength + 1)
+        .writeInt(messageLength)
+        .writeBytes(content, prefixLength + 1, messageLength);
     sink.finishMessage();
   }
 

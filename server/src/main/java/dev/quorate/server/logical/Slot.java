@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Slot(
     String name,
+    int databaseOid,
     long id,
     boolean temporary,
     long confirmedPosition,
@@ -37,17 +38,36 @@ public record Slot(
 
   Slot withProgress(long position, Checkpoint newCheckpoint) {
     return new Slot(
-        name, id, temporary, position, newCheckpoint, consumer, creator, exportsSnapshot, lost);
+        name,
+        databaseOid,
+        id,
+        temporary,
+        position,
+        newCheckpoint,
+        consumer,
+        creator,
+        exportsSnapshot,
+        lost);
   }
 
   Slot withConsumer(@Nullable Claim claim) {
     return new Slot(
-        name, id, temporary, confirmedPosition, checkpoint, claim, creator, exportsSnapshot, lost);
+        name,
+        databaseOid,
+        id,
+        temporary,
+        confirmedPosition,
+        checkpoint,
+        claim,
+        creator,
+        exportsSnapshot,
+        lost);
   }
 
   Slot withoutSnapshot() {
     return new Slot(
         name,
+        databaseOid,
         id,
         temporary,
         confirmedPosition,
@@ -61,6 +81,7 @@ public record Slot(
   Slot asLost() {
     return new Slot(
         name,
+        databaseOid,
         id,
         temporary,
         confirmedPosition,

@@ -14,7 +14,6 @@ import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.SideTransactions;
-import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.sql.type.RecordValue;
@@ -22,6 +21,7 @@ import dev.quorate.transaction.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,7 +107,10 @@ final class SlotFunctions implements Extension {
     ExecutionContext context = ExecutionContext.from(functionContext);
     LogicalReplication.requirePrivilege(context.readNewestRole());
     context.startIrreversibleEffect();
-    return new Caller(context.getSession().getProcessId(), () -> context.chargeWork(1));
+    return new Caller(
+        context.getSession().getDatabaseOid(),
+        context.getSession().getProcessId(),
+        () -> context.chargeWork(1));
   }
 
   /** The event of the message is not logged yet, so the result is a position before it. */
@@ -124,17 +127,22 @@ final class SlotFunctions implements Extension {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a logical message cannot exceed " + MAX_MESSAGE_BYTES + " bytes");
     }
-    byte[] content = TableLayout.concatenate(prefix, message);
+    byte[] content =
+        ByteBuffer.allocate(prefix.length + 1 + message.length)
+            .put(prefix)
+            .put((byte) 0)
+            .put(message)
+            .array();
+    int databaseOid = context.getSession().getDatabaseOid();
     long position = replication.getAppliedPosition();
     if ((Boolean) arguments[0]) {
-      Annotation.write(context.getTransaction(), Annotation.Kind.MESSAGE, prefix.length, content);
+      Annotation.write(context.getTransaction(), Annotation.Kind.MESSAGE, databaseOid, content);
     } else {
       context.startIrreversibleEffect();
       SideTransactions.run(
           context,
           side -> {
-            Annotation.write(
-                side, Annotation.Kind.NON_TRANSACTIONAL_MESSAGE, prefix.length, content);
+            Annotation.write(side, Annotation.Kind.NON_TRANSACTIONAL_MESSAGE, databaseOid, content);
             return true;
           });
     }

@@ -68,6 +68,11 @@ final class SlotLease implements AutoCloseable {
               name,
               found -> {
                 Slot current = SlotRegistry.requireSlot(found, name);
+                if (current.databaseOid() != caller.databaseOid()) {
+                  throw new SqlException(
+                      SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                      "replication slot \"" + name + "\" was not created in this database");
+                }
                 current.requireNotLost();
                 Slot.Claim user = current.consumer();
                 if (user != null && !user.equals(previous) && !user.equals(claim)) {

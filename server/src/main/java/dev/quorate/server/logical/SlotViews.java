@@ -4,8 +4,11 @@ import dev.quorate.pgwire.PgOutput;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
@@ -57,6 +60,19 @@ final class SlotViews implements Extension {
         createView(SENDERS_OID, "pg_stat_replication", SENDER_COLUMNS, SlotViews::describeSender));
   }
 
+  @Override
+  public void checkDatabaseDrop(ExecutionContext context, DatabaseDefinition database) {
+    for (Slot slot : replication.registry.readCurrentTable().slots()) {
+      if (slot.databaseOid() == database.oid()) {
+        throw new SqlException(
+                SqlState.OBJECT_IN_USE,
+                "database \"%s\" is used by replication slot \"%s\""
+                    .formatted(database.name(), slot.name()))
+            .with(SqlException.Field.HINT, "Drop the slot with pg_drop_replication_slot.");
+      }
+    }
+  }
+
   private VirtualTable createView(
       int oid,
       String name,
@@ -105,12 +121,14 @@ final class SlotViews implements Extension {
   private Object[] describeSlot(ExecutionContext context, Entry entry) {
     Slot slot = entry.slot();
     SlotMonitor monitor = replication.monitor;
+    DatabaseDefinition database =
+        context.getCatalog().find(DatabaseDefinition.class, slot.databaseOid());
     return new Object[] {
       slot.name(),
       PgOutput.PLUGIN_NAME,
       "logical",
-      (long) context.getCatalog().getDatabase().oid(),
-      context.getCatalog().getDatabase().name(),
+      (long) slot.databaseOid(),
+      database == null ? null : database.name(),
       slot.temporary(),
       entry.user() != null,
       entry.user() == null ? null : (Object) (long) entry.user().processId(),

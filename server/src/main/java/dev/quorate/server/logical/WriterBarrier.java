@@ -51,10 +51,11 @@ final class WriterBarrier {
       number =
           transaction.runStatement(() -> {
             int current = CatalogHistory.readNumber(transaction);
-            Catalog catalog = engine.getCatalog(transaction);
-            for (Table table : catalog.list(Table.class)) {
-              if (!PublishedTable.listAll(catalog, table).isEmpty()) {
-                transaction.awaitTableWriters(table.oid());
+            for (Catalog catalog : engine.getCatalog(transaction).listDatabaseCatalogs()) {
+              for (Table table : catalog.list(Table.class)) {
+                if (!PublishedTable.listAll(catalog, table).isEmpty()) {
+                  transaction.awaitTableWriters(table.oid());
+                }
               }
             }
             return current;

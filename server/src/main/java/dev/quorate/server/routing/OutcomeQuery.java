@@ -7,6 +7,7 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.forward.Routes;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -26,7 +27,7 @@ record OutcomeQuery(SessionState session, Routes routes, BooleanSupplier isClose
           Backend settler =
               current.openBackend(
                   new SessionState(
-                      session.getDatabaseName(),
+                      DatabaseDefinition.DEFAULT_OID,
                       session.getProcessId(),
                       session.getSessionSettings()));
           return settler

@@ -10,13 +10,15 @@ import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.forward.Router;
 import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.LoginSettings;
 import dev.quorate.sql.settings.SessionSettings;
+import dev.quorate.sql.type.Texts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -46,8 +48,6 @@ final class Login implements HandshakeListener {
       CompletableFuture<?> versionBarrier,
       Supplier<@Nullable String> slowReason,
       BooleanSupplier coordinatesReadyNodes) {}
-
-  private static final String DATABASE_NAME = Identifiers.DATABASE_NAME;
 
   /** A login waits through an ordinary failover. After that, its client should try another node. */
   private static final Duration MAX_OUTAGE = Duration.ofMillis(750);
@@ -96,17 +96,13 @@ final class Login implements HandshakeListener {
       return CompletableFuture.failedFuture(toRefusal(refusal));
     }
     long startNanos = System.nanoTime();
-    ExecutionServices execution = services.execution();
+    // A raise of the cluster version adds databases, so a login that waits for one reads again.
     CompletableFuture<Catalog> current =
-        execution
-            .readCurrentData(
-                channel.eventLoop(),
-                reader -> {
-                  services.registry().excludeInheritedIds(reader);
-                  return execution.engine().getCatalog(reader);
-                })
-            .thenCompose(
-                found -> policy.versionBarrier().thenApplyAsync(_ -> found, channel.eventLoop()));
+        policy.versionBarrier().isDone()
+            ? readCatalog()
+            : readCatalog()
+                .thenCompose(_ -> policy.versionBarrier())
+                .thenComposeAsync(_ -> readCatalog(), channel.eventLoop());
     Future<?> timeout =
         channel
             .eventLoop()
@@ -179,15 +175,8 @@ final class Login implements HandshakeListener {
               + user
               + (role == null ? "\" does not exist" : "\" is not permitted to log in"));
     }
-    if (!database.isEmpty() && !database.equals(DATABASE_NAME)) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME,
-          "database \""
-              + database
-              + "\" does not exist; the only database is \""
-              + DATABASE_NAME
-              + "\"");
-    }
+    Catalog opened =
+        openDatabase(roles, role, database.isEmpty() ? DatabaseDefinition.DEFAULT_NAME : database);
     boolean isReplication = StartupParameters.isReplication(parameters);
     if (isReplication) {
       LogicalReplication.requirePrivilege(role);
@@ -195,19 +184,53 @@ final class Login implements HandshakeListener {
     policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
     SessionSettings settings =
         LoginSettings.create(
-            roles,
+            opened,
             role,
             Map.of(
                 "max_connections", Integer.toString(policy.connectionLimit().getMaxSessionCount())),
             startupValues,
             this::sendWarning);
     SessionState state =
-        new SessionState(DATABASE_NAME, services.registry().allocateProcessId(), settings);
+        new SessionState(
+            opened.getDatabaseOid(), services.registry().allocateProcessId(), settings);
     if (LoginSettings.avoidsCoordinator(startupValues)) {
       services.registry().countAvoidingSession(channel);
     }
     return new Session(
         services, router, channel, state, RANDOM.nextInt(), role.superuser(), isReplication);
+  }
+
+  private CompletableFuture<Catalog> readCatalog() {
+    ExecutionServices execution = services.execution();
+    return execution.readCurrentData(
+        channel.eventLoop(),
+        reader -> {
+          services.registry().excludeInheritedIds(reader);
+          return execution.engine().getCatalog(reader);
+        });
+  }
+
+  /** Returns the catalog of the database {@code name}, if {@code role} may connect to it. */
+  private Catalog openDatabase(Catalog anyCatalog, Role role, String name) {
+    DatabaseDefinition database = anyCatalog.findDatabase(Texts.truncateName(name));
+    if (database == null) {
+      throw DatabaseDefinition.createMissingError(name);
+    }
+    if (!database.getOptions().allowsConnections()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "database \"" + name + "\" is not currently accepting connections");
+    }
+    Catalog opened = anyCatalog.inDatabase(database.oid());
+    opened.requireDatabasePrivilege(role, Privilege.CONNECT);
+    int limit = database.getOptions().connectionLimit();
+    if (limit >= 0
+        && !role.superuser()
+        && services.registry().getSessionCount(database.oid()) >= limit) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS, "too many connections for database \"" + name + "\"");
+    }
+    return opened;
   }
 
   private void sendWarning(SqlException warning) {

@@ -40,12 +40,14 @@ final class NotificationDispatcher implements Database.MessageListener {
     }
   }
 
+  private record Channel(int databaseOid, String name) {}
+
   private static final long ENTRY_OVERHEAD_BYTES = 160;
   private static final long REFERENCE_BYTES = 8;
 
   private final long maxQueuedBytes;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final Map<String, Set<NotificationQueue>> queuesByChannel = new ConcurrentHashMap<>();
+  private final Map<Channel, Set<NotificationQueue>> queuesByChannel = new ConcurrentHashMap<>();
 
   NotificationDispatcher(long maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
@@ -57,7 +59,7 @@ final class NotificationDispatcher implements Database.MessageListener {
 
   void subscribe(String channel, NotificationQueue queue) {
     queuesByChannel.compute(
-        channel,
+        new Channel(queue.getDatabaseOid(), channel),
         (_, queues) -> {
           Set<NotificationQueue> result = queues == null ? ConcurrentHashMap.newKeySet() : queues;
           result.add(queue);
@@ -67,7 +69,8 @@ final class NotificationDispatcher implements Database.MessageListener {
 
   void unsubscribe(String channel, NotificationQueue queue) {
     queuesByChannel.computeIfPresent(
-        channel, (_, queues) -> queues.remove(queue) && queues.isEmpty() ? null : queues);
+        new Channel(queue.getDatabaseOid(), channel),
+        (_, queues) -> queues.remove(queue) && queues.isEmpty() ? null : queues);
   }
 
   @Override
@@ -75,7 +78,10 @@ final class NotificationDispatcher implements Database.MessageListener {
     for (byte[] message : messages) {
       Notification notification = queuesByChannel.isEmpty() ? null : Notification.decode(message);
       Set<NotificationQueue> queues =
-          notification == null ? null : queuesByChannel.get(notification.channel());
+          notification == null
+              ? null
+              : queuesByChannel.get(
+                  new Channel(notification.databaseOid(), notification.channel()));
       if (notification != null && queues != null) {
         Entry entry = new Entry(notification, message.length);
         queues.forEach(queue -> queue.addEntry(entry));

@@ -36,6 +36,10 @@ final class NotificationQueue {
     dispatcher = session.services.notifications();
   }
 
+  int getDatabaseOid() {
+    return session.state.getDatabaseOid();
+  }
+
   /** Precedes the reply to the statement that has set {@code newChannels}. */
   @SuppressWarnings("ReferenceEquality") // It runs after every statement.
   void setChannels(SortedSet<String> newChannels) {

@@ -94,13 +94,27 @@ final class ReplicationSession {
 
   CompletableFuture<?> execute(ReplicationCommand command) {
     session.block.checkNotFailed();
-    Caller caller = new Caller(session.state.getProcessId(), this::checkNotInterrupted);
+    Caller caller =
+        new Caller(
+            session.state.getDatabaseOid(),
+            session.state.getProcessId(),
+            this::checkNotInterrupted);
     return switch (command) {
       case ReplicationCommand.IdentifySystem() ->
           runBlocking(
                   session,
-                  () -> List.of(replication.readCurrentPosition(), replication.getClusterId()))
-              .thenAccept(values -> writeSystem(values.getFirst(), values.getLast()));
+                  () ->
+                      new String[] {
+                        Long.toUnsignedString(replication.getClusterId()),
+                        "1",
+                        LsnFormat.formatLsn(replication.readCurrentPosition()),
+                        replication.readDatabaseName(caller.databaseOid())
+                      })
+              .thenAccept(values ->
+                  writeRow(
+                      "IDENTIFY_SYSTEM",
+                      List.of("systemid", "timeline", "xlogpos", "dbname"),
+                      values));
       case ReplicationCommand.CreateSlot create -> createSlot(caller, create);
       case ReplicationCommand.DropSlot(String name, boolean waits) ->
           runBlocking(
@@ -122,16 +136,6 @@ final class ReplicationSession {
     if (reason != null) {
       throw reason;
     }
-  }
-
-  private void writeSystem(long position, long clusterId) {
-    writeRow(
-        "IDENTIFY_SYSTEM",
-        List.of("systemid", "timeline", "xlogpos", "dbname"),
-        Long.toUnsignedString(clusterId),
-        "1",
-        LsnFormat.formatLsn(position),
-        session.state.getDatabaseName());
   }
 
   private CompletableFuture<?> createSlot(Caller caller, ReplicationCommand.CreateSlot command) {
@@ -206,9 +210,7 @@ final class ReplicationSession {
     PgOutputOptions options = PgOutputOptions.parse(command.options());
     SessionState copy =
         new SessionState(
-            session.state.getDatabaseName(),
-            caller.processId(),
-            session.state.getSessionSettings());
+            caller.databaseOid(), caller.processId(), session.state.getSessionSettings());
     // The sender writes to the channel itself, so no earlier output may be pending.
     return session
         .output

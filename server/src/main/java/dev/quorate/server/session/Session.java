@@ -6,6 +6,7 @@ import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.execution.Errors;
 import dev.quorate.server.forward.Router;
 import dev.quorate.server.routing.RoutedTransaction;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
@@ -154,6 +155,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     InetSocketAddress address = (InetSocketAddress) channel.remoteAddress();
     return new SessionActivity(
         state.getProcessId(),
+        state.getDatabaseOid() == DatabaseDefinition.DEFAULT_OID ? null : state.getDatabaseOid(),
         state.getSettings().getEnvironment().authenticatedUser().oid(),
         state.getSettings().get("application_name"),
         address == null ? null : address.getAddress().getHostAddress(),

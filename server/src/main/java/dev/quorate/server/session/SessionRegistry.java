@@ -4,6 +4,7 @@ import dev.quorate.server.diagnostics.SessionActivity;
 import dev.quorate.server.diagnostics.SessionDirectory;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.catalog.TemporaryStorage;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Transaction;
 import io.netty.channel.Channel;
 import java.util.Collection;
@@ -29,6 +30,7 @@ final class SessionRegistry implements SessionDirectory {
   private final AtomicInteger counter = new AtomicInteger();
   private final AtomicInteger avoidingSessionCount = new AtomicInteger();
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> sessionCountsByDatabase = new ConcurrentHashMap<>();
 
   /** The process IDs that had temporary storage before the first login, or null until then. */
   private final AtomicReference<@Nullable Set<Integer>> inheritedIds = new AtomicReference<>();
@@ -74,13 +76,21 @@ final class SessionRegistry implements SessionDirectory {
 
   void add(Session session) {
     sessions.put(session.state.getProcessId(), session);
+    sessionCountsByDatabase.merge(session.state.getDatabaseOid(), 1, Integer::sum);
   }
 
   void remove(Session session) {
-    sessions.remove(session.state.getProcessId());
+    if (sessions.remove(session.state.getProcessId()) != null) {
+      sessionCountsByDatabase.computeIfPresent(
+          session.state.getDatabaseOid(), (_, count) -> count == 1 ? null : count - 1);
+    }
     if (!session.state.getSessionSettings().temporaryObjects().equals(TemporaryObjects.NONE)) {
       orphanListener.run();
     }
+  }
+
+  int getSessionCount(int databaseOid) {
+    return sessionCountsByDatabase.getOrDefault(databaseOid, 0);
   }
 
   /** Counts a session with {@code quorate.avoid_coordinator} until {@code channel} closes. */
@@ -114,6 +124,15 @@ final class SessionRegistry implements SessionDirectory {
   @Override
   public List<SessionActivity> listActivities() {
     return sessions.values().stream().map(Session::getActivity).toList();
+  }
+
+  @Override
+  public List<Integer> listProcessIds(int databaseOid) {
+    return sessions.values().stream()
+        .map(session -> session.state)
+        .filter(state -> state.getDatabaseOid() == databaseOid)
+        .map(SessionState::getProcessId)
+        .toList();
   }
 
   @Override

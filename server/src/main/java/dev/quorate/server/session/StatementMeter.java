@@ -91,10 +91,17 @@ final class StatementMeter {
     portal = null;
     long nanos = Math.max(1, System.nanoTime() - startNanos);
     if (error != null) {
-      recorder.recordFailure(roleOid, lastQueryId, getText(finished), nanos);
+      recorder.recordFailure(
+          session.state.getDatabaseOid(), roleOid, lastQueryId, getText(finished), nanos);
     } else {
       recorder.recordSuccess(
-          roleOid, lastQueryId, getText(finished), finished.elapsedNanos, nanos, rowCount);
+          session.state.getDatabaseOid(),
+          roleOid,
+          lastQueryId,
+          getText(finished),
+          finished.elapsedNanos,
+          nanos,
+          rowCount);
       finished.elapsedNanos += nanos;
       if (hasWritten
           && !session.transaction.isStarted()

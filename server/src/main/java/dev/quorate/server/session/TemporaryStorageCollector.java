@@ -7,17 +7,14 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.forward.Router;
 import dev.quorate.server.routing.RoutedTransaction;
-import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.catalog.TemporaryStorage.Claim;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.system.TemporaryStorageFunctions;
 import io.netty.channel.EventLoop;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -157,10 +154,7 @@ final class TemporaryStorageCollector implements AutoCloseable {
                     .map(claim -> "(" + claim.processId() + "," + claim.id() + ")")
                     .collect(Collectors.joining(",")));
     SessionState state =
-        new SessionState(
-            Identifiers.DATABASE_NAME,
-            registry.getFirstProcessId(),
-            SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+        SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, registry.getFirstProcessId());
     RoutedTransaction transaction = new RoutedTransaction(state, router);
     StatementSource source = new StatementSource(sql, new int[0], 0, null);
     return transaction

@@ -78,14 +78,24 @@ public final class SubscriptionLauncher implements AutoCloseable {
     }
     Catalog catalog = ClusterUpgrader.readAppliedCatalog(replica, engine);
     workersByOid.forEach((oid, worker) -> {
-      if (!worker.isCurrent(coordinator, catalog.find(Subscription.class, oid))) {
+      if (!worker.isCurrent(
+          coordinator, catalog.inDatabase(worker.getDatabaseOid()).find(Subscription.class, oid))) {
         worker.cancel();
       }
     });
+    catalog.listDatabaseCatalogs().forEach(database -> startWorkers(engine, coordinator, database));
+  }
+
+  private void startWorkers(SqlEngine engine, Coordinator coordinator, Catalog catalog) {
     for (Subscription subscription : catalog.list(Subscription.class)) {
       if (subscription.enabled() && !workersByOid.containsKey(subscription.oid())) {
         SubscriptionWorker worker =
-            new SubscriptionWorker(engine, coordinator, subscription, errorCounter::increment);
+            new SubscriptionWorker(
+                engine,
+                coordinator,
+                catalog.getDatabaseOid(),
+                subscription,
+                errorCounter::increment);
         workersByOid.put(subscription.oid(), worker);
         worker.start();
       }

@@ -63,11 +63,19 @@ final class SubscriptionWorker {
   private long isolatedLsn;
 
   SubscriptionWorker(
-      SqlEngine engine, Coordinator coordinator, Subscription definition, Runnable errorCounter) {
+      SqlEngine engine,
+      Coordinator coordinator,
+      int databaseOid,
+      Subscription definition,
+      Runnable errorCounter) {
     this.definition = definition;
     this.errorCounter = errorCounter;
     state = new SubscriptionState(definition.oid());
-    scope = new WorkerSession.Scope(engine, coordinator, new Cancellation());
+    scope = new WorkerSession.Scope(engine, coordinator, databaseOid, new Cancellation());
+  }
+
+  int getDatabaseOid() {
+    return scope.databaseOid();
   }
 
   void start() {
@@ -248,7 +256,8 @@ final class SubscriptionWorker {
 
   private void disableSubscription() {
     WorkerSession.Scope newScope =
-        new WorkerSession.Scope(scope.engine(), scope.coordinator(), new Cancellation());
+        new WorkerSession.Scope(
+            scope.engine(), scope.coordinator(), scope.databaseOid(), new Cancellation());
     try (WorkerSession session = WorkerSession.createInternal(newScope)) {
       session.runStatement(context -> {
         Subscription current = context.getCatalog().find(Subscription.class, definition.oid());

@@ -7,7 +7,6 @@ import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ResultColumn;
@@ -39,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkerSession implements AutoCloseable {
   /** What the threads of one worker share. */
-  record Scope(SqlEngine engine, Coordinator coordinator, Cancellation cancellation) {}
+  record Scope(
+      SqlEngine engine, Coordinator coordinator, int databaseOid, Cancellation cancellation) {}
 
   private final Scope scope;
   private final SessionSettings settings;
@@ -52,7 +52,7 @@ final class WorkerSession implements AutoCloseable {
     settings =
         SessionSettings.create(
             userName, Map.of("session_replication_role", "replica", "search_path", ""));
-    session = new SessionState(Identifiers.DATABASE_NAME, 0, settings);
+    session = new SessionState(scope.databaseOid(), 0, settings);
     scope.cancellation().addAction(interruptAction);
   }
 

@@ -12,15 +12,13 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.SqlEngine;
-import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs transactions as a client's session would. It is confined to its event loop. */
@@ -33,9 +31,7 @@ final class ScratchSession {
 
   ScratchSession(ExecutionServices services, Routes routes, int processId) {
     engine = services.engine();
-    state =
-        new SessionState(
-            "quorate", processId, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+    state = SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, processId);
     transaction = new RoutedTransaction(state, routes);
   }
 

@@ -15,10 +15,10 @@ class StatementTableTest {
 
   @Test
   void sumsEventLoopsAndSuspendedExecutions() {
-    first.recordSuccess(10, 7, "SELECT 1", 0, 2 * MILLISECOND, 1);
-    second.recordSuccess(10, 7, "SELECT 2", 0, 4 * MILLISECOND, 5);
-    second.recordSuccess(10, 7, "SELECT 2", 4 * MILLISECOND, 6 * MILLISECOND, 3);
-    second.recordFailure(10, 7, "SELECT 3", 50 * MILLISECOND);
+    first.recordSuccess(5, 10, 7, "SELECT 1", 0, 2 * MILLISECOND, 1);
+    second.recordSuccess(5, 10, 7, "SELECT 2", 0, 4 * MILLISECOND, 5);
+    second.recordSuccess(5, 10, 7, "SELECT 2", 4 * MILLISECOND, 6 * MILLISECOND, 3);
+    second.recordFailure(5, 10, 7, "SELECT 3", 50 * MILLISECOND);
 
     assertThat(table.createReport().rows()).hasSize(1);
     ExecutionTotals totals = table.createReport().rows().getFirst().totals();
@@ -32,9 +32,9 @@ class StatementTableTest {
 
   @Test
   void keepsARareSlowStatementWithinItsCapacity() {
-    first.recordSuccess(10, -1, "SELECT slow", 0, 1_000 * MILLISECOND, 0);
+    first.recordSuccess(5, 10, -1, "SELECT slow", 0, 1_000 * MILLISECOND, 0);
     for (int queryId = 1; queryId <= 2_000; queryId++) {
-      first.recordSuccess(10, queryId, "SELECT c" + queryId, 0, MILLISECOND, 0);
+      first.recordSuccess(5, 10, queryId, "SELECT c" + queryId, 0, MILLISECOND, 0);
     }
 
     StatementTable.Report report = table.createReport();
@@ -45,9 +45,9 @@ class StatementTableTest {
 
   @Test
   void resetInvalidatesTheCachesOfEventLoops() {
-    first.recordSuccess(10, 7, "SELECT 1", 0, MILLISECOND, 1);
+    first.recordSuccess(5, 10, 7, "SELECT 1", 0, MILLISECOND, 1);
     table.reset();
-    first.recordSuccess(10, 7, "SELECT 1", 0, MILLISECOND, 1);
+    first.recordSuccess(5, 10, 7, "SELECT 1", 0, MILLISECOND, 1);
 
     assertThat(table.createReport().rows().getFirst().totals().callCount).isEqualTo(1);
   }

@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.Isolation;
@@ -51,7 +52,8 @@ class UncachedSequenceTest {
           new ExecutionServices(
               null, null, workers, null, null, null, null, null, new BackendRegistry(_ -> {}));
       SessionState session =
-          new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
+          new SessionState(
+              DatabaseDefinition.DEFAULT_OID, 1, SessionSettings.create("quorate", Map.of()));
       LocalBackend backend =
           new LocalBackend(services, ImmediateEventExecutor.INSTANCE, null, session, coordinator);
       Transaction reader = database.begin(Isolation.READ_COMMITTED);

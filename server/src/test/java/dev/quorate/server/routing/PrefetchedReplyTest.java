@@ -11,6 +11,7 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
 import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
@@ -30,7 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each reply goes to its own request, whatever fails on the session's node. */
 class PrefetchedReplyTest extends ScriptedClusterTest {
   private final SessionState state =
-      new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
+      new SessionState(
+          DatabaseDefinition.DEFAULT_OID, 1, SessionSettings.create("quorate", Map.of()));
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

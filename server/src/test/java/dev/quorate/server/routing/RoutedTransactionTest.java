@@ -10,6 +10,7 @@ import dev.quorate.server.forward.Router;
 import dev.quorate.server.session.TestCluster;
 import dev.quorate.server.session.TestNode;
 import dev.quorate.sql.builtin.AdvisoryLocks;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.EventLoop;
@@ -30,7 +31,8 @@ class RoutedTransactionTest {
       ExecutionServices services =
           new ExecutionServices(null, node.getDatabase(), null, null, null, null, null, null, null);
       SessionState state =
-          new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
+          new SessionState(
+              DatabaseDefinition.DEFAULT_OID, 1, SessionSettings.create("quorate", Map.of()));
       RoutedTransaction transaction =
           new RoutedTransaction(state, new Router(node, services, eventLoop));
       transaction.close();
@@ -44,7 +46,8 @@ class RoutedTransactionTest {
   @Test
   void readOnlyBackendLeavesTheSessionsResourcesAlone() {
     SessionState state =
-        new SessionState("quorate", 1, SessionSettings.create("quorate", Map.of()));
+        new SessionState(
+            DatabaseDefinition.DEFAULT_OID, 1, SessionSettings.create("quorate", Map.of()));
     AdvisoryLocks locks = state.getResource(AdvisoryLocks.class, AdvisoryLocks::new);
     ExecutionServices services =
         new ExecutionServices(null, null, null, null, null, null, null, null, null);

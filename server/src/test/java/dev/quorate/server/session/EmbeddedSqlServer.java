@@ -3,6 +3,7 @@ package dev.quorate.server.session;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.WorkerPool;
 import dev.quorate.server.forward.Router;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.channel.Channel;
@@ -34,7 +35,7 @@ public final class EmbeddedSqlServer {
   public Runnable startSession(Channel channel, Map<String, String> startupSettings) {
     SessionState state =
         new SessionState(
-            "quorate",
+            DatabaseDefinition.DEFAULT_OID,
             services.registry().allocateProcessId(),
             SessionSettings.create("quorate", startupSettings));
     Session session = new Session(services, router, channel, state, 0, true, false);

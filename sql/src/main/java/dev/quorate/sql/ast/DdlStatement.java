@@ -160,8 +160,6 @@ public sealed interface DdlStatement extends Statement {
   /** {@code CREATE DOMAIN}; {@code value} has the base type and the clauses. */
   record CreateDomain(QualifiedName name, ColumnDefinition value) implements DdlStatement {}
 
-  record CreateDatabase(String name, List<Option> options) implements DdlStatement {}
-
   /**
    * {@code CREATE ROLE} or {@code CREATE USER}, which implies {@code login}.
    *

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -13,6 +14,7 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -276,6 +278,7 @@ public final class Scope {
     if (qualifier.size() == 1) {
       return true;
     }
+    resolver.getCatalog().requireOwnName(Identifiers.toQualifiedName(qualifier, Position.NONE));
     Relation relation = source.relation();
     String schemaName = qualifier.get(qualifier.size() - 2);
     ViewDefinition.Reference reference =

@@ -75,11 +75,8 @@ public final class AdvisoryLockFunctions implements Extension {
         .define(name + "(int8) " + variant.resultType())
         .markVolatile()
         .addEffects(variant.effect())
-        .asUnary((context, key) ->
-            run(
-                variant,
-                ExecutionContext.from(context),
-                new AdvisoryLocks.Request(new AdvisoryLocks.Key((Long) key, 1), mode)));
+        .asUnary(
+            (context, key) -> run(variant, ExecutionContext.from(context), (Long) key, 1, mode));
     builder
         .define(name + "(int4, int4) " + variant.resultType())
         .markVolatile()
@@ -88,14 +85,18 @@ public final class AdvisoryLockFunctions implements Extension {
             run(
                 variant,
                 ExecutionContext.from(context),
-                new AdvisoryLocks.Request(
-                    new AdvisoryLocks.Key((Long) high << 32 | ((Long) low & 0xffff_ffffL), 2),
-                    mode)));
+                (Long) high << 32 | ((Long) low & 0xffff_ffffL),
+                2,
+                mode));
   }
 
   private static Object run(
-      Variant variant, ExecutionContext context, AdvisoryLocks.Request request) {
-    return variant.operation().run(getLocks(context), context, request);
+      Variant variant, ExecutionContext context, long value, int argumentCount, LockMode mode) {
+    AdvisoryLocks.Key key =
+        new AdvisoryLocks.Key(context.getSession().getDatabaseOid(), value, argumentCount);
+    return variant
+        .operation()
+        .run(getLocks(context), context, new AdvisoryLocks.Request(key, mode));
   }
 
   private static AdvisoryLocks getLocks(ExecutionContext context) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.builtin;
 
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -7,6 +8,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
+import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.MemoryBudget;
@@ -38,12 +40,14 @@ public final class AdvisoryLocks implements SessionState.Resource {
   private static final long TRANSACTION_KEY_BYTES = 128;
 
   /** The one-argument and two-argument functions have separate keys. */
-  record Key(long value, int argumentCount) {
+  record Key(int databaseOid, long value, int argumentCount) {
     byte[] encode() {
-      return ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Long.BYTES)
-          .put(KeySpace.ADVISORY_LOCK.getPrefix(argumentCount))
-          .putLong(value)
-          .array();
+      byte[] key =
+          ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Long.BYTES)
+              .put(KeySpace.ADVISORY_LOCK.getPrefix(argumentCount))
+              .putLong(value)
+              .array();
+      return TableLayout.concatenate(key, DatabaseDefinition.createKeyPart(databaseOid));
     }
   }
 

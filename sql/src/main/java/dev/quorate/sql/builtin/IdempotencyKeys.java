@@ -1,6 +1,7 @@
 package dev.quorate.sql.builtin;
 
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -143,6 +144,9 @@ public final class IdempotencyKeys implements Extension {
           SqlState.INVALID_PARAMETER_VALUE,
           "an idempotency key must have 1 to " + MAX_KEY_BYTES + " bytes, not " + key.length);
     }
+    key =
+        TableLayout.concatenate(
+            DatabaseDefinition.createKeyPart(context.getSession().getDatabaseOid()), key);
     ByteBuffer ofRole = ByteBuffer.allocate(1 + Integer.BYTES + key.length);
     return new Key(
         ofRole.put(ROLE_MARKER).putInt(context.getCurrentRole().oid()).put(key).array(), key);

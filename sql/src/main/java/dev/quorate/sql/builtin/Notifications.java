@@ -71,7 +71,12 @@ public final class Notifications implements Extension {
     }
     context.requireWritable("NOTIFY");
     byte[] message =
-        new Notification(context.getSession().getProcessId(), channel, payload).encode();
+        new Notification(
+                context.getSession().getDatabaseOid(),
+                context.getSession().getProcessId(),
+                channel,
+                payload)
+            .encode();
     // The process ID keeps sessions off each other's locks, and duplicates get one key.
     context
         .getTransaction()

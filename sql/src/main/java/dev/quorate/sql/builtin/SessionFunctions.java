@@ -37,7 +37,8 @@ public final class SessionFunctions implements Extension {
     defineAccessor(
         builder, "session_user() name", context -> context.getSecurity().getSessionRole().name());
     for (String name : List.of("current_database", "current_catalog")) {
-      defineAccessor(builder, name + "() name", context -> context.getSession().getDatabaseName());
+      defineAccessor(
+          builder, name + "() name", context -> context.getCatalog().getDatabase().name());
     }
     defineAccessor(
         builder,

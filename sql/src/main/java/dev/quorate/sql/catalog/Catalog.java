@@ -1,8 +1,8 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.nio.ByteBuffer;
@@ -20,14 +20,17 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
-/** One immutable version of the schema. Lists are in OID order. */
+/**
+ * One immutable version of the schema of one database, with the roles and the other shared objects.
+ * It finds nothing of another database. Lists are in OID order.
+ */
 public final class Catalog {
   public static final int BOOTSTRAP_ROLE_OID = 10;
   public static final int PG_CATALOG_OID = 11;
   public static final int PUBLIC_SCHEMA_OID = 2200;
   public static final int INFORMATION_SCHEMA_OID = 13000;
   public static final int TEMPORARY_SCHEMA_OID = 13001;
-  public static final int DATABASE_OID = 5;
+
   public static final int READ_ALL_DATA_ROLE_OID = 6181;
   public static final int WRITE_ALL_DATA_ROLE_OID = 6182;
 
@@ -42,27 +45,27 @@ public final class Catalog {
   /** A foreign key together with the table that declares it. */
   public record Referrer(Table table, Constraint.ForeignKey foreignKey) {}
 
+  private final CatalogVersion version;
+  private final int databaseOid;
   private final CatalogMaps maps;
-  private final List<Relation> systemRelations;
+  private final CatalogMaps sharedMaps;
 
   /** Null unless this is a session's overlay of temporary objects. */
   private final @Nullable Catalog permanent;
 
-  private Catalog(CatalogMaps maps, List<Relation> systemRelations) {
-    this(maps, systemRelations, null);
-  }
-
-  private Catalog(CatalogMaps maps, List<Relation> systemRelations, @Nullable Catalog permanent) {
+  Catalog(CatalogVersion version, int databaseOid, @Nullable Catalog permanent) {
+    this.version = version;
+    this.databaseOid = databaseOid;
     this.permanent = permanent;
-    this.maps = maps;
-    this.systemRelations = systemRelations;
+    maps = version.getMaps(databaseOid);
+    sharedMaps = version.sharedMaps;
   }
 
   /** Returns the catalog of a new cluster. */
   public static Catalog createInitial(List<Relation> systemRelations) {
     Acl usable = Acl.ownedBy(BOOTSTRAP_ROLE_OID).grant(Acl.PUBLIC, Set.of(Privilege.USAGE));
-    CatalogMaps maps = new CatalogMaps();
-    systemRelations.forEach(relation -> maps.index(relation, true));
+    Catalog catalog =
+        new CatalogVersion(systemRelations).getCatalog(DatabaseDefinition.DEFAULT_OID);
     for (CatalogObject object :
         List.of(
             new Role(
@@ -77,22 +80,62 @@ public final class Catalog {
             Role.createGroup(READ_ALL_DATA_ROLE_OID, "pg_read_all_data"),
             Role.createGroup(WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data"),
             new DatabaseDefinition(
-                DATABASE_OID, Identifiers.DATABASE_NAME, Acl.ownedBy(BOOTSTRAP_ROLE_OID)),
+                DatabaseDefinition.DEFAULT_OID,
+                DatabaseDefinition.DEFAULT_NAME,
+                Acl.ownedBy(BOOTSTRAP_ROLE_OID),
+                null),
             new Schema(PG_CATALOG_OID, "pg_catalog", usable),
             new Schema(PUBLIC_SCHEMA_OID, "public", usable),
             new Schema(INFORMATION_SCHEMA_OID, "information_schema", usable))) {
-      maps.store(object.oid(), object);
+      catalog = catalog.withObject(object.oid(), object);
     }
-    return new Catalog(maps, List.copyOf(systemRelations));
+    return catalog;
   }
 
   /** Returns the stored schemas, roles, enums, tables, views or sequences. */
   public <T extends CatalogObject> List<T> list(Class<T> kind) {
-    PMap<Integer, CatalogObject> candidates =
-        kind.isRecord()
-            ? maps.storedObjectsByClass.getOrDefault(kind, TreePMap.empty())
-            : maps.storedObjects;
-    return candidates.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+    List<T> own = maps.list(kind);
+    List<T> shared = sharedMaps.list(kind);
+    return shared.isEmpty()
+        ? own
+        : Stream.concat(shared.stream(), own.stream())
+            .sorted(Comparator.comparingInt(CatalogObject::oid))
+            .toList();
+  }
+
+  /** Is {@link #list} without the shared objects. */
+  public List<CatalogObject> listOwnObjects() {
+    return maps.list(CatalogObject.class);
+  }
+
+  /**
+   * Returns whether {@code oid} is that of a role, or of another object that all databases have.
+   */
+  public boolean isShared(int oid) {
+    return sharedMaps.storedObjects.containsKey(oid);
+  }
+
+  public int getDatabaseOid() {
+    return databaseOid;
+  }
+
+  /** Returns the same permanent version as the database {@code otherOid} sees it. */
+  public Catalog inDatabase(int otherOid) {
+    return permanent == null && otherOid == databaseOid
+        ? this
+        : getPermanent().version.getCatalog(otherOid);
+  }
+
+  /** Returns {@link #inDatabase} of every database. */
+  public List<Catalog> listDatabaseCatalogs() {
+    return list(DatabaseDefinition.class).stream()
+        .map(database -> inDatabase(database.oid()))
+        .toList();
+  }
+
+  /** Returns a key whose identity the catalogs of all databases share at one permanent version. */
+  public Object getVersionKey() {
+    return getPermanent().version;
   }
 
   /** Returns the tables, and each domain as a table of one column. */
@@ -124,20 +167,27 @@ public final class Catalog {
 
   /** Returns the virtual tables and views of {@code pg_catalog} and {@code information_schema}. */
   public List<Relation> listSystemRelations() {
-    return systemRelations;
+    return version.systemRelations;
   }
 
   public List<Comment> listComments() {
-    return maps.commentsByObject.values().stream().flatMap(List::stream).toList();
+    return Stream.of(sharedMaps, maps)
+        .flatMap(scope -> scope.commentsByObject.values().stream())
+        .flatMap(List::stream)
+        .toList();
   }
 
   public List<Comment> getComments(int objectOid) {
-    return maps.commentsByObject.getOrDefault(objectOid, List.of());
+    return (isShared(objectOid) ? sharedMaps : maps)
+        .commentsByObject.getOrDefault(objectOid, List.of());
   }
 
   /** Returns the object of {@code kind} with {@code oid}: anything but a constraint. */
   public <T extends CatalogObject> @Nullable T find(Class<T> kind, int oid) {
     CatalogObject object = maps.objectsByOid.get(oid);
+    if (object == null) {
+      object = sharedMaps.objectsByOid.get(oid);
+    }
     return kind.isInstance(object) ? kind.cast(object) : null;
   }
 
@@ -150,8 +200,50 @@ public final class Catalog {
     return object;
   }
 
+  /** Throws 3D000 if the database has been dropped. */
   public DatabaseDefinition getDatabase() {
-    return get(DatabaseDefinition.class, DATABASE_OID);
+    DatabaseDefinition database = find(DatabaseDefinition.class, databaseOid);
+    if (database == null) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME,
+          "the database with OID " + databaseOid + " has been dropped");
+    }
+    return database;
+  }
+
+  public @Nullable DatabaseDefinition findDatabase(String name) {
+    return findByName(DatabaseDefinition.class, CatalogMaps.GLOBAL_SCOPE, name);
+  }
+
+  /** Returns the ACL of {@code database}, with what is implicit before cluster version 4. */
+  public Acl getDatabaseAcl(DatabaseDefinition database) {
+    return getClusterVersion().isAtLeast(ClusterVersion.V4)
+        ? database.acl()
+        : database.acl().grant(Acl.PUBLIC, DatabaseDefinition.PUBLIC_PRIVILEGES);
+  }
+
+  /** Throws 42501 unless {@code role} holds {@code privilege} on this database. */
+  public void requireDatabasePrivilege(Role role, Privilege privilege) {
+    if (!hasPrivilege(role, getDatabaseAcl(getDatabase()), privilege)) {
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied for database " + getDatabase().name())
+          .with(
+              SqlException.Field.DETAIL,
+              "Role \"" + role.name() + "\" lacks the " + privilege + " privilege.");
+    }
+  }
+
+  /** Throws 0A000 if {@code name} is qualified by another database. */
+  public void requireOwnName(QualifiedName name) {
+    if (name.database() != null && !name.database().equals(getDatabase().name())) {
+      throw name.position()
+          .attachTo(
+              new SqlException(
+                  SqlState.FEATURE_NOT_SUPPORTED,
+                  "cross-database references are not implemented: \"%s.%s\""
+                      .formatted(name.database(), name)));
+    }
   }
 
   public UpgradeState getUpgradeState() {
@@ -472,7 +564,7 @@ public final class Catalog {
         switch (privilege) {
           case SELECT -> readsAll;
           case INSERT, UPDATE, DELETE -> writesAll;
-          case TRUNCATE, REFERENCES, TRIGGER, EXECUTE, USAGE, CREATE -> false;
+          case TRUNCATE, REFERENCES, TRIGGER, EXECUTE, USAGE, CREATE, TEMPORARY, CONNECT -> false;
         };
     return predefined || grantees.stream().anyMatch(oid -> acl.isHeldBy(oid, privilege));
   }
@@ -511,9 +603,14 @@ public final class Catalog {
    * object and the users of its type get the current definitions of their types.
    */
   Catalog withObject(int oid, @Nullable CatalogObject object) {
-    Catalog changed = new Catalog(maps.copy(), systemRelations);
-    changed.maps.store(oid, object);
-    if (object != null) {
+    Catalog changed =
+        version
+            .withChange(
+                object == null ? isShared(oid) : CatalogVersion.isShared(object),
+                databaseOid,
+                copy -> copy.store(oid, object))
+            .getCatalog(databaseOid);
+    if (object != null && !CatalogVersion.isShared(object)) {
       changed.refreshTypes(object);
       changed.listTypeUsers(object).forEach(changed::refreshTypes);
     }
@@ -528,13 +625,11 @@ public final class Catalog {
   }
 
   RecordDigests getDigests() {
-    return maps.digests;
+    return version.digests;
   }
 
   Catalog withDigest(ByteBuffer key, RecordDigests.@Nullable Digest digest) {
-    CatalogMaps changed = maps.copy();
-    changed.digests = maps.digests.with(key, digest);
-    return new Catalog(changed, systemRelations);
+    return version.withDigests(version.digests.with(key, digest)).getCatalog(databaseOid);
   }
 
   /** Returns the types that {@code object} uses and that are not built in, with arrays stripped. */
@@ -554,19 +649,23 @@ public final class Catalog {
   }
 
   Catalog asOverlayOf(Catalog base) {
-    return new Catalog(maps, systemRelations, base);
+    return new Catalog(version, databaseOid, base);
   }
 
   Catalog withComments(int objectOid, List<Comment> comments) {
-    CatalogMaps changed = maps.copy();
-    changed.commentsByObject =
-        comments.isEmpty()
-            ? maps.commentsByObject.minus(objectOid)
-            : maps.commentsByObject.plus(objectOid, comments);
-    return new Catalog(changed, systemRelations);
+    // A shared object can be removed before its comments.
+    boolean isShared = isShared(objectOid) || sharedMaps.commentsByObject.containsKey(objectOid);
+    return version
+        .withChange(isShared, databaseOid, copy -> copy.storeComments(objectOid, comments))
+        .getCatalog(databaseOid);
   }
 
   <T> @Nullable T findByName(Class<T> kind, int schemaOid, String name) {
-    return kind.cast(maps.objectsByName.get(new CatalogMaps.NameKey(kind, schemaOid, name)));
+    CatalogMaps.NameKey key = new CatalogMaps.NameKey(kind, schemaOid, name);
+    CatalogObject object = maps.objectsByName.get(key);
+    return kind.cast(
+        object == null && schemaOid == CatalogMaps.GLOBAL_SCOPE
+            ? sharedMaps.objectsByName.get(key)
+            : object);
   }
 }

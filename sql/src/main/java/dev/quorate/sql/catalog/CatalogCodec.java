@@ -21,6 +21,7 @@ import dev.quorate.sql.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,13 @@ final class CatalogCodec {
   /** That of {@link UpgradeState}, so that releases without a cluster version read no catalog. */
   private static final int VERSIONED_FORMAT_VERSION = 3;
 
+  /**
+   * From cluster version 4, this and a database's OID precede the record of an object that belongs
+   * to a database other than the default one.
+   */
+  private static final byte DATABASE_FORMAT_VERSION = 4;
+
+  private static final int DATABASE_HEADER_LENGTH = 1 + Integer.BYTES;
   private static final int HEADER_LENGTH = 2;
 
   /**
@@ -95,7 +103,18 @@ final class CatalogCodec {
   private CatalogCodec() {}
 
   static byte[] encode(Object record) {
+    return encode(DatabaseDefinition.DEFAULT_OID, record);
+  }
+
+  static byte[] encode(int databaseOid, Object record) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
+    if (databaseOid != DatabaseDefinition.DEFAULT_OID) {
+      output.writeBytes(
+          ByteBuffer.allocate(DATABASE_HEADER_LENGTH)
+              .put(DATABASE_FORMAT_VERSION)
+              .putInt(databaseOid)
+              .array());
+    }
     if (record instanceof TimeZoneData) {
       output.writeBytes(TIME_ZONE_HEADER);
     } else {
@@ -115,13 +134,31 @@ final class CatalogCodec {
     return object == null ? MissingNode.getInstance() : MAPPER.valueToTree(object);
   }
 
+  /** Is the inverse of {@link #toTree}; the types are those of {@link #decode}. */
+  static <T> T fromTree(JsonNode tree, Class<T> kind, Catalog types) {
+    try {
+      return MAPPER.readerFor(kind).withAttribute(Catalog.class, types).readValue(tree);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static int getDatabaseOid(byte[] encoded) {
+    return encoded[0] == DATABASE_FORMAT_VERSION
+        ? ByteBuffer.wrap(encoded).getInt(1)
+        : DatabaseDefinition.DEFAULT_OID;
+  }
+
   static Class<?> getKind(byte[] encoded) {
+    if (encoded[0] == DATABASE_FORMAT_VERSION) {
+      return KINDS.get(encoded[DATABASE_HEADER_LENGTH + 1]);
+    }
     if (encoded[0] < FORMAT_VERSION || encoded[0] > VERSIONED_FORMAT_VERSION) {
       throw new IllegalStateException(
           "catalog format version is "
               + encoded[0]
               + "; expected at most "
-              + VERSIONED_FORMAT_VERSION);
+              + DATABASE_FORMAT_VERSION);
     }
     return hasTimeZoneHeader(encoded) ? TimeZoneData.class : KINDS.get(encoded[1]);
   }
@@ -136,7 +173,10 @@ final class CatalogCodec {
    * becomes a placeholder with its OID; see {@link Catalog#hasTypesOf}.
    */
   static Object decode(byte[] encoded, Catalog types) {
-    int offset = hasTimeZoneHeader(encoded) ? TIME_ZONE_HEADER.length : HEADER_LENGTH;
+    int offset =
+        hasTimeZoneHeader(encoded)
+            ? TIME_ZONE_HEADER.length
+            : HEADER_LENGTH + (encoded[0] == DATABASE_FORMAT_VERSION ? DATABASE_HEADER_LENGTH : 0);
     try {
       return MAPPER
           .readerFor(getKind(encoded))

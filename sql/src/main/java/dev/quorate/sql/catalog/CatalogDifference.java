@@ -79,7 +79,9 @@ final class CatalogDifference {
     if (digest.equals(base.getDigests().byKey().get(key))) {
       removedKeys.remove(key);
     } else {
-      additions.add(new Addition(key, digest, CatalogCodec.decode(record, base)));
+      additions.add(
+          new Addition(
+              key, digest, CatalogCodec.decode(record, base.inDatabase(digest.databaseOid()))));
     }
   }
 
@@ -89,24 +91,34 @@ final class CatalogDifference {
     // Removals come first, so that an object can take the name that another one had.
     for (ByteBuffer key : removedKeys) {
       int oid = KeySpace.getId(key.array());
-      catalog = catalog.withDigest(key, null);
+      Digest old = base.getDigests().byKey().get(key);
+      catalog =
+          catalog
+              .inDatabase(old == null ? DatabaseDefinition.DEFAULT_OID : old.databaseOid())
+              .withDigest(key, null);
       if (KeySpace.COMMENT.contains(key.array())) {
         catalog = catalog.withComments(oid, List.of());
       } else {
-        mayLackEnum |= base.find(EnumType.class, oid) != null;
+        mayLackEnum |= catalog.find(EnumType.class, oid) != null;
         catalog = catalog.withObject(oid, null);
       }
     }
     for (Addition addition : additions) {
       int oid = KeySpace.getId(addition.key().array());
-      catalog = catalog.withDigest(addition.key(), addition.digest());
+      int databaseOid = addition.digest().databaseOid();
+      catalog = catalog.inDatabase(databaseOid).withDigest(addition.key(), addition.digest());
       if (addition.decoded() instanceof CatalogObject object) {
-        mayLackEnum |= object instanceof Relation relation && !base.hasTypesOf(relation);
+        mayLackEnum |=
+            object instanceof Relation relation
+                && !base.inDatabase(databaseOid).hasTypesOf(relation);
         catalog = catalog.withObject(oid, object);
       } else {
         catalog = catalog.withComments(oid, List.of((Comment[]) addition.decoded()));
       }
     }
-    return mayLackEnum ? DroppedTypes.repairCatalog(catalog) : catalog;
+    if (mayLackEnum) {
+      catalog = DroppedTypes.repairCatalog(catalog.inDatabase(DatabaseDefinition.DEFAULT_OID));
+    }
+    return catalog.inDatabase(base.getDatabaseOid());
   }
 }

@@ -174,6 +174,10 @@ public final class CatalogEditor {
         catalog.requireClusterVersion(ClusterVersion.V4, "storing type " + type.getDisplayName());
       }
     }
+    if (!CatalogVersion.isShared(object)) {
+      // It throws if the database was dropped after the statement began.
+      var _ = catalog.getDatabase();
+    }
     if (!isTemporary) {
       requirePermanentTypes(object);
     }
@@ -247,16 +251,13 @@ public final class CatalogEditor {
     lockChanges();
     requireTypesInUse();
     for (int oid : changedOids) {
-      writeRecord(KeySpace.CATALOG.getPrefix(oid), permanent.find(CatalogObject.class, oid));
+      writeRecord(KeySpace.CATALOG.getPrefix(oid), StoredRecord.findObject(permanent, oid));
     }
     for (int oid : commentedOids) {
-      List<Comment> comments = permanent.getComments(oid);
-      writeRecord(
-          KeySpace.COMMENT.getPrefix(oid),
-          comments.isEmpty() ? null : comments.toArray(Comment[]::new));
+      writeRecord(KeySpace.COMMENT.getPrefix(oid), StoredRecord.findComments(permanent, oid));
     }
     if (hasPermanentChanges) {
-      CatalogReads.markChanges(transaction, published, permanent, changedOids);
+      CatalogReads.markChanges(transaction, published, permanent, changedOids, commentedOids);
       CatalogHistory.annotate(transaction, permanent, changedOids);
       changedOids.addAll(commentedOids);
       UncommittedCatalog.addEdit(transaction, published, permanent, stamp, changedOids);
@@ -293,13 +294,13 @@ public final class CatalogEditor {
    * Writes {@code record}, or deletes {@code key} if it is null. This node then uses what it
    * decodes from the stored bytes, so no catalog commits that another node would read differently.
    */
-  private void writeRecord(byte[] key, @Nullable Object record) {
+  private void writeRecord(byte[] key, @Nullable StoredRecord record) {
     if (record == null) {
       transaction.delete(key);
       edit(false, old -> old.withDigest(ByteBuffer.wrap(key), null));
       return;
     }
-    byte[] encoded = CatalogCodec.encode(record);
+    byte[] encoded = record.encode();
     if (encoded.length > MAX_RECORD_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

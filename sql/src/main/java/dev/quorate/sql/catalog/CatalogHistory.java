@@ -34,7 +34,7 @@ public final class CatalogHistory {
    * commit order, as they write the stamp.
    */
   static void append(
-      Transaction transaction, Catalog after, Map<Integer, Optional<CatalogObject>> replacedByOid) {
+      Transaction transaction, Catalog after, Map<Integer, Optional<StoredRecord>> replacedByOid) {
     if (!isEnabled(transaction, after)) {
       return;
     }
@@ -60,17 +60,19 @@ public final class CatalogHistory {
             transaction,
             Annotation.Kind.CATALOG_RECORD,
             oid,
-            encodeRecord(after.find(CatalogObject.class, oid)));
+            encodeRecord(StoredRecord.findObject(after, oid)));
       }
     }
   }
 
   private static boolean isEnabled(Transaction transaction, Catalog after) {
-    return !after.list(Publication.class).isEmpty() || readNumber(transaction) != 0;
+    return readNumber(transaction) != 0
+        || after.listDatabaseCatalogs().stream()
+            .anyMatch(catalog -> !catalog.list(Publication.class).isEmpty());
   }
 
-  private static byte[] encodeRecord(@Nullable CatalogObject object) {
-    return object == null ? ABSENT_RECORD : CatalogCodec.encode(object);
+  private static byte[] encodeRecord(@Nullable StoredRecord record) {
+    return record == null ? ABSENT_RECORD : record.encode();
   }
 
   /** Returns the history number of the catalog that {@code transaction} sees. */

@@ -9,8 +9,8 @@ import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /**
- * The lookup tables of a {@link Catalog}. They are persistent maps, so a copy is free and a change
- * takes logarithmic time. An instance is not changed once a catalog holds it.
+ * The lookup tables of one database, or of the shared objects. They are persistent maps, so a copy
+ * is free and a change takes logarithmic time. An instance is not changed once a catalog holds it.
  */
 final class CatalogMaps {
   /** The scope of the names of schemas and roles. */
@@ -47,11 +47,10 @@ final class CatalogMaps {
   PMap<NameKey, PMap<Integer, RoutineDefinition>> routinesByName = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Trigger>> triggersByRelation = HashTreePMap.empty();
   PMap<Integer, PMap<Integer, Policy>> policiesByTable = HashTreePMap.empty();
-  RecordDigests digests = RecordDigests.EMPTY;
 
   CatalogMaps copy() {
     CatalogMaps copy = new CatalogMaps();
-    copy.digests = digests;
+
     copy.storedObjects = storedObjects;
     copy.storedObjectsByClass = storedObjectsByClass;
     copy.commentsByObject = commentsByObject;
@@ -68,6 +67,18 @@ final class CatalogMaps {
     copy.triggersByRelation = triggersByRelation;
     copy.policiesByTable = policiesByTable;
     return copy;
+  }
+
+  <T extends CatalogObject> List<T> list(Class<T> kind) {
+    PMap<Integer, CatalogObject> candidates =
+        kind.isRecord() ? storedObjectsByClass.getOrDefault(kind, TreePMap.empty()) : storedObjects;
+    return candidates.isEmpty()
+        ? List.of()
+        : candidates.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  void storeComments(int objectOid, List<Comment> comments) {
+    commentsByObject = update(commentsByObject, objectOid, comments, !comments.isEmpty());
   }
 
   /** Stores {@code object} under {@code oid}, or removes what is there if it is null. */

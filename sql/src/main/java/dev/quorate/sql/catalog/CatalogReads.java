@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the same on every node; a collision costs a needless serialization failure.
  */
 public final class CatalogReads {
-  /** Every schema change marks it. */
+  /** Every change that the default database can see marks it. */
   private static final long WHOLE_CATALOG_ID = -1;
 
   /** The renaming of a role marks it, because privileges are shown with the names of roles. */
@@ -26,6 +27,9 @@ public final class CatalogReads {
 
   /** No schema has this name, so it can stand for all of them. */
   private static final String ANY_SCHEMA = "";
+
+  /** A pseudo-schema whose one name is {@link #WHOLE_CATALOG_ID} for another database. */
+  private static final String DATABASE = "pg_database";
 
   /** A pseudo-schema for a row's other columns, such as its privileges and its row count. */
   private static final String ROW_PROPERTIES = "pg_properties";
@@ -48,16 +52,16 @@ public final class CatalogReads {
   }
 
   /** Records a read that any schema change may alter, such as that of a system catalog. */
-  public static void recordWholeCatalog(Transaction transaction) {
+  public static void recordWholeCatalog(Transaction transaction, Catalog catalog) {
     synchronized (transaction) {
-      record(transaction, WHOLE_CATALOG_ID);
+      record(transaction, getWholeCatalogId(catalog));
       transaction.protectCatalogReads();
     }
   }
 
   /** Records a read of the OID and name in the row of {@code pg_namespace} with {@code name}. */
-  public static void recordSchemaRow(Transaction transaction, String name) {
-    record(transaction, getNameId(SCHEMA_ROW, name));
+  public static void recordSchemaRow(Transaction transaction, Catalog catalog, String name) {
+    record(transaction, getNameId(catalog, SCHEMA_ROW, name));
   }
 
   /**
@@ -65,18 +69,21 @@ public final class CatalogReads {
    * {@code name}, in the schema {@code schemaName} or, if that is null, in all schemas.
    */
   public static void recordRelationRows(
-      Transaction transaction, @Nullable String schemaName, String name) {
+      Transaction transaction, Catalog catalog, @Nullable String schemaName, String name) {
     if (schemaName != null) {
       // A renamed schema marks only its own row, and the plan need not have scanned that.
-      record(transaction, getRelationRowId(schemaName, name), getNameId(SCHEMA_ROW, schemaName));
+      record(
+          transaction,
+          getRelationRowId(catalog, schemaName, name),
+          getNameId(catalog, SCHEMA_ROW, schemaName));
     } else {
-      record(transaction, getNameId(ANY_SCHEMA, name));
+      record(transaction, getNameId(catalog, ANY_SCHEMA, name));
     }
   }
 
   /** Records a read of the other columns of the rows with {@code name} in those two catalogs. */
-  public static void recordRowProperties(Transaction transaction, String name) {
-    record(transaction, getNameId(ROW_PROPERTIES, name), ROLE_NAMES_ID);
+  public static void recordRowProperties(Transaction transaction, Catalog catalog, String name) {
+    record(transaction, getNameId(catalog, ROW_PROPERTIES, name), ROLE_NAMES_ID);
   }
 
   /**
@@ -91,11 +98,25 @@ public final class CatalogReads {
     return getNameId("pg_inherits", Integer.toString(parentOid));
   }
 
-  private static long getRelationRowId(String schemaName, String name) {
-    return getNameId(RELATION_ROW_PREFIX + schemaName, name);
+  private static long getRelationRowId(Catalog catalog, String schemaName, String name) {
+    return getNameId(catalog, RELATION_ROW_PREFIX + schemaName, name);
   }
 
-  static long getNameId(String schemaName, String name) {
+  private static long getWholeCatalogId(Catalog catalog) {
+    return catalog.getDatabaseOid() == DatabaseDefinition.DEFAULT_OID
+        ? WHOLE_CATALOG_ID
+        : getNameId(catalog, DATABASE, "");
+  }
+
+  /** The IDs of the default database are those that nodes exchange at cluster version 3. */
+  static long getNameId(Catalog catalog, String schemaName, String name) {
+    int databaseOid = catalog.getDatabaseOid();
+    return getNameId(
+        databaseOid == DatabaseDefinition.DEFAULT_OID ? schemaName : databaseOid + "." + schemaName,
+        name);
+  }
+
+  private static long getNameId(String schemaName, String name) {
     return Long.MIN_VALUE
         | ((long) schemaName.hashCode() << Integer.SIZE)
         | Integer.toUnsignedLong(name.hashCode());
@@ -105,8 +126,17 @@ public final class CatalogReads {
    * Marks what differs between two catalogs, whose stored objects differ in {@code changedOids}.
    */
   static void markChanges(
-      Transaction transaction, Catalog before, Catalog after, Set<Integer> changedOids) {
-    transaction.markAltered(WHOLE_CATALOG_ID);
+      Transaction transaction,
+      Catalog before,
+      Catalog after,
+      Set<Integer> changedOids,
+      Set<Integer> commentedOids) {
+    boolean changesSharedObject =
+        Stream.concat(changedOids.stream(), commentedOids.stream())
+            .anyMatch(oid -> before.isShared(oid) || after.isShared(oid));
+    for (Catalog catalog : changesSharedObject ? before.listDatabaseCatalogs() : List.of(before)) {
+      transaction.markAltered(getWholeCatalogId(catalog));
+    }
     for (int oid : changedOids) {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
@@ -142,12 +172,14 @@ public final class CatalogReads {
       } else if (newObject instanceof TimeZoneData data) {
         // A local transaction may have computed their entries or rows with the previous data.
         TimeZoneData previous = before.getTimeZoneData();
-        previous
-            .listDifferingIndexes(before, data)
-            .forEach(index -> transaction.markAltered(index.tableOid()));
-        previous
-            .listDifferingTables(before, data)
-            .forEach(table -> transaction.markAltered(table.oid()));
+        for (Catalog catalog : before.listDatabaseCatalogs()) {
+          previous
+              .listDifferingIndexes(catalog, data)
+              .forEach(index -> transaction.markAltered(index.tableOid()));
+          previous
+              .listDifferingTables(catalog, data)
+              .forEach(table -> transaction.markAltered(table.oid()));
+        }
       } else if (oldObject instanceof Schema
           && newObject != null
           && !oldObject.name().equals(newObject.name())) {
@@ -181,18 +213,18 @@ public final class CatalogReads {
       }
     }
     for (CatalogObject shown : shownObjects) {
-      transaction.markAltered(getNameId(ROW_PROPERTIES, shown.name()));
+      transaction.markAltered(getNameId(catalog, ROW_PROPERTIES, shown.name()));
       CatalogObject other = otherCatalog.find(CatalogObject.class, shown.oid());
       if (other == null
           || !other.name().equals(shown.name())
           || (shown instanceof Relation relation
               && relation.schemaOid() != ((Relation) other).schemaOid())) {
-        transaction.markAltered(getNameId(ANY_SCHEMA, shown.name()));
+        transaction.markAltered(getNameId(catalog, ANY_SCHEMA, shown.name()));
         transaction.markAltered(
             shown instanceof Relation relation
                 ? getRelationRowId(
-                    catalog.get(Schema.class, relation.schemaOid()).name(), shown.name())
-                : getNameId(SCHEMA_ROW, shown.name()));
+                    catalog, catalog.get(Schema.class, relation.schemaOid()).name(), shown.name())
+                : getNameId(catalog, SCHEMA_ROW, shown.name()));
       }
     }
   }
@@ -205,7 +237,7 @@ public final class CatalogReads {
       transaction.markAltered(oid);
       if (newName != null) {
         transaction.markAltered(
-            getNameId(Objects.requireNonNull(newName.schema()), newName.name()));
+            getNameId(after, Objects.requireNonNull(newName.schema()), newName.name()));
       }
     }
   }

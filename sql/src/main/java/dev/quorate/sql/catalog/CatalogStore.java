@@ -77,7 +77,7 @@ public final class CatalogStore {
     CatalogCodec.decode(CatalogCodec.encode(TimeZoneData.LOCAL), initialCatalog);
   }
 
-  /** Returns the catalog as the running statement of {@code transaction} sees it. */
+  /** Returns the default database's catalog, as the running statement sees it. */
   public Catalog getCatalog(Transaction transaction) {
     long schemaVersion = transaction.getSchemaVersion();
     Versioned cached = newest;
@@ -116,7 +116,7 @@ public final class CatalogStore {
     }
     transaction.lockSchemaForCommit();
     Stamped merged = uncommitted.load(transaction);
-    Map<Integer, Optional<CatalogObject>> replacedByOid = uncommitted.finishEdits(transaction);
+    Map<Integer, Optional<StoredRecord>> replacedByOid = uncommitted.finishEdits(transaction);
     CatalogHistory.append(transaction, merged.catalog(), replacedByOid);
     String stamp = CatalogChangeLog.append(transaction, merged.stamp(), replacedByOid.keySet());
     transaction.put(STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
@@ -125,14 +125,28 @@ public final class CatalogStore {
     recentCatalogs.addIfAbsent(stamp, merged.catalog(), base);
   }
 
-  /** Returns that catalog with a session's temporary {@code objects}. */
-  public Catalog getCatalog(Transaction transaction, TemporaryObjects objects) {
-    return addOverlay(LaterLabels.apply(getCatalog(transaction), transaction), objects);
+  /** Returns the catalog of the database {@code databaseOid}, or throws 3D000 if it is dropped. */
+  public Catalog getCatalog(Transaction transaction, int databaseOid) {
+    Catalog catalog = getCatalog(transaction).inDatabase(databaseOid);
+    if (databaseOid != DatabaseDefinition.DEFAULT_OID) {
+      var _ = catalog.getDatabase();
+    }
+    return catalog;
+  }
+
+  /** Returns the catalog of the database of {@code session}, with its temporary objects. */
+  public Catalog getCatalog(Transaction transaction, TemporaryObjectOwner session) {
+    return getCatalog(transaction, session.getDatabaseOid(), session.getTemporaryObjects());
+  }
+
+  public Catalog getCatalog(Transaction transaction, int databaseOid, TemporaryObjects objects) {
+    return addOverlay(
+        LaterLabels.apply(getCatalog(transaction, databaseOid), transaction), objects);
   }
 
   /** See {@link LaterLabels#tryRerun}. */
-  public void tryRerunWithLaterLabels(Transaction transaction) {
-    LaterLabels.tryRerun(getCatalog(transaction), transaction);
+  public void tryRerunWithLaterLabels(Transaction transaction, int databaseOid) {
+    LaterLabels.tryRerun(getCatalog(transaction, databaseOid), transaction);
   }
 
   /**
@@ -149,7 +163,7 @@ public final class CatalogStore {
             this,
             transaction,
             session,
-            addOverlay(catalog, session.getTemporaryObjects()),
+            addOverlay(catalog.inDatabase(session.getDatabaseOid()), session.getTemporaryObjects()),
             stamp,
             true);
     if (catalog == initialCatalog) {
@@ -162,12 +176,7 @@ public final class CatalogStore {
   public CatalogEditor startEditingTemporaryObjects(
       Transaction transaction, TemporaryObjectOwner session) {
     return new CatalogEditor(
-        this,
-        transaction,
-        session,
-        getCatalog(transaction, session.getTemporaryObjects()),
-        NO_STAMP,
-        false);
+        this, transaction, session, getCatalog(transaction, session), NO_STAMP, false);
   }
 
   private Catalog addOverlay(Catalog permanent, TemporaryObjects objects) {

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The permanent catalogs that the entries of one cache may refer to. An entry's weight excludes its
+ * The catalog versions that the entries of one cache may refer to. An entry's weight excludes its
  * catalog, so the cache must discard the entries of any other. It is thread-safe.
  */
 public final class CatalogWindow {
@@ -12,20 +12,20 @@ public final class CatalogWindow {
   private static final int MAX_COUNT = 3;
 
   /** The least recently used is first. */
-  private final Deque<Catalog> catalogs = new ArrayDeque<>();
+  private final Deque<Object> versionKeys = new ArrayDeque<>();
 
   /** Records a use of {@code catalog}, and returns whether that displaced another one. */
   public synchronized boolean recordUse(Catalog catalog) {
-    catalogs.remove(catalog.getPermanent());
-    catalogs.addLast(catalog.getPermanent());
-    if (catalogs.size() <= MAX_COUNT) {
+    versionKeys.remove(catalog.getVersionKey());
+    versionKeys.addLast(catalog.getVersionKey());
+    if (versionKeys.size() <= MAX_COUNT) {
       return false;
     }
-    catalogs.removeFirst();
+    versionKeys.removeFirst();
     return true;
   }
 
   public synchronized boolean contains(Catalog catalog) {
-    return catalogs.contains(catalog.getPermanent());
+    return versionKeys.contains(catalog.getVersionKey());
   }
 }

@@ -59,10 +59,13 @@ final class ChangeFootprint {
             oldDigests.keySet().stream().filter(key -> !newDigests.containsKey(key)))
         .forEach(key -> {
           int oid = KeySpace.getId(key.array());
+          int databaseOid =
+              Objects.requireNonNull(newDigests.getOrDefault(key, oldDigests.get(key)))
+                  .databaseOid();
           if (KeySpace.COMMENT.contains(key.array())) {
-            footprint.addComments(after, oid);
+            footprint.addComments(after.inDatabase(databaseOid), oid);
           } else {
-            footprint.addChange(before, after, oid);
+            footprint.addChange(before.inDatabase(databaseOid), after.inDatabase(databaseOid), oid);
           }
         });
     return footprint;
@@ -116,6 +119,9 @@ final class ChangeFootprint {
   ChangeFootprint addComments(Catalog catalog, int oid) {
     addLock(ByteBuffer.wrap(KeySpace.COMMENT.getPrefix(oid)), LockMode.EXCLUSIVE);
     addUse(catalog, oid, new HashSet<>());
+    if (!catalog.isShared(oid)) {
+      addObject(catalog.getDatabaseOid(), LockMode.KEY_SHARE);
+    }
     return this;
   }
 
@@ -123,11 +129,20 @@ final class ChangeFootprint {
   void addChange(Catalog before, Catalog after, int oid) {
     CatalogObject old = before.find(CatalogObject.class, oid);
     CatalogObject object = after.find(CatalogObject.class, oid);
+    boolean isShared = before.isShared(oid) || after.isShared(oid);
+    if (!isShared) {
+      addObject(after.getDatabaseOid(), LockMode.KEY_SHARE);
+    }
     Set<NameKey> oldNames = listNames(old);
     Set<NameKey> newNames = listNames(object);
     Stream.concat(oldNames.stream(), newNames.stream())
         .filter(name -> oldNames.contains(name) != newNames.contains(name))
-        .forEach(name -> addName(name.schemaOid(), name.name()));
+        .forEach(name ->
+            addName(
+                name.schemaOid() == CatalogMaps.GLOBAL_SCOPE && !isShared
+                    ? after.getDatabaseOid()
+                    : name.schemaOid(),
+                name.name()));
 
     JsonNode oldTree = CatalogCodec.toTree(old);
     JsonNode newTree = CatalogCodec.toTree(object);
@@ -136,7 +151,7 @@ final class ChangeFootprint {
     newTree.fieldNames().forEachRemaining(changedFields::add);
     changedFields.removeIf(field -> oldTree.path(field).equals(newTree.path(field)));
     boolean affectsDependents =
-        !oldTree.at(OWNER).equals(newTree.at(OWNER))
+        (!isShared && !oldTree.at(OWNER).equals(newTree.at(OWNER)))
             || affectsDependents(old, object, changedFields);
     addObject(oid, affectsDependents ? LockMode.EXCLUSIVE : LockMode.UPDATE);
     CatalogObject changed = object == null ? old : object;
@@ -171,6 +186,9 @@ final class ChangeFootprint {
 
   private static boolean affectsDependents(
       @Nullable CatalogObject old, @Nullable CatalogObject object, Set<String> changedFields) {
+    if (old instanceof DatabaseDefinition && object != null) {
+      return false;
+    }
     if (old instanceof Role && object != null) {
       return changedFields.contains("name") || changedFields.contains("memberOf");
     }
@@ -261,6 +279,10 @@ final class ChangeFootprint {
 
     /** Returns the OIDs, with those of the objects that the names can mean in {@code user}. */
     Set<Integer> resolve(Catalog catalog, CatalogObject user) {
+      if (!(user instanceof SettingDefaults)) {
+        // The built-in databases have OIDs as small as a column's position.
+        oids.removeIf(oid -> catalog.find(DatabaseDefinition.class, oid) != null);
+      }
       Set<Integer> schemaOids =
           names.stream()
               .map(catalog::findSchema)

@@ -205,6 +205,7 @@ public final class NameResolver {
 
   /** Returns the relation called {@code name}, without checking its privileges. */
   public @Nullable Relation findRelation(QualifiedName name) {
+    catalog.requireOwnName(name);
     ViewDefinition.Reference reference = findViewReference(name);
     Relation relation =
         reference == null ? lookUpRelation(name) : catalog.get(Relation.class, reference.oid());
@@ -340,6 +341,7 @@ public final class NameResolver {
    * Returns the object that defines the type {@code name}, which is not a built-in or array type.
    */
   public @Nullable SchemaObject findTypeDefinition(QualifiedName name) {
+    catalog.requireOwnName(name);
 
     for (Schema schema : getCandidateSchemas(name)) {
       SchemaObject definition = catalog.findTypeDefinition(schema.oid(), name.name());
@@ -354,6 +356,7 @@ public final class NameResolver {
 
   /** Returns the type called {@code name}, with no modifier. */
   public @Nullable DataType findType(QualifiedName name) {
+    catalog.requireOwnName(name);
     if (name.schema() == null || name.schema().equals("pg_catalog")) {
       DataType builtIn = Types.findByName(name.name());
       if (builtIn != null) {
@@ -440,7 +443,7 @@ public final class NameResolver {
       if (foundSchema != null && foundSchema.name().equals(schemaName)) {
         break;
       }
-      readIds.add(CatalogReads.getNameId(schemaName, name.name()));
+      readIds.add(CatalogReads.getNameId(catalog, schemaName, name.name()));
     }
   }
 

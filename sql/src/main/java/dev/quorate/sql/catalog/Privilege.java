@@ -1,8 +1,8 @@
 package dev.quorate.sql.catalog;
 
 /**
- * The privileges on relations, routines and schemas, in the order in which an {@code aclitem} lists
- * them.
+ * The privileges on relations, routines, schemas and databases, in the order in which an {@code
+ * aclitem} lists them.
  */
 public enum Privilege {
   INSERT('a'),
@@ -14,7 +14,9 @@ public enum Privilege {
   TRIGGER('t'),
   EXECUTE('X'),
   USAGE('U'),
-  CREATE('C');
+  CREATE('C'),
+  TEMPORARY('T'),
+  CONNECT('c');
 
   private final char code;
 

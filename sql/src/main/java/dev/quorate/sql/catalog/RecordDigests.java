@@ -16,11 +16,14 @@ import org.pcollections.TreePMap;
 record RecordDigests(PMap<ByteBuffer, Digest> byKey, long sizeBytes, long writtenBytes) {
   static final RecordDigests EMPTY = new RecordDigests(TreePMap.empty(), 0, 0);
 
-  record Digest(int sizeBytes, ByteBuffer hash) {
+  /** {@code databaseOid} is that of {@link StoredRecord}. */
+  record Digest(int databaseOid, int sizeBytes, ByteBuffer hash) {
     static Digest of(byte[] record) {
       try {
         return new Digest(
-            record.length, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(record)));
+            CatalogCodec.getDatabaseOid(record),
+            record.length,
+            ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(record)));
       } catch (NoSuchAlgorithmException e) {
         throw new IllegalStateException(e);
       }

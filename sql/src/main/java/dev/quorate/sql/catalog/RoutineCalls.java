@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** Finds the routines that a stored expression can run. */
 public final class RoutineCalls {
-  private static final Pattern STORED_CALL = Pattern.compile("pg_routine_[0-9]+");
+  static final Pattern STORED_CALL = Pattern.compile("pg_routine_([0-9]{1,10})");
   private static final Pattern CALLED_NAME =
       Pattern.compile(
           "(?:\"((?:[^\"]|\"\")++)\"|(?<![\\p{L}\\p{N}_$])([\\p{L}_][\\p{L}\\p{N}_$]*+))\\s*+\\(");

@@ -113,7 +113,7 @@ public record RoutineDefinition(
    * Stored text qualifies a call with this prefix and the routine's OID in place of a schema, so
    * that neither a rename nor a new overload changes its meaning. No schema can have such a name.
    */
-  private static final String STORED_QUALIFIER_PREFIX = "pg_routine_";
+  static final String STORED_QUALIFIER_PREFIX = "pg_routine_";
 
   /** Returns the OID that {@code name} has in stored text, or 0 if it is an ordinary name. */
   public static int findStoredOid(QualifiedName name) {

@@ -24,7 +24,7 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
   public static Map<String, String> resolveValues(Catalog catalog, int roleOid) {
     Map<String, String> values = new LinkedHashMap<>();
     for (int roleScope : new int[] {ANY, roleOid}) {
-      for (int databaseScope : new int[] {ANY, Catalog.DATABASE_OID}) {
+      for (int databaseScope : new int[] {ANY, catalog.getDatabaseOid()}) {
         SettingDefaults defaults = find(catalog, roleScope, databaseScope);
         if (defaults != null) {
           values.putAll(defaults.values());

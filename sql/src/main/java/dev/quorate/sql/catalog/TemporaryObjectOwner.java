@@ -4,6 +4,8 @@ package dev.quorate.sql.catalog;
 public interface TemporaryObjectOwner {
   int getProcessId();
 
+  int getDatabaseOid();
+
   TemporaryObjects getTemporaryObjects();
 
   /** Sets the current {@code objects}, of which {@code sessionScopedObjects} outlast the commit. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UncommittedCatalog {
   /** {@code previousNumber} is 0 for a first edit. Undone edits stay, so they form a tree. */
-  private record Edit(int previousNumber, Map<Integer, Optional<CatalogObject>> replacedByOid) {}
+  private record Edit(int previousNumber, Map<Integer, Optional<StoredRecord>> replacedByOid) {}
 
   private final byte[] numberKey;
   private final List<Edit> edits = new ArrayList<>();
@@ -66,12 +66,12 @@ final class UncommittedCatalog {
       Catalog catalog,
       String stamp,
       Set<Integer> changedOids) {
-    Map<Integer, Optional<CatalogObject>> replacedByOid = new HashMap<>();
+    Map<Integer, Optional<StoredRecord>> replacedByOid = new HashMap<>();
     // An index or a system relation can have a comment, but has no record.
     changedOids.forEach(oid ->
         replacedByOid.put(
             oid,
-            Optional.ofNullable(before.find(CatalogObject.class, oid))
+            Optional.ofNullable(StoredRecord.findObject(before, oid))
                 .filter(_ ->
                     before
                         .getDigests()
@@ -82,7 +82,7 @@ final class UncommittedCatalog {
             ? existing
             : new UncommittedCatalog(catalog, stamp);
     uncommitted.edits.add(new Edit(uncommitted.readEditNumber(transaction), replacedByOid));
-    uncommitted.catalog = catalog;
+    uncommitted.catalog = catalog.inDatabase(DatabaseDefinition.DEFAULT_OID);
     uncommitted.stamp = stamp;
     uncommitted.editNumber = uncommitted.edits.size();
     transaction.put(
@@ -111,8 +111,8 @@ final class UncommittedCatalog {
   }
 
   /** Deletes the edit number, and returns the committed objects that the edits replace. */
-  Map<Integer, Optional<CatalogObject>> finishEdits(Transaction transaction) {
-    Map<Integer, Optional<CatalogObject>> replacedByOid = new TreeMap<>();
+  Map<Integer, Optional<StoredRecord>> finishEdits(Transaction transaction) {
+    Map<Integer, Optional<StoredRecord>> replacedByOid = new TreeMap<>();
     for (int number = readEditNumber(transaction);
         number != 0;
         number = edits.get(number - 1).previousNumber()) {

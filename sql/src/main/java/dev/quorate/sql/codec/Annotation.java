@@ -23,7 +23,10 @@ public record Annotation(Kind kind, int number, byte[] content) {
     OLD_ROW,
     /** The number has pgoutput's option bits, and the content the OIDs of the tables. */
     TRUNCATE,
-    /** The number is the length of the prefix, which precedes the message in the content. */
+    /**
+     * The number is the OID of the database, and the content the prefix, a zero byte and the
+     * message.
+     */
     MESSAGE,
     /** As MESSAGE. It is the only annotation of a transaction of its own. */
     NON_TRANSACTIONAL_MESSAGE,

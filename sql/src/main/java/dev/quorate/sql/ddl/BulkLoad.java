@@ -61,7 +61,10 @@ public final class BulkLoad {
       }
       return false;
     }
-    Table current = store.getCatalog(transaction).get(Table.class, table.oid());
+    Table current =
+        store
+            .getCatalog(transaction, context.getCatalog().getDatabaseOid())
+            .get(Table.class, table.oid());
     return current.equals(
         table.withAcl(current.acl()).withEstimatedRowCount(current.estimatedRowCount()));
   }

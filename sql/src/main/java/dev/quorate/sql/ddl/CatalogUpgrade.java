@@ -36,6 +36,7 @@ public final class CatalogUpgrade {
     versionWriter.accept(context.editor);
     if (!oldVersion.isAtLeast(ClusterVersion.V4) && version.isAtLeast(ClusterVersion.V4)) {
       ViewMigration.run(context, before);
+      DatabaseDdl.createStandardDatabases(context);
     }
     context.editor.publish();
     store.prepareCommit(context.transaction);

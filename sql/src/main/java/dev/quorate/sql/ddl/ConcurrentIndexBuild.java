@@ -154,7 +154,7 @@ final class ConcurrentIndexBuild {
     Batch(Transaction transaction) {
       this.transaction = transaction;
       transaction.lockTable(index.tableOid(), TableLockMode.WRITE);
-      Catalog catalog = store.getCatalog(transaction);
+      Catalog catalog = store.getCatalog(transaction, context.getCatalog().getDatabaseOid());
       execution = context.withTransaction(transaction, catalog);
       Index current = getCurrentIndex(catalog);
       isRebuilt = current.storageId() != index.storageId();

@@ -15,6 +15,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjectOwner;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.TableExpressions;
@@ -22,11 +23,13 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ final class DdlContext {
   final CatalogEditor editor;
   final Transaction transaction;
   private final ExecutionContext statementContext;
+  private final CatalogStore store;
   private final boolean isTemporaryOnly;
   private final boolean isOnlyWriter;
   private final Set<Integer> emptyTableOids = new HashSet<>();
@@ -50,14 +54,24 @@ final class DdlContext {
       Transaction transaction,
       CatalogStore store,
       boolean isTemporaryOnly) {
+    this(statementContext, transaction, store, isTemporaryOnly, statementContext.getSession());
+  }
+
+  private DdlContext(
+      ExecutionContext statementContext,
+      Transaction transaction,
+      CatalogStore store,
+      boolean isTemporaryOnly,
+      TemporaryObjectOwner session) {
     this.statementContext = statementContext;
+    this.store = store;
     this.transaction = transaction;
     this.isTemporaryOnly = isTemporaryOnly;
     isOnlyWriter = !statementContext.isNested() && transaction.getWritePosition() == 0;
     if (isTemporaryOnly) {
-      editor = store.startEditingTemporaryObjects(transaction, statementContext.getSession());
+      editor = store.startEditingTemporaryObjects(transaction, session);
     } else {
-      editor = store.startEditing(transaction, statementContext.getSession());
+      editor = store.startEditing(transaction, session);
       PendingStorage.discardAbandoned(createExecutionContext());
     }
   }
@@ -65,6 +79,27 @@ final class DdlContext {
   /** Returns whether this is a top-level statement of a transaction without earlier writes. */
   boolean isOnlyWriter() {
     return isOnlyWriter;
+  }
+
+  /**
+   * Publishes the changes so far, and makes {@code change} to the database {@code databaseOid}.
+   * This context does not see it, so it must be the statement's last.
+   */
+  void changeDatabase(int databaseOid, Consumer<DdlContext> change) {
+    if (databaseOid == editor.getCatalog().getDatabaseOid()) {
+      change.accept(this);
+      return;
+    }
+    editor.publish();
+    DdlContext other =
+        new DdlContext(
+            statementContext,
+            transaction,
+            store,
+            false,
+            SessionState.createInternal(databaseOid, 0));
+    change.accept(other);
+    other.editor.publish();
   }
 
   /** Throws if the statement has been canceled or has timed out. */

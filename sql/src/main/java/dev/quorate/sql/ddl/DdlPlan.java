@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.DatabaseStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.PolicyStatement;
@@ -73,7 +74,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     try {
       CommandResult result = changeSchema(context, execution);
       if (!releaseUnusedLock(context, false) && !isTemporaryOnly && hasUnlockedReads(context)) {
-        CatalogReads.recordWholeCatalog(context.transaction);
+        CatalogReads.recordWholeCatalog(context.transaction, context.editor.getOriginal());
       }
       return result;
     } catch (SqlException e) {
@@ -81,7 +82,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
           && !isTemporaryOnly
           && e.getState() != SqlState.SERIALIZATION_FAILURE) {
         // The transaction may handle the error and go on.
-        CatalogReads.recordWholeCatalog(context.transaction);
+        CatalogReads.recordWholeCatalog(context.transaction, context.editor.getOriginal());
       }
       throw e;
     }
@@ -114,7 +115,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         && (isRefused || !canCreateObjects(context.editor.getOriginal(), context.getCurrentRole()))
         && transaction.unlockUnchangedSchema()) {
       // The lock no longer protects what the statement has read.
-      CatalogReads.recordWholeCatalog(transaction);
+      CatalogReads.recordWholeCatalog(transaction, context.editor.getOriginal());
       return true;
     }
     return false;
@@ -153,6 +154,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateEnum create -> EnumDdl.create(context, create);
       case PublicationStatement publication -> PublicationDdl.execute(context, publication);
       case TriggerStatement trigger -> TriggerDdl.execute(context, trigger);
+      case DatabaseStatement database -> DatabaseDdl.execute(context, database);
       case PolicyStatement policy -> PolicyDdl.execute(context, policy);
       case DdlStatement.Extended extended ->
           RoutineDdl.execute(context, (RoutineStatement) extended);
@@ -165,8 +167,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.AlterRole alter -> RoleDdl.alter(context, alter);
       case DdlStatement.AlterSettings alter -> SettingDdl.alter(context, alter);
       case DdlStatement.Alter alter -> ObjectAlteration.alter(context, alter);
-      case DdlStatement.Drop drop when drop.kind() != ObjectKind.DATABASE ->
-          Dropper.drop(context, drop);
+      case DdlStatement.Drop drop -> Dropper.drop(context, drop);
 
       case DdlStatement.DropOwned drop -> OwnedObjects.drop(context, drop);
       case DdlStatement.ReassignOwned reassign -> OwnedObjects.reassign(context, reassign);
@@ -185,9 +186,6 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.Grant grant -> Grants.apply(context, grant);
       case DdlStatement.AlterDefaultPrivileges alter -> Grants.alterDefaults(context, alter);
       case DdlStatement.GrantRole grant -> RoleDdl.grant(context, grant);
-      case DdlStatement.CreateDatabase _, DdlStatement.Drop _ ->
-          throw SqlException.unsupported(command)
-              .with(SqlException.Field.HINT, "A cluster has one database. Use schemas.");
     }
     IndexDdl.rebuildIndexesOfChangedRoutines(context);
     RowTypeChanges.checkUsers(context);
@@ -232,6 +230,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
   private boolean isLimitedBySize() {
     return !(statement instanceof DdlStatement.Truncate
         || statement instanceof DdlStatement.AlterRole
+        || statement instanceof DatabaseStatement.SetOptions
         || (statement instanceof RoutineStatement.Grant onRoutines && onRoutines.grant().revoke())
         || (statement instanceof DdlStatement.Grant grant && grant.revoke()));
   }
@@ -282,7 +281,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.CreateEnum _, DdlStatement.CreateComposite _, DdlStatement.CreateRange _ ->
           "CREATE TYPE";
       case DdlStatement.CreateDomain _ -> "CREATE DOMAIN";
-      case DdlStatement.CreateDatabase _ -> "CREATE DATABASE";
+
       case DdlStatement.CreateRole _ -> "CREATE ROLE";
       case DdlStatement.CreateExtension _ -> "CREATE EXTENSION";
       case DdlStatement.AlterRole _ -> "ALTER ROLE";

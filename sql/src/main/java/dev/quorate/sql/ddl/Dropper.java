@@ -199,7 +199,7 @@ final class Dropper {
           lockReferencedTables(table);
           context.lockTable(oid, TableLockMode.EXCLUSIVE);
           if (isDroppedWhole(oid)) {
-            dropTable(table);
+            dropTable(context, table);
           } else {
             dropParts(table);
           }
@@ -250,7 +250,7 @@ final class Dropper {
     }
   }
 
-  private void dropTable(Table table) {
+  static void dropTable(DdlContext context, Table table) {
     table.indexes().forEach(index -> context.editor.setComment(index.oid(), 0, null));
     table.constraints().forEach(constraint -> context.editor.setComment(constraint.oid(), 0, null));
     context.discardStorage(table);

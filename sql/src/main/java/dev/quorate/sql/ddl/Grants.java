@@ -21,6 +21,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** GRANT and REVOKE of privileges, which only an object's owner may do. */
 final class Grants {
-  /** Every role holds these on the database, and they cannot be revoked. */
-  private static final Set<String> UNIVERSAL_DATABASE_PRIVILEGES =
-      Set.of("connect", "temp", "temporary");
 
   private Grants() {}
 
@@ -46,11 +44,8 @@ final class Grants {
     }
     for (CatalogObject target : resolveTargets(context, statement)) {
       boolean isType = target instanceof UserType || target instanceof CompositeType;
-      if (statement.revoke()
-          && (isType
-              || (target instanceof DatabaseDefinition
-                  && !statement.privileges().equals(List.of("create"))))) {
-        throw SqlException.unsupported("revoking CONNECT, TEMPORARY or the USAGE of a type");
+      if (statement.revoke() && isType) {
+        throw SqlException.unsupported("revoking the USAGE of a type");
       }
       if (!isType) {
         ObjectKind kind =
@@ -63,7 +58,7 @@ final class Grants {
         Set<Privilege> privileges =
             statement.privileges().isEmpty() && !statement.columnPrivileges().isEmpty()
                 ? Set.of()
-                : resolvePrivileges(statement.privileges(), kind);
+                : listStorable(context, statement, resolvePrivileges(statement.privileges(), kind));
         ObjectAlteration.changeAcl(
             context,
             target,
@@ -75,6 +70,20 @@ final class Grants {
                     granteeOids));
       }
     }
+  }
+
+  /** Before cluster version 4, every role holds CONNECT and TEMPORARY, which no record can name. */
+  private static Set<Privilege> listStorable(
+      DdlContext context, DdlStatement.Grant statement, Set<Privilege> privileges) {
+    Set<Privilege> storable = new HashSet<>(privileges);
+    if (!context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V4)
+        && storable.removeAll(DatabaseDefinition.PUBLIC_PRIVILEGES)
+        && statement.revoke()) {
+      context
+          .getCatalog()
+          .requireClusterVersion(ClusterVersion.V4, "revoking CONNECT or TEMPORARY");
+    }
+    return storable;
   }
 
   /**
@@ -245,7 +254,7 @@ final class Grants {
   private static Set<Privilege> resolvePrivileges(List<String> names, ObjectKind kind) {
     Set<Privilege> applicable =
         switch (kind) {
-          case DATABASE -> EnumSet.of(Privilege.CREATE);
+          case DATABASE -> EnumSet.range(Privilege.CREATE, Privilege.CONNECT);
           case COLUMN ->
               EnumSet.of(
                   Privilege.INSERT, Privilege.SELECT, Privilege.UPDATE, Privilege.REFERENCES);
@@ -259,19 +268,19 @@ final class Grants {
     }
     Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
     for (String name : names) {
-      if (!(kind == ObjectKind.DATABASE && UNIVERSAL_DATABASE_PRIVILEGES.contains(name))) {
-        privileges.add(
-            applicable.stream()
-                .filter(privilege -> privilege.name().equalsIgnoreCase(name))
-                .findFirst()
-                .orElseThrow(() ->
-                    new SqlException(
-                        SqlState.INVALID_GRANT_OPERATION,
-                        "invalid privilege type "
-                            + name.toUpperCase(Locale.ROOT)
-                            + " for "
-                            + kind.name().toLowerCase(Locale.ROOT))));
-      }
+
+      privileges.add(
+          applicable.stream()
+              .filter(privilege ->
+                  privilege.name().equalsIgnoreCase(name.equals("temp") ? "temporary" : name))
+              .findFirst()
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.INVALID_GRANT_OPERATION,
+                      "invalid privilege type "
+                          + name.toUpperCase(Locale.ROOT)
+                          + " for "
+                          + kind.name().toLowerCase(Locale.ROOT))));
     }
     return privileges;
   }

@@ -81,6 +81,10 @@ final class ObjectAlteration {
             hasChangedTypes = true;
           }
         }
+        case AlterAction.RenameTo rename when object instanceof DatabaseDefinition database ->
+            DatabaseDdl.rename(context, database, rename.newName());
+        case AlterAction.SetOwner owner when object instanceof DatabaseDefinition database ->
+            DatabaseDdl.setOwner(context, database, context.resolveOwnerOrGrantee(owner.role()));
         case AlterAction.RenameTo rename ->
             changeName(context, object, () -> rename(context, object, rename.newName()));
         case AlterAction.SetSchema move ->
@@ -177,8 +181,7 @@ final class ObjectAlteration {
           case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
           case RoutineDefinition routine -> routine.withAcl(change.apply(routine.acl()));
           case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
-          case DatabaseDefinition database ->
-              new DatabaseDefinition(database.oid(), database.name(), change.apply(database.acl()));
+          case DatabaseDefinition database -> database.withAcl(change.apply(database.acl()));
           default -> throw createWrongKindError(object);
         });
   }
@@ -247,7 +250,7 @@ final class ObjectAlteration {
       case UserType type -> setTypeName(context, type, type.schemaOid(), name);
       case Schema schema -> SchemaDdl.rename(context, schema, name);
       case Role role -> RoleDdl.rename(context, role, name);
-      default -> throw SqlException.unsupported("renaming the database");
+      default -> throw createWrongKindError(object);
     }
   }
 

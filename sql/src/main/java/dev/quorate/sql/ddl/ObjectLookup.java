@@ -94,10 +94,7 @@ final class ObjectLookup {
           case ROLE -> catalog.findRole(name.name());
           case EXTENSION -> catalog.findExtension(name.name());
           case TYPE, DOMAIN -> resolver.findTypeDefinition(name);
-          case DATABASE ->
-              name.name().equals(context.createExecutionContext().getSession().getDatabaseName())
-                  ? catalog.getDatabase()
-                  : null;
+          case DATABASE -> catalog.findDatabase(name.name());
           default -> resolver.findRelation(name);
         };
     if (object == null) {

@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayList;
@@ -64,19 +65,15 @@ final class RoleDdl {
   static void drop(DdlContext context, Role role) {
     requireRemovable(context, role);
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
-      Acl acl = Acl.findFor(object);
-      if (acl != null
-          && (acl.ownerOid() == role.oid() || acl.listGranteeOids().contains(role.oid()))) {
-        throw createInUseError(
-            role, (acl.ownerOid() == role.oid() ? "owner of " : "privileges for ") + object.name());
+      String use = findUse(context.getCatalog(), object, role);
+      if (use != null) {
+        throw createInUseError(role, use);
       }
-      if (object instanceof Policy policy && policy.roleOids().contains(role.oid())) {
-        throw createInUseError(
-            role,
-            "target of policy "
-                + policy.name()
-                + " on table "
-                + context.getTable(policy.tableOid()).name());
+    }
+    for (Catalog other : context.getCatalog().listDatabaseCatalogs()) {
+      if (other.listOwnObjects().stream()
+          .anyMatch(object -> findUse(other, object, role) != null)) {
+        throw createInUseError(role, "objects in database " + other.getDatabase().name());
       }
     }
     for (Role member : context.getCatalog().list(Role.class)) {
@@ -84,8 +81,23 @@ final class RoleDdl {
         setMembership(context, role, member, false);
       }
     }
-    SettingDdl.dropSettings(context, role);
+    SettingDdl.dropSettings(context, role.oid());
     context.editor.remove(role.oid());
+  }
+
+  /** Describes how {@code object} depends on {@code role}, or returns null. */
+  private static @Nullable String findUse(Catalog catalog, CatalogObject object, Role role) {
+    Acl acl = Acl.findFor(object);
+    if (acl != null
+        && (acl.ownerOid() == role.oid() || acl.listGranteeOids().contains(role.oid()))) {
+      return (acl.ownerOid() == role.oid() ? "owner of " : "privileges for ") + object.name();
+    }
+    return object instanceof Policy policy && policy.roleOids().contains(role.oid())
+        ? "target of policy "
+            + policy.name()
+            + " on table "
+            + catalog.get(Table.class, policy.tableOid()).name()
+        : null;
   }
 
   private static SqlException createInUseError(Role role, String detail) {

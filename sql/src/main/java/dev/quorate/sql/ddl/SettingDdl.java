@@ -53,9 +53,10 @@ final class SettingDdl {
     }
   }
 
-  static void dropSettings(DdlContext context, Role role) {
+  /** Removes the settings of the role or the database {@code oid}. */
+  static void dropSettings(DdlContext context, int oid) {
     for (SettingDefaults defaults : context.getCatalog().list(SettingDefaults.class)) {
-      if (defaults.roleOid() == role.oid()) {
+      if (defaults.roleOid() == oid || defaults.databaseOid() == oid) {
         context.editor.remove(defaults.oid());
       }
     }

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
@@ -55,7 +56,9 @@ public final class TemporaryDdl {
     if (actions.containsValue(OnCommit.DROP)) {
       Catalog afterCommit =
           store.getCatalog(
-              transaction, session.getSessionSettings().dropLocalValues().temporaryObjects());
+              transaction,
+              session.getDatabaseOid(),
+              session.getSessionSettings().dropLocalValues().temporaryObjects());
       updateClaims(context.withTransaction(transaction, afterCommit));
     }
   }
@@ -121,6 +124,7 @@ public final class TemporaryDdl {
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot create temporary relation in non-temporary schema");
     }
+    context.getCatalog().requireDatabasePrivilege(context.getCurrentRole(), Privilege.TEMPORARY);
     return context.editor.openTemporarySchema();
   }
 

@@ -27,7 +27,7 @@ public final class DomainConstraints implements DomainChecker {
   /** {@code checks} has those of the parent domains first, and each domain's in name order. */
   private record Compiled(boolean isNotNull, List<Check> checks) {}
 
-  private final Cache<Catalog, Map<Integer, Compiled>> compiledByCatalog =
+  private final Cache<Object, Map<Integer, Compiled>> compiledByCatalog =
       Caffeine.newBuilder()
           .weakKeys()
           .maximumSize(MAX_CATALOG_COUNT)
@@ -43,7 +43,7 @@ public final class DomainConstraints implements DomainChecker {
           SqlState.UNDEFINED_OBJECT, "the domain with OID " + domainOid + " has been dropped");
     }
     Map<Integer, Compiled> compiledByOid =
-        compiledByCatalog.get(catalog, _ -> new ConcurrentHashMap<>());
+        compiledByCatalog.get(catalog.getVersionKey(), _ -> new ConcurrentHashMap<>());
     // Compiling can check a literal of another domain, which computeIfAbsent does not allow.
     Compiled compiled = compiledByOid.get(domainOid);
     if (compiled == null) {

@@ -1,6 +1,7 @@
 package dev.quorate.sql.parser;
 
 import dev.quorate.sql.ast.AlterAction;
+import dev.quorate.sql.ast.DatabaseStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.QualifiedName;
@@ -78,6 +79,11 @@ final class AlterParser {
         && (tokens.isAt("set") || tokens.isAt("reset"))
         && !tokens.isAt("set", "tablespace")) {
       return SettingParser.parseStoredSetting(tokens, kind, null, name.name());
+    }
+    if (kind == ObjectKind.DATABASE && !tokens.isAt("rename") && !tokens.isAt("owner", "to")) {
+      tokens.refuse("set", "ALTER DATABASE SET TABLESPACE");
+      tokens.refuse("refresh", "ALTER DATABASE REFRESH COLLATION VERSION");
+      return new DatabaseStatement.SetOptions(name.name(), DatabaseParser.parseOptions(tokens));
     }
     List<AlterAction> actions;
     if (tokens.accept("rename")) {

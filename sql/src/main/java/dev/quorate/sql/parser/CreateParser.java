@@ -96,7 +96,7 @@ final class CreateParser {
       case TYPE -> TypeDdlParser.parseCreateType(tokens);
       case DOMAIN -> TypeDdlParser.parseCreateDomain(tokens);
       case ROLE -> RoleParser.parseCreateRole(tokens, isUser);
-      case DATABASE -> parseDatabase(tokens);
+      case DATABASE -> DatabaseParser.parseCreate(tokens);
       case FUNCTION, PROCEDURE -> RoutineParser.parseCreate(tokens, kind, orReplace);
       case AGGREGATE -> RoutineParser.parseCreateAggregate(tokens, orReplace);
       case COLUMN, CONSTRAINT, ROUTINE -> throw tokens.createSyntaxError();
@@ -314,21 +314,5 @@ final class CreateParser {
 
     return new DdlStatement.CreateSchema(
         name != null ? name : Objects.requireNonNull(owner), ifNotExists, owner);
-  }
-
-  private static DdlStatement parseDatabase(TokenStream tokens) {
-    String name = tokens.parseName();
-    tokens.accept("with");
-    List<Option> options = new ArrayList<>();
-    while (!tokens.isAtStatementEnd()) {
-      Position position = tokens.getPosition();
-      String option =
-          tokens.accept("connection", "limit") ? "connection_limit" : tokens.parseName();
-      tokens.accept("=");
-      options.add(
-          OptionParser.createOption(
-              option, tokens.accept("default") ? null : OptionParser.parseValue(tokens), position));
-    }
-    return new DdlStatement.CreateDatabase(name, List.copyOf(options));
   }
 }

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Quoting and case folding of identifiers, and quoting of string literals. */
 public final class Identifiers {
 
-  /** The name of a cluster's only database, which a qualified name may start with. */
-  public static final String DATABASE_NAME = "quorate";
-
   private static final int MAX_LIST_SIZE = 10_000;
 
   private Identifiers() {}
@@ -107,17 +104,7 @@ public final class Identifiers {
     return switch (parts.size()) {
       case 1 -> new QualifiedName(null, parts.getFirst(), position);
       case 2 -> new QualifiedName(parts.getFirst(), parts.getLast(), position);
-      case 3 -> {
-        if (!parts.getFirst().equals(DATABASE_NAME)) {
-          throw position.attachTo(
-              new SqlException(
-                  SqlState.FEATURE_NOT_SUPPORTED,
-                  "cross-database references are not implemented: \""
-                      + String.join(".", parts)
-                      + "\""));
-        }
-        yield new QualifiedName(parts.get(1), parts.getLast(), position);
-      }
+      case 3 -> new QualifiedName(parts.getFirst(), parts.get(1), parts.getLast(), position, false);
       default ->
           throw position.attachTo(
               new SqlException(

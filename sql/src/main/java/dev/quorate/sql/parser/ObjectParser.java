@@ -119,6 +119,9 @@ final class ObjectParser {
     if (tokens.accept("subscription")) {
       return SubscriptionParser.parseDrop(tokens);
     }
+    if (tokens.accept("database")) {
+      return DatabaseParser.parseDrop(tokens);
+    }
     if (tokens.isAt("owned")) {
       return RoleParser.parseDropOwned(tokens);
     }

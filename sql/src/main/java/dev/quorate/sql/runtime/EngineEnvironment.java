@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.transaction.Transaction;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ public record EngineEnvironment(
     UnindexedRowScans unindexedRowScans,
     NestedStatements statements,
     RoutineCache routines,
-    @Nullable SubscriptionHost subscriptionHost) {
+    @Nullable SubscriptionHost subscriptionHost,
+    List<Extension> extensions) {
 
   public SubscriptionHost getSubscriptionHost() {
     if (subscriptionHost == null) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.function.FunctionRegistry;
 import java.util.List;
@@ -19,4 +20,14 @@ public interface Extension {
   default @Nullable SubscriptionHost findSubscriptionHost() {
     return null;
   }
+
+  /**
+   * Throws 55006 if a session other than that of {@code context} stays connected to {@code
+   * database}. With {@code terminates}, it ends those sessions first.
+   */
+  default void requireNoSessions(
+      ExecutionContext context, DatabaseDefinition database, boolean terminates) {}
+
+  /** Throws if this extension has state that would outlive {@code database}. */
+  default void checkDatabaseDrop(ExecutionContext context, DatabaseDefinition database) {}
 }

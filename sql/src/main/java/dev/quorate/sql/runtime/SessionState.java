@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryObjectOwner;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.effect.PlanEffects;
@@ -10,6 +11,7 @@ import dev.quorate.sql.type.TypeContext;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -30,7 +32,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   public record Checkpoint(
       SessionSettings settings, SequenceValues sequenceValues, int undoCount) {}
 
-  private final String databaseName;
+  private final int databaseOid;
   private final int processId;
 
   private final VolatileValues volatileValues = new VolatileValues();
@@ -58,15 +60,22 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private long transactionTimestamp = DateTimes.readClock();
   private long statementTimestamp = transactionTimestamp;
 
-  public SessionState(String databaseName, int processId, SessionSettings settings) {
-    this.databaseName = databaseName;
+  public SessionState(int databaseOid, int processId, SessionSettings settings) {
+    this.databaseOid = databaseOid;
     this.processId = processId;
     this.settings = settings;
     this.isolationName = settings.current().getDefaultIsolationName();
   }
 
-  public String getDatabaseName() {
-    return databaseName;
+  /** Returns a state for the server's own work in a database, as the bootstrap superuser. */
+  public static SessionState createInternal(int databaseOid, int processId) {
+    return new SessionState(
+        databaseOid, processId, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+  }
+
+  @Override
+  public int getDatabaseOid() {
+    return databaseOid;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class AclItems {
   static final String TABLE_PRIVILEGES = "arwdDxt";
   static final String SEQUENCE_PRIVILEGES = "rwU";
+  static final String DATABASE_PRIVILEGES = "CTc";
   static final String SCHEMA_PRIVILEGES = "UC";
   static final String ROUTINE_PRIVILEGES = "X";
 
@@ -69,33 +71,25 @@ final class AclItems {
         .forEach((granteeOid, privileges) -> {
           if (granteeOid != acl.ownerOid()) {
             String grantee = getGranteeName(catalog, granteeOid);
-            // The default ACL of a routine starts with PUBLIC.
+            // The default ACL of a routine or a database starts with PUBLIC.
             items.add(
-                grantee.isEmpty() && ownerPrivileges.equals(ROUTINE_PRIVILEGES) ? 0 : items.size(),
+                grantee.isEmpty()
+                        && List.of(ROUTINE_PRIVILEGES, DATABASE_PRIVILEGES)
+                            .contains(ownerPrivileges)
+                    ? 0
+                    : items.size(),
                 new Item(grantee, formatCodes(privileges.stream()), owner).toString());
           }
         });
     return ArrayValue.of(items);
   }
 
-  /** Is {@link #formatAcl} for the database, on which every role has TEMPORARY and CONNECT. */
-  static @Nullable ArrayValue formatDatabaseAcl(Catalog catalog) {
-    Acl acl = catalog.getDatabase().acl();
-    if (acl.hasDefaultPrivileges()) {
-      return null;
-    }
-    String owner = catalog.get(Role.class, acl.ownerOid()).name();
-    List<Integer> defaultGrantees = List.of(Acl.PUBLIC, acl.ownerOid());
-    return ArrayValue.of(
-        Stream.concat(defaultGrantees.stream(), acl.grants().keySet().stream())
-            .distinct()
-            .map(oid -> {
-              String codes =
-                  (acl.isHeldBy(oid, Privilege.CREATE) ? "C" : "")
-                      + (defaultGrantees.contains(oid) ? "Tc" : "");
-              return new Item(getGranteeName(catalog, oid), codes, owner).toString();
-            })
-            .toList());
+  /** Is {@link #formatAcl} for a database, to which by default every role may connect. */
+  static @Nullable ArrayValue formatDatabaseAcl(Catalog catalog, DatabaseDefinition database) {
+    Acl acl = catalog.getDatabaseAcl(database);
+    return acl.equals(DatabaseDefinition.createDefaultAcl(acl.ownerOid()))
+        ? null
+        : formatItems(catalog, acl, DATABASE_PRIVILEGES);
   }
 
   private static String getGranteeName(Catalog catalog, int oid) {

@@ -21,7 +21,7 @@ final class CatalogFunctions {
    */
   record Call(ExecutionContext context, Object[] arguments) {
     Call {
-      CatalogReads.recordWholeCatalog(context.getTransaction());
+      CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
     }
 
     Catalog getCatalog() {

@@ -1,6 +1,7 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Relation;
@@ -22,6 +23,7 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that describe the database as a whole: schemas, roles, settings and fixed objects. */
 final class DatabaseRows {
@@ -163,12 +165,29 @@ final class DatabaseRows {
     rows.addRow().set("oid", SystemOids.DEFAULT_TABLESPACE).set("spcname", "pg_default");
   }
 
-  static void writeDatabase(ExecutionContext context, CatalogRowBuilder rows) {
-    rows.addRow()
-        .set("oid", Catalog.DATABASE_OID)
-        .set("datname", context.getSession().getDatabaseName())
-        .set("datdba", context.getCatalog().getDatabase().acl().ownerOid())
-        .set("datacl", AclItems.formatDatabaseAcl(context.getCatalog()));
+  /** Returns null for an unknown OID, and throws 3D000 for an unknown name. */
+  static @Nullable DatabaseDefinition findDatabase(Catalog catalog, Object nameOrOid) {
+    if (nameOrOid instanceof Long oid) {
+      return catalog.find(DatabaseDefinition.class, oid.intValue());
+    }
+    DatabaseDefinition database = catalog.findDatabase((String) nameOrOid);
+    if (database == null) {
+      throw DatabaseDefinition.createMissingError((String) nameOrOid);
+    }
+    return database;
+  }
+
+  static void writeDatabases(ExecutionContext context, CatalogRowBuilder rows) {
+    for (DatabaseDefinition database : context.getCatalog().list(DatabaseDefinition.class)) {
+      rows.addRow()
+          .set("oid", database.oid())
+          .set("datname", database.name())
+          .set("datdba", database.acl().ownerOid())
+          .set("datistemplate", database.getOptions().isTemplate())
+          .set("datallowconn", database.getOptions().allowsConnections())
+          .set("datconnlimit", database.getOptions().connectionLimit())
+          .set("datacl", AclItems.formatDatabaseAcl(context.getCatalog(), database));
+    }
   }
 
   static void writeSettings(ExecutionContext context, CatalogRowBuilder rows) {

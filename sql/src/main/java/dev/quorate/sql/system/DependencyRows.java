@@ -128,7 +128,7 @@ final class DependencyRows {
       Catalog catalog, CatalogObject object, int roleOid, String kind, CatalogRowBuilder rows) {
     if (roleOid >= Catalog.FIRST_USER_OID) {
       rows.addRow()
-          .set("dbid", object.oid() == Catalog.DATABASE_OID ? 0 : Catalog.DATABASE_OID)
+          .set("dbid", catalog.isShared(object.oid()) ? 0 : catalog.getDatabaseOid())
           .set("classid", SystemOids.getClassOid(catalog, object.oid()))
           .set("objid", object.oid())
           .set("refclassid", SystemOids.PG_AUTHID)

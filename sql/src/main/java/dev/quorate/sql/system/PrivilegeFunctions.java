@@ -3,6 +3,7 @@ package dev.quorate.sql.system;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
@@ -35,17 +36,13 @@ final class PrivilegeFunctions {
   private static final Pattern ROLE_PRIVILEGE =
       Pattern.compile("(MEMBER|USAGE)( WITH (ADMIN|GRANT) OPTION)?");
 
-  /** The privileges that every role holds and no ACL stores, by their codes, in code order. */
-  private static final List<Map.Entry<String, String>> UNIVERSAL_PRIVILEGES =
-      List.of(Map.entry("T", "TEMPORARY"), Map.entry("c", "CONNECT"));
-
   /** The default privileges of an owner, by the object type codes of {@code acldefault}. */
   private static final Map<String, String> OWNER_PRIVILEGES =
       Map.ofEntries(
           Map.entry("r", AclItems.TABLE_PRIVILEGES),
           Map.entry("s", AclItems.SEQUENCE_PRIVILEGES),
           Map.entry("n", AclItems.SCHEMA_PRIVILEGES),
-          Map.entry("d", "CTc"),
+          Map.entry("d", AclItems.DATABASE_PRIVILEGES),
           Map.entry("f", "X"),
           Map.entry("l", "U"),
           Map.entry("T", "U"),
@@ -246,27 +243,15 @@ final class PrivilegeFunctions {
 
   private static @Nullable Boolean testDatabase(
       ExecutionContext context, Role role, List<Object> object, List<String> privileges) {
-    if (object.getFirst() instanceof Long oid && oid != Catalog.DATABASE_OID) {
-      return null;
-    }
-    if (object.getFirst() instanceof String name
-        && !name.equals(context.getSession().getDatabaseName())) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
-    }
     Catalog catalog = context.getCatalog();
-    Acl acl = catalog.getDatabase().acl();
-    boolean isHeld = false;
-    for (String text : privileges) {
-      boolean isGranted =
-          switch (text.replace(GRANT_OPTION, "")) {
-            case "CONNECT", "TEMP", "TEMPORARY" -> true;
-            case "CREATE" -> catalog.hasPrivilege(role, acl, Privilege.CREATE);
-            default -> throw createUnknownPrivilegeError(text);
-          };
-      isHeld |= text.endsWith(GRANT_OPTION) ? catalog.isMember(role, acl.ownerOid()) : isGranted;
-    }
-    return isHeld;
+    DatabaseDefinition database = DatabaseRows.findDatabase(catalog, object.getFirst());
+    return database == null
+        ? null
+        : testPrivileges(
+            privileges.stream().map(text -> text.replaceFirst("^TEMP\\b", "TEMPORARY")).toList(),
+            AclItems.DATABASE_PRIVILEGES,
+            catalog.isMember(role, database.acl().ownerOid()),
+            privilege -> catalog.hasPrivilege(role, catalog.getDatabaseAcl(database), privilege));
   }
 
   /** No membership has the admin option, so only a superuser holds it. */
@@ -337,11 +322,6 @@ final class PrivilegeFunctions {
       for (Privilege privilege : Privilege.values()) {
         if (item.privilegeCodes().indexOf(privilege.getCode()) >= 0) {
           rows.add(new Object[] {grantorOid, granteeOid, privilege.name(), false});
-        }
-      }
-      for (Map.Entry<String, String> privilege : UNIVERSAL_PRIVILEGES) {
-        if (item.privilegeCodes().contains(privilege.getKey())) {
-          rows.add(new Object[] {grantorOid, granteeOid, privilege.getValue(), false});
         }
       }
     }

@@ -110,9 +110,7 @@ final class Procedures {
   /** Returns the OID of the only function called {@code text}. */
   static int resolveName(ExecutionContext context, String text) {
     return requireOne(
-        findOids(
-            context, new RoutineStatement.Signature(Identifiers.parseQualifiedName(text), null)),
-        text);
+        findOids(context, new RoutineStatement.Signature(parseName(context, text), null)), text);
   }
 
   /** Returns the OID of the function that {@code text} names in the form {@code name(types)}. */
@@ -126,7 +124,7 @@ final class Procedures {
     try {
       // Unlike in a statement, the name may be a keyword. An input function takes types that do not
       // exist here.
-      QualifiedName name = Identifiers.parseQualifiedName(text.substring(0, opening));
+      QualifiedName name = parseName(context, text.substring(0, opening));
       RoutineStatement.Signature signature =
           new RoutineStatement.Signature(
               name,
@@ -170,5 +168,11 @@ final class Procedures {
           SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + text + "\"");
     }
     return oids.getFirst();
+  }
+
+  private static QualifiedName parseName(ExecutionContext context, String text) {
+    QualifiedName name = Identifiers.parseQualifiedName(text);
+    context.getCatalog().requireOwnName(name);
+    return name;
   }
 }

@@ -100,7 +100,7 @@ final class PublicationRows {
   }
 
   static void writePublishedTables(ExecutionContext context, CatalogRowBuilder rows) {
-    CatalogReads.recordWholeCatalog(context.getTransaction());
+    CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
     Catalog catalog = context.getCatalog();
     for (Publication publication : catalog.list(Publication.class)) {
       for (PublishedTable published : PublishedTable.listRelations(catalog, publication)) {

@@ -184,7 +184,7 @@ final class RelationRows {
   }
 
   static void writeMaterializedViews(ExecutionContext context, CatalogRowBuilder rows) {
-    CatalogReads.recordWholeCatalog(context.getTransaction());
+    CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
     Catalog catalog = context.getCatalog();
     for (Table table : catalog.list(Table.class)) {
       if (table.materialization() != null) {

@@ -1,13 +1,14 @@
 package dev.quorate.sql.system;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.system.CatalogFunctions.Call;
 import dev.quorate.sql.type.Types;
 import java.math.BigDecimal;
@@ -78,10 +79,7 @@ final class SizeFunctions {
               List.of(index.storageId());
           default -> List.of();
         };
-    return storageIds.stream()
-        .mapToLong(
-            id -> estimateRange(call, KeySpace.DATA.getPrefix(id), KeySpace.DATA.getPrefix(id + 1)))
-        .sum();
+    return estimateStorage(call, storageIds);
   }
 
   private static boolean isMainFork(String fork) {
@@ -92,16 +90,28 @@ final class SizeFunctions {
   }
 
   private static long estimateDatabase(Call call) {
-    Object database = call.arguments()[0];
-    if (database instanceof String name && !name.equals(Identifiers.DATABASE_NAME)) {
+    DatabaseDefinition database = DatabaseRows.findDatabase(call.getCatalog(), call.arguments()[0]);
+    if (database == null) {
       throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
+          SqlState.UNDEFINED_OBJECT,
+          "database with OID " + call.arguments()[0] + " does not exist");
     }
-    if (database instanceof Long oid && oid != Catalog.DATABASE_OID) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT, "database with OID " + oid + " does not exist");
+    Catalog catalog = call.getCatalog().inDatabase(database.oid());
+    if (database.oid() != call.getCatalog().getDatabaseOid()) {
+      catalog.requireDatabasePrivilege(call.context().getCurrentRole(), Privilege.CONNECT);
     }
-    return estimateAllKeys(call);
+    return estimateStorage(
+        call,
+        catalog.list(Table.class).stream()
+            .flatMap(table -> table.getStorageIds().stream())
+            .toList());
+  }
+
+  private static long estimateStorage(Call call, List<Integer> storageIds) {
+    return storageIds.stream()
+        .mapToLong(
+            id -> estimateRange(call, KeySpace.DATA.getPrefix(id), KeySpace.DATA.getPrefix(id + 1)))
+        .sum();
   }
 
   private static long estimateTablespace(Call call) {

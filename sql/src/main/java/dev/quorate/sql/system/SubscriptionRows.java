@@ -1,6 +1,5 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
@@ -31,7 +30,7 @@ final class SubscriptionRows {
       Subscription.Options options = subscription.options();
       rows.addRow()
           .set("oid", subscription.oid())
-          .set("subdbid", Catalog.DATABASE_OID)
+          .set("subdbid", context.getCatalog().getDatabaseOid())
           .set("subskiplsn", LsnFormat.formatLsn(readProgress(context, subscription).skipLsn()))
           .set("subname", subscription.name())
           .set("subowner", subscription.ownerOid())
@@ -101,7 +100,7 @@ final class SubscriptionRows {
   }
 
   private static List<Subscription> listSubscriptions(ExecutionContext context) {
-    CatalogReads.recordWholeCatalog(context.getTransaction());
+    CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
     return context.getCatalog().list(Subscription.class);
   }
 

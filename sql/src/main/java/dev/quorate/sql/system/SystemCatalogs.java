@@ -64,7 +64,7 @@ public final class SystemCatalogs implements Extension {
   private static final Map<String, BiConsumer<ExecutionContext, CatalogRowBuilder>> CONTEXT_TABLES =
       Map.of(
           "pg_database",
-          DatabaseRows::writeDatabase,
+          DatabaseRows::writeDatabases,
           "pg_matviews",
           RelationRows::writeMaterializedViews,
           "pg_publication_tables",
@@ -136,7 +136,7 @@ public final class SystemCatalogs implements Extension {
 
   private static VirtualTable.RowSource recordWholeCatalog(VirtualTable.RowSource source) {
     return context -> {
-      CatalogReads.recordWholeCatalog(context.getTransaction());
+      CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
       return source.getRows(context);
     };
   }
@@ -176,12 +176,13 @@ public final class SystemCatalogs implements Extension {
     public Iterable<Object[]> getRowsNamed(
         ExecutionContext context, String name, @Nullable String schemaName, BitSet usedColumns) {
       if (listsSchemas) {
-        CatalogReads.recordSchemaRow(context.getTransaction(), name);
+        CatalogReads.recordSchemaRow(context.getTransaction(), context.getCatalog(), name);
       } else {
-        CatalogReads.recordRelationRows(context.getTransaction(), schemaName, name);
+        CatalogReads.recordRelationRows(
+            context.getTransaction(), context.getCatalog(), schemaName, name);
       }
       if (usedColumns.intersects(propertyColumns)) {
-        CatalogReads.recordRowProperties(context.getTransaction(), name);
+        CatalogReads.recordRowProperties(context.getTransaction(), context.getCatalog(), name);
       }
       return source.getRows(context);
     }

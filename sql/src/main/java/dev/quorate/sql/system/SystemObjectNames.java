@@ -37,7 +37,7 @@ public final class SystemObjectNames implements ObjectNames {
     if (aliasType.getName().equals("regclass")) {
       return resolveRelation(context, name);
     }
-    CatalogReads.recordWholeCatalog(context.getTransaction());
+    CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
     return switch (aliasType.getName()) {
       case "regtype" ->
           context
@@ -62,7 +62,7 @@ public final class SystemObjectNames implements ObjectNames {
     if (context.isForStoredExpressions() && object instanceof Relation named) {
       CatalogReads.record(context.getTransaction(), named.oid());
     } else {
-      CatalogReads.recordWholeCatalog(context.getTransaction());
+      CatalogReads.recordWholeCatalog(context.getTransaction(), context.getCatalog());
     }
     return switch (aliasType.getName()) {
       case "regclass" ->

@@ -3,6 +3,7 @@ package dev.quorate.sql.system;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CompositeType;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.Policy;
@@ -59,7 +60,8 @@ final class SystemOids {
       case DefaultPrivileges _ -> PG_DEFAULT_ACL;
       case Subscription _ -> PG_SUBSCRIPTION;
       case Role _ -> PG_AUTHID;
-      case null, default -> oid == Catalog.DATABASE_OID ? PG_DATABASE : PG_CONSTRAINT;
+      case DatabaseDefinition _ -> PG_DATABASE;
+      case null, default -> PG_CONSTRAINT;
     };
   }
 }

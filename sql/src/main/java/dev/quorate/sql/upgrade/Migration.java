@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.PortableExpressions;
@@ -45,9 +46,11 @@ public final class Migration {
   public static void raiseClusterVersion(CatalogEditor editor, ClusterVersion version) {
     Catalog catalog = editor.getCatalog();
     Set<Integer> storageIds =
-        catalog.list(Table.class).stream()
-            .flatMap(table -> table.indexes().stream())
-            .filter(catalog::needsRepairAfterUpgrade)
+        catalog.listDatabaseCatalogs().stream()
+            .flatMap(database ->
+                database.list(Table.class).stream()
+                    .flatMap(table -> table.indexes().stream())
+                    .filter(database::needsRepairAfterUpgrade))
             .map(Index::storageId)
             .collect(Collectors.toSet());
     Map<Integer, String> defects = new HashMap<>(catalog.getUpgradeState().defectsByStorageId());
@@ -57,7 +60,8 @@ public final class Migration {
             version.getNumber(),
             storageIds,
             defects,
-            catalog.list(Table.class).stream()
+            catalog.listDatabaseCatalogs().stream()
+                .flatMap(database -> database.list(Table.class).stream())
                 .filter(table -> GeneratedColumns.existIn(table) || mayViolateChecks(table))
                 .map(Table::oid)
                 .collect(Collectors.toSet()),
@@ -74,7 +78,14 @@ public final class Migration {
 
   /** Queries never use an invalid index, and its writers expect stale entries. */
   private static void storeLocalTimeZoneData(CatalogEditor editor) {
-    Catalog catalog = editor.getCatalog();
+    editor
+        .getCatalog()
+        .listDatabaseCatalogs()
+        .forEach(catalog -> markDifferingResults(editor, catalog));
+    editor.put(TimeZoneData.LOCAL);
+  }
+
+  private static void markDifferingResults(CatalogEditor editor, Catalog catalog) {
     for (Index index :
         catalog.getTimeZoneData().listDifferingIndexes(catalog, TimeZoneData.LOCAL)) {
       if (index.valid()) {
@@ -84,7 +95,6 @@ public final class Migration {
     for (Table table : catalog.getTimeZoneData().listDifferingTables(catalog, TimeZoneData.LOCAL)) {
       editor.put(editor.getCatalog().getUpgradeState().withUnverifiedTable(table.oid()));
     }
-    editor.put(TimeZoneData.LOCAL);
   }
 
   private static boolean mayViolateChecks(Table table) {
@@ -95,6 +105,18 @@ public final class Migration {
 
   /** Returns a line for each index that queries ignore, and each table that awaits migration. */
   public static List<String> listNotices(Catalog catalog) {
+    List<String> notices = new ArrayList<>();
+    for (Catalog database : catalog.listDatabaseCatalogs()) {
+      String prefix =
+          database.getDatabaseOid() == DatabaseDefinition.DEFAULT_OID
+              ? ""
+              : "in database " + database.getDatabase().name() + ", ";
+      listDatabaseNotices(database).forEach(notice -> notices.add(prefix + notice));
+    }
+    return notices;
+  }
+
+  private static List<String> listDatabaseNotices(Catalog catalog) {
     List<String> notices = new ArrayList<>();
     for (Index index : listIndexes(catalog, IndexState.DEFECTIVE)) {
       String defect = catalog.getUpgradeState().defectsByStorageId().get(index.storageId());
@@ -124,8 +146,11 @@ public final class Migration {
 
   /** Returns the number of indexes and tables that the coordinator is now migrating. */
   public static int countPendingObjects(Catalog catalog) {
-    return listIndexes(catalog, IndexState.UNVERIFIED).size()
-        + listUnverifiedTables(catalog).size();
+    return catalog.listDatabaseCatalogs().stream()
+        .mapToInt(database ->
+            listIndexes(database, IndexState.UNVERIFIED).size()
+                + listUnverifiedTables(database).size())
+        .sum();
   }
 
   /** Repairs every unverified index and table. */
@@ -135,6 +160,11 @@ public final class Migration {
       transactions.editCatalog(Migration::storeLocalTimeZoneData);
       catalog = transactions.read(ExecutionContext::getCatalog);
     }
+    catalog.listDatabaseCatalogs().forEach(this::repairDatabase);
+  }
+
+  private void repairDatabase(Catalog catalog) {
+    transactions.selectDatabase(catalog.getDatabaseOid());
     ClusterVersion version = catalog.getClusterVersion();
     List<Index> indexes = listIndexes(catalog, IndexState.UNVERIFIED);
     indexes.stream().filter(Index::isUnique).forEach(this::findUnindexedRows);

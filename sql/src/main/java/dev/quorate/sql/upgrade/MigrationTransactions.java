@@ -1,21 +1,18 @@
 package dev.quorate.sql.upgrade;
 
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.runtime.UnindexedRowScans;
-import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -38,6 +35,7 @@ public final class MigrationTransactions {
   private final Supplier<Transaction> readers;
   private final Supplier<Transaction> writers;
   private long commitCount;
+  private int databaseOid = DatabaseDefinition.DEFAULT_OID;
 
   /**
    * Creates a runner.
@@ -54,6 +52,11 @@ public final class MigrationTransactions {
     this.store = store;
     this.readers = readers;
     this.writers = writers;
+  }
+
+  /** Makes the later transactions use the database {@code oid}. If it is dropped, it is empty. */
+  void selectDatabase(int oid) {
+    databaseOid = oid;
   }
 
   UnindexedRowScans getUnindexedRowScans() {
@@ -147,13 +150,14 @@ public final class MigrationTransactions {
 
   private ExecutionContext createContext(Transaction transaction) {
     return new ExecutionContext(
-        environment, store.getCatalog(transaction), createSession(), transaction, new Object[0]);
+        environment,
+        store.getCatalog(transaction).inDatabase(databaseOid),
+        createSession(),
+        transaction,
+        new Object[0]);
   }
 
-  public static SessionState createSession() {
-    return new SessionState(
-        Identifiers.DATABASE_NAME,
-        0,
-        SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()));
+  private SessionState createSession() {
+    return SessionState.createInternal(databaseOid, 0);
   }
 }

@@ -2,6 +2,7 @@ package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -170,7 +171,10 @@ public final class TableVerifier {
   }
 
   static String formatName(Catalog catalog, Relation relation) {
-    return Identifiers.quote(catalog.get(Schema.class, relation.schemaOid()).name())
+    return (catalog.getDatabaseOid() == DatabaseDefinition.DEFAULT_OID
+            ? ""
+            : Identifiers.quote(catalog.getDatabase().name()) + ".")
+        + Identifiers.quote(catalog.get(Schema.class, relation.schemaOid()).name())
         + "."
         + Identifiers.quote(relation.name());
   }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
@@ -30,7 +32,10 @@ final class CatalogRecords {
     try {
       return reader.runStatement(() -> {
         ExecutionContext context =
-            database.getEngine().createContext(MigrationTransactions.createSession(), reader);
+            database
+                .getEngine()
+                .createContext(
+                    SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, 0), reader);
         return new TableVerifier(
                 context,
                 (Table) context.getCatalog().findRelation(Catalog.PUBLIC_SCHEMA_OID, tableName))

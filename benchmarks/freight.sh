@@ -184,7 +184,10 @@ write_phase warm-up
 start_clients
 touch "$work_directory/start"
 sleep "$warmup_seconds"
-for trial in "$@"; do run_trial "$trial"; done
+for trial in "$@"; do
+    ((SECONDS < ${DEADLINE_SECONDS:-SECONDS + 1})) || break
+    run_trial "$trial"
+done
 write_phase ''
 print_timeline
 for pid in "${client_pids[@]}"; do wait "$pid" || exit_code=1; done

@@ -70,14 +70,17 @@ poll_request_waits() {
     get_metric "$1" quorate_request_wait_max_seconds
 }
 
+# get_mebibytes NODE METRIC
+get_mebibytes() { get_metric "$@" | awk '{ print int($1 / 2^20) }'; }
+
 # sample_usage SECONDS: prints five samples over that time.
 sample_usage() {
     local index node
     for index in 0 1 2 3 4; do
         ((index == 0)) || sleep $(($1 / 4))
-        echo -n "$((index * ($1 / 4))) s, MiB resident/awaiting compaction:"
+        echo -n "$((index * ($1 / 4))) s, MiB resident/in the block cache/awaiting compaction:"
         for node in "${nodes[@]}"; do
-            echo -n " $(get_resident_mebibytes "$node")/$(get_metric "$node" quorate_compaction_pending_bytes | awk '{ print int($1 / 2^20) }')"
+            echo -n " $(get_resident_mebibytes "$node")/$(get_mebibytes "$node" quorate_block_cache_bytes)/$(get_mebibytes "$node" quorate_compaction_pending_bytes)"
         done
         echo
     done

@@ -26,8 +26,9 @@ final class FlushMonitor {
   private long lastFlushNanos = System.nanoTime();
   private volatile boolean isFlushRequested;
 
-  /** Sampled here, so that a scrape never waits for RocksDB's mutex. */
+  // Sampled here, so that a scrape never waits for RocksDB's mutex.
   private volatile long pendingCompactionBytes;
+  private volatile long blockCacheBytes;
 
   FlushMonitor(Database database, ProtocolThread protocolThread) {
     this.database = database;
@@ -37,6 +38,9 @@ final class FlushMonitor {
   void registerMetrics(MeterRegistry registry) {
     Gauge.builder("quorate.compaction.pending.bytes", () -> pendingCompactionBytes)
         .description("The row store's estimated compaction backlog")
+        .register(registry);
+    Gauge.builder("quorate.block.cache.bytes", () -> blockCacheBytes)
+        .description("The used part of the row store's block cache")
         .register(registry);
   }
 
@@ -49,6 +53,7 @@ final class FlushMonitor {
     database.checkIntact();
     database.checkCompaction();
     pendingCompactionBytes = database.getPendingCompactionBytes();
+    blockCacheBytes = database.getBlockCacheBytes();
     AppliedState flushed = database.getFlushedState();
     if (flushed.appliedLsn() != flushedLsn) {
       flushedLsn = flushed.appliedLsn();

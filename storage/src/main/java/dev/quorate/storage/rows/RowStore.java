@@ -242,6 +242,10 @@ public final class RowStore extends ReferenceCounted {
     return StoredSnapshot.getProperty(rocksDb, "rocksdb.estimate-pending-compaction-bytes");
   }
 
+  public long getBlockCacheBytes() {
+    return StoredSnapshot.getProperty(rocksDb, "rocksdb.block-cache-usage");
+  }
+
   /**
    * Lets event loops read files for as long as the page cache holds them all. One thread calls it,
    * several times a second. Smaller stores need no such reads, and a wide row takes too long.

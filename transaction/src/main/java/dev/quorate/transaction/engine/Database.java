@@ -323,6 +323,13 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Returns {@link RowStore#getBlockCacheBytes} of the current store. */
+  public long getBlockCacheBytes() {
+    try (RowStore rows = acquireStore()) {
+      return rows.getBlockCacheBytes();
+    }
+  }
+
   /** Calls {@link RowStore#checkCompaction} of the current store. */
   public void checkCompaction() {
     try (RowStore rows = acquireStore()) {

@@ -57,6 +57,7 @@ class NodeTest {
               "quorate_ready 1.0",
               "quorate_build_info{version=",
               "quorate_replica_margin 1.0",
+              "quorate_block_cache_bytes",
               "quorate_member_lag_events{member=\"1\"}");
       assertThat(sendRequest("POST", "/status").statusCode()).isEqualTo(405);
       assertThat(sendRequest("GET", "/other").statusCode()).isEqualTo(404);

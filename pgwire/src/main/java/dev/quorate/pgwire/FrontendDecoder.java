@@ -3,6 +3,11 @@ package dev.quorate.pgwire;
 import dev.quorate.pgwire.FrontendMessage.Signal;
 import dev.quorate.pgwire.FrontendMessage.Target;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +54,7 @@ public final class FrontendDecoder {
    *
    * @throws ProtocolException if the type or length is invalid; the stream is then unusable
    */
-  public static @Nullable FrontendMessage decode(ByteBuf input) {
+  public static @Nullable FrontendMessage decode(ByteBuf input, Charset charset) {
     int frameSize = getFrameSize(input);
     if (input.readableBytes() < frameSize) {
       return null;
@@ -60,19 +65,55 @@ public final class FrontendDecoder {
     // Narrowing the indexes confines the body parser to this message without allocating a slice.
     input.setIndex(input.readerIndex() + HEADER_BYTES, end);
     try {
-      FrontendMessage message = decodeBody(type, input);
+      FrontendMessage message = decodeBody(type, input, charset);
       if (input.isReadable()) {
         throw ProtocolException.createViolation("invalid message format");
       }
       return message;
     } catch (ProtocolException error) {
-      return new FrontendMessage.Malformed(error, type);
+      boolean isUndecodable =
+          error.getSqlState().equals(ProtocolException.CHARACTER_NOT_IN_REPERTOIRE);
+      return new FrontendMessage.Malformed(
+          error,
+          type,
+          isUndecodable ? ByteBufUtil.getBytes(input, end - frameSize, frameSize) : null);
     } catch (IndexOutOfBoundsException truncated) {
       return new FrontendMessage.Malformed(
-          ProtocolException.createViolation("insufficient data left in message"), type);
+          ProtocolException.createViolation("insufficient data left in message"), type, null);
     } finally {
       input.setIndex(end, writerIndex);
     }
+  }
+
+  /**
+   * Returns {@code message}, which was read ahead in {@code oldCharset}, with its SQL read in
+   * {@code newCharset}.
+   */
+  public static FrontendMessage decodeAgain(
+      FrontendMessage message, Charset oldCharset, Charset newCharset) {
+    ByteBuf frame = Unpooled.buffer();
+    switch (message) {
+      case FrontendMessage.Query(String sql) -> writeFrame(frame, 'Q', sql + "\0", oldCharset);
+      case FrontendMessage.Parse(String name, String sql, int[] typeOids) -> {
+        int lengthIndex = writeFrame(frame, 'P', name + "\0" + sql + "\0", oldCharset);
+        frame.writeShort(typeOids.length);
+        Arrays.stream(typeOids).forEach(frame::writeInt);
+        BackendEncoder.endMessage(frame, lengthIndex);
+      }
+      case FrontendMessage.Malformed(_, _, byte[] original) when original != null ->
+          frame.writeBytes(original);
+      default -> {
+        return message;
+      }
+    }
+    return Objects.requireNonNull(decode(frame, newCharset));
+  }
+
+  private static int writeFrame(ByteBuf frame, char type, String strings, Charset charset) {
+    int lengthIndex = BackendEncoder.beginMessage(frame, type);
+    frame.writeCharSequence(strings, charset);
+    BackendEncoder.endMessage(frame, lengthIndex);
+    return lengthIndex;
   }
 
   /** Reads a 16-bit count followed by that many length-prefixed values, as in a Bind message. */
@@ -109,28 +150,29 @@ public final class FrontendDecoder {
     return bytes;
   }
 
-  private static FrontendMessage decodeBody(int type, ByteBuf body) {
+  private static FrontendMessage decodeBody(int type, ByteBuf body, Charset charset) {
     return switch (type) {
       case 'B' ->
           new FrontendMessage.Bind(
-              WireStrings.read(body),
-              WireStrings.read(body),
+              WireStrings.read(body, charset),
+              WireStrings.read(body, charset),
               Formats.read(body),
               readValues(body),
               Formats.read(body));
-      case 'D' -> new FrontendMessage.Describe(readTarget(body), WireStrings.read(body));
-      case 'E' -> new FrontendMessage.Execute(WireStrings.read(body), Math.max(0, body.readInt()));
+      case 'D' -> new FrontendMessage.Describe(readTarget(body), WireStrings.read(body, charset));
+      case 'E' ->
+          new FrontendMessage.Execute(WireStrings.read(body, charset), Math.max(0, body.readInt()));
       case 'S' -> Signal.SYNC;
-      case 'Q' -> new FrontendMessage.Query(WireStrings.read(body));
+      case 'Q' -> new FrontendMessage.Query(WireStrings.read(body, charset));
       case 'P' ->
           new FrontendMessage.Parse(
-              WireStrings.read(body), WireStrings.read(body), readTypeOids(body));
-      case 'C' -> new FrontendMessage.Close(readTarget(body), WireStrings.read(body));
+              WireStrings.read(body, charset), WireStrings.read(body, charset), readTypeOids(body));
+      case 'C' -> new FrontendMessage.Close(readTarget(body), WireStrings.read(body, charset));
       case 'H' -> Signal.FLUSH;
       case 'X' -> Signal.TERMINATE;
       case 'd' -> new FrontendMessage.CopyData(readBytes(body, body.readableBytes()));
       case 'c' -> Signal.COPY_DONE;
-      case 'f' -> new FrontendMessage.CopyFail(WireStrings.read(body));
+      case 'f' -> new FrontendMessage.CopyFail(WireStrings.read(body, charset));
       default ->
           throw new ProtocolException(
               ProtocolException.FEATURE_NOT_SUPPORTED, "the FunctionCall message is not supported");

@@ -40,8 +40,10 @@ public sealed interface FrontendMessage {
    * session reports {@code error} and continues.
    *
    * @param type the message's type byte
+   * @param frame the whole message, if it may be valid in another encoding
    */
-  record Malformed(ProtocolException error, int type) implements FrontendMessage {
+  record Malformed(ProtocolException error, int type, byte @Nullable [] frame)
+      implements FrontendMessage {
     public boolean isSync() {
       return type == 'S';
     }

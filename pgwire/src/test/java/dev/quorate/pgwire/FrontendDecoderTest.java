@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FrontendDecoderTest {
@@ -23,7 +25,7 @@ class FrontendDecoderTest {
 
   @Test
   void decodesBind() {
-    var bind = (FrontendMessage.Bind) FrontendDecoder.decode(createFrame('B', BIND_BODY));
+    var bind = (FrontendMessage.Bind) decode(createFrame('B', BIND_BODY));
 
     assertThat(bind.portalName()).isEqualTo("p");
     assertThat(bind.statementName()).isEqualTo("s");
@@ -38,27 +40,27 @@ class FrontendDecoderTest {
     ByteBuf frame = createFrame('Q', "select 1\0");
     for (int length = 0; length < frame.readableBytes(); length++) {
       ByteBuf prefix = frame.slice(0, length);
-      assertThat(FrontendDecoder.decode(prefix)).isNull();
+      assertThat(decode(prefix)).isNull();
       assertThat(prefix.readerIndex()).isZero();
     }
-    assertThat(FrontendDecoder.decode(frame)).isEqualTo(new FrontendMessage.Query("select 1"));
+    assertThat(decode(frame)).isEqualTo(new FrontendMessage.Query("select 1"));
   }
 
   @Test
   void refusesAnOversizedMessageFromItsHeader() {
     ByteBuf header = Unpooled.buffer().writeByte('Q').writeInt(Integer.MAX_VALUE);
 
-    assertThatThrownBy(() -> FrontendDecoder.decode(header))
+    assertThatThrownBy(() -> decode(header))
         .isInstanceOf(ProtocolException.class)
         .hasMessageContaining("exceeds the limit");
   }
 
   @Test
   void reportsInvalidUtf8AndAcceptsAnEncodedReplacementCharacter() {
-    var malformed = (FrontendMessage.Malformed) FrontendDecoder.decode(createFrame('Q', "\377\0"));
+    var malformed = (FrontendMessage.Malformed) decode(createFrame('Q', "\377\0"));
 
     assertThat(malformed.error().getSqlState()).isEqualTo("22021");
-    assertThat(FrontendDecoder.decode(createFrame('Q', "\357\277\275\0")))
+    assertThat(decode(createFrame('Q', "\357\277\275\0")))
         .isEqualTo(new FrontendMessage.Query(Character.toString(0xFFFD)));
   }
 
@@ -74,11 +76,15 @@ class FrontendDecoderTest {
       char type = "QPBDECSHdcfF".charAt(random.nextInt(12));
       ByteBuf input = createFrame(type, new String(body)).writeBytes(createFrame('S', ""));
 
-      if (FrontendDecoder.decode(input) instanceof FrontendMessage.Malformed) {
+      if (decode(input) instanceof FrontendMessage.Malformed) {
         malformedCount++;
       }
-      assertThat(FrontendDecoder.decode(input)).isEqualTo(FrontendMessage.Signal.SYNC);
+      assertThat(decode(input)).isEqualTo(FrontendMessage.Signal.SYNC);
     }
     assertThat(malformedCount).isBetween(1, 99_999);
+  }
+
+  private static @Nullable FrontendMessage decode(ByteBuf input) {
+    return FrontendDecoder.decode(input, StandardCharsets.UTF_8);
   }
 }

@@ -31,6 +31,7 @@ final class SettingCommands {
     return switch (statement) {
       case SessionStatement.SetVariable(String name, List<String> values, _)
           when SettingDefinitions.needsSuperuser(name)
+              || SettingDefinitions.needsVersionCheck(name, values)
               || (isRoleSetting(name) && !values.isEmpty()) ->
           name;
       case SessionStatement.Reset(String name)
@@ -65,6 +66,7 @@ final class SettingCommands {
     return (execution, sink) -> {
       execution.getSecurity().requireSettable(name);
       CommandResult result = execute(statement, execution.getSession(), sink);
+      execution.getSession().getSettings().requireSupported(execution.getCatalog());
       execution.getSecurity().applyRoleSettings();
       return result;
     };

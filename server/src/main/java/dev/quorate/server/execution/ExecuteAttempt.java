@@ -375,12 +375,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
           transaction.countWork(values[index].length / PARAMETER_BYTES_PER_ROW);
           StatementMemory.reserveValue(values[index].length);
         }
-        ByteBuffer bytes = ByteBuffer.wrap(values[index]);
-        DataType type = types.get(index);
-        parameters[index] =
-            request.parameters().formats().isBinary(index)
-                ? type.parseBinary(bytes, context)
-                : type.parseText(Texts.decodeUtf8(bytes), context);
+        parameters[index] = types.get(index).decodeValue(values[index], request.parameters().formats().isBinary(index), context);
       }
     }
     return context;

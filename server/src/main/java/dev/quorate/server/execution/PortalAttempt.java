@@ -1,4 +1,5 @@
 package dev.quorate.server.execution;
+import dev.quorate.sql.type.Encoding;
 
 import static java.util.Objects.requireNonNull;
 
@@ -122,10 +123,8 @@ final class PortalAttempt {
           || (type.isArray() && scalarType.isDomain())
           || Types.isOidAlias(scalarType)
           || (!knowsTypes && ResultEncoder.dependsOnSettings(type))
-          || (type.hasFloats() && session.getExtraFloatDigits() <= 0)) {
+          || ResultEncoder.hasInexactText(type, session)) {
         return false;
-      }
-    }
-    return true;
-  }
-}
+      } }
+ // A row that cannot be encoded must not fail before its fetch.
+ return session.getClientEncoding() == Encoding.UTF8; } }

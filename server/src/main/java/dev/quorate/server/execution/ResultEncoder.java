@@ -117,8 +117,16 @@ public class ResultEncoder implements ResultSink {
 
   /** Returns whether the text of a value of {@code type} depends on a setting of the session. */
   public static boolean dependsOnSettings(DataType type) {
-    return type.contains(
-        part -> part.is(Types.TIMESTAMPTZ) || part.is(Types.INTERVAL) || part.hasFloats());
+    return hasDates(type) || type.contains(part -> part.is(Types.INTERVAL) || part.hasFloats());
+  }
+
+  public static boolean hasDates(DataType type) {
+    return type.contains(part -> part.is(Types.DATE) || part.is(Types.TIMESTAMP) || part.is(Types.TIMESTAMPTZ));
+  }
+
+  /** Returns whether the text of {@code type} in {@code context} may not identify its value. */
+  public static boolean hasInexactText(DataType type, TypeContext context) {
+    return (type.hasFloats() && context.getExtraFloatDigits() <= 0) || (!context.getDateStyle().isIso() && hasDates(type));
   }
 
   private boolean isConvertible(DataType type) {
@@ -126,7 +134,7 @@ public class ResultEncoder implements ResultSink {
     return Types.findByOid(type.getOid()) != null
         && !scalarType.is(Types.RECORD)
         && !Types.isOidAlias(scalarType)
-        && !(type.hasFloats() && context.getExtraFloatDigits() <= 0);
+        && !hasInexactText(type, context);
   }
 
   @Override
@@ -153,7 +161,7 @@ public class ResultEncoder implements ResultSink {
     }
     DataType type = columns.get(columnIndex).type();
     byte[] bytes =
-        isBinary ? type.formatBinary(value) : type.formatText(value, context).getBytes(UTF_8);
+        type.encodeValue(value, isBinary, context);
     checkRowSize((long) output.writerIndex() - rowStartIndex + bytes.length);
     output.writeInt(bytes.length).writeBytes(bytes);
   }

@@ -180,9 +180,7 @@ final class PgOutputEncoder {
       } else {
         DataType type = mapping.types[index];
         byte[] bytes =
-            options.isBinary()
-                ? type.formatBinary(value)
-                : type.formatText(value, context).getBytes(StandardCharsets.UTF_8);
+            type.encodeValue(value, options.isBinary(), context);
         output.writeByte(options.isBinary() ? PgOutput.BINARY_VALUE : PgOutput.TEXT_VALUE);
         output.writeInt(bytes.length).writeBytes(bytes);
       }
@@ -254,7 +252,7 @@ final class PgOutputEncoder {
     for (int position : mapping.positions) {
       Column column = relation.columns().get(position);
       output.writeByte(identityColumns.get(position) ? PgOutput.IDENTITY_COLUMN_FLAG : 0);
-      WireStrings.write(output, column.name());
+      writeString(output, column.name());
       output.writeInt(column.type().getDeclaredOid()).writeInt(column.type().getDeclaredTypmod());
     }
     sink.finishMessage();
@@ -270,9 +268,12 @@ final class PgOutputEncoder {
 
   /** Writes the schema of {@code object}, which is empty for a built-in one, and {@code name}. */
   private void writeName(ByteBuf output, @Nullable SchemaObject object, String name) {
-    WireStrings.write(
-        output, object == null ? "" : getCatalog().get(Schema.class, object.schemaOid()).name());
-    WireStrings.write(output, name);
+    writeString(output, object == null ? "" : getCatalog().get(Schema.class, object.schemaOid()).name());
+    writeString(output, name);
+  }
+
+  private void writeString(ByteBuf output, String text) {
+    output.writeBytes(context.getClientEncoding().encode(text)).writeByte(0);
   }
 
   private ByteBuf startMessage(long position, byte type) {

@@ -1,4 +1,5 @@
 package dev.quorate.server.routing;
+import dev.quorate.sql.type.Encoding;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -28,14 +29,14 @@ final class ForwardedFunctionRequests {
 
   private ForwardedFunctionRequests() {}
 
-  static Request.Execute createRequest(ForwardedFunctionCalls.FunctionCall call) {
+  static Request.Execute createRequest(ForwardedFunctionCalls.FunctionCall call, Encoding encoding) {
     StringJoiner sql =
         new StringJoiner(", ", "SELECT pg_catalog." + call.signature().name() + "(", ")");
     byte[][] values = new byte[call.arguments().size()][];
     int[] typeOids = new int[values.length];
     for (int index = 0; index < values.length; index++) {
       sql.add("$" + (index + 1));
-      values[index] = call.arguments().get(index).getBytes(UTF_8);
+      values[index] = encoding.encode(call.arguments().get(index));
       typeOids[index] = call.signature().parameters().get(index).type().getOid();
     }
     return new Request.Execute(
@@ -48,7 +49,7 @@ final class ForwardedFunctionRequests {
   }
 
   /** Reads the reply to {@link #createRequest}, whose output is one DataRow and any notices. */
-  static Result readFunctionResult(Reply reply) {
+  static Result readFunctionResult(Reply reply, Encoding encoding) {
     if (reply.error() != null) {
       return Result.createFailure(reply.error());
     }
@@ -63,7 +64,7 @@ final class ForwardedFunctionRequests {
         notices.add(readNotice(body));
       }
     }
-    return new Result(value == null ? null : new String(value, UTF_8), notices, null);
+    return new Result(value == null ? null : new String(value, encoding.getCharset()), notices, null);
   }
 
   static Result readSequenceResult(Reply reply) {

@@ -1,4 +1,5 @@
 package dev.quorate.server.session;
+import dev.quorate.sql.type.TypeCategory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -14,11 +15,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives the literals and text parameters of a portal the time zone of its Bind. They are read when
- * the portal starts, so they get explicit offsets if the zone has changed by then.
+ * Gives the literals and text parameters of a portal the time zone and DateStyle of its Bind. They are
+ * read when the portal starts, so they get ISO text with offsets if those have changed by then.
  */
 final class BoundTimeZone {
-  static final String TIME_ZONE = "TimeZone";
+  private static final String TIME_ZONE = "TimeZone";
 
   private final Session session;
   private final StatementDispatcher dispatcher;
@@ -33,15 +34,15 @@ final class BoundTimeZone {
     Settings bound = portal.boundSettings;
     SessionSettings current = session.state.getSessionSettings();
     if (bound == null
-        || Objects.equals(
-            bound.getEnvironment().timeZone(), current.current().getEnvironment().timeZone())
+        || hasSameDateInput(bound, current.current())
         || !requireNonNull(portal.prepared.getStatement()).isDataStatement()) {
       return Steps.DONE;
     }
     session.state.setSessionSettings(
         current
             .set(TIME_ZONE, bound.get(TIME_ZONE), true)
-            .set(DataStatements.SEARCH_PATH, bound.get(DataStatements.SEARCH_PATH), true));
+            .set(Settings.DATE_STYLE, "ISO, " + bound.getDateStyle().order(), true)
+.set(DataStatements.SEARCH_PATH, bound.get(DataStatements.SEARCH_PATH), true));
     return Steps.DONE
         .thenCompose(_ -> dispatcher.analyze(portal.prepared))
         .thenAccept(analyzed -> {
@@ -58,15 +59,16 @@ final class BoundTimeZone {
     for (int index = 0; index < Math.min(values.length, typeOids.length); index++) {
       DataType type = Types.findByOid(typeOids[index]);
       byte[] text = parameters.formats().isBinary(index) ? null : values[index];
-      if (text != null && type != null && hasTimeZone(type)) {
-        Object value = type.parseText(Texts.decodeUtf8(ByteBuffer.wrap(text)), session.state);
-        values[index] = type.formatText(value, session.state).getBytes(UTF_8);
+      if (text != null && type != null && type.contains(part -> part.getCategory() == TypeCategory.DATETIME)) {
+        Object value = type.decodeValue(text, false, session.state);
+        values[index] = type.encodeValue(value, false, session.state);
       }
     }
     return new Parameters(parameters.formats(), values);
   }
 
-  private static boolean hasTimeZone(DataType type) {
-    return type.contains(part -> part.is(Types.TIMESTAMPTZ) || part.is(Types.TIMETZ));
+  static boolean hasSameDateInput(Settings first, Settings second) {
+    return Objects.equals(first.getEnvironment().timeZone(), second.getEnvironment().timeZone())
+        && first.getDateStyle().order() == second.getDateStyle().order();
   }
 }

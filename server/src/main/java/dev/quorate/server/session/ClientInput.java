@@ -1,4 +1,7 @@
 package dev.quorate.server.session;
+import java.nio.charset.Charset;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.Encoding;
 
 import dev.quorate.pgwire.FrontendDecoder;
 import dev.quorate.pgwire.FrontendMessage;
@@ -29,7 +32,8 @@ final class ClientInput {
   private static final int MAX_REMOVED_COUNT = 64;
 
   private final Channel channel;
-  private final SessionTimer timer;
+  private final SessionState session;
+ private final SessionTimer timer;
   private final ConnectionMemory memory;
   private final Consumer<RuntimeException> onFatalError;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -37,7 +41,10 @@ final class ClientInput {
   /** The decoded messages; those before {@link #headIndex} have been removed. */
   private final List<FrontendMessage> decoded = new ArrayList<>();
 
-  private int headIndex;
+  /** That in which {@link #decoded} was read. */
+ private Encoding encoding = Encoding.UTF8;
+
+ private int headIndex;
   private @Nullable CompletableFuture<Void> arrival;
 
   /** How much may be buffered, if that is more than the allowance. */
@@ -48,12 +55,12 @@ final class ClientInput {
 
   /** {@code onFatalError} ends the connection when its input cannot be read any further. */
   ClientInput(
-      Channel channel,
-      SessionTimer timer,
+      Channel channel, SessionState session, SessionTimer timer,
       ConnectionMemory memory,
       Consumer<RuntimeException> onFatalError) {
     this.channel = channel;
-    this.timer = timer;
+    this.session = session;
+ this.timer = timer;
     this.memory = memory;
     this.onFatalError = onFatalError;
   }
@@ -87,6 +94,11 @@ final class ClientInput {
 
   /** Returns the unconsumed message at {@code index}, or null if it has not arrived whole. */
   @Nullable FrontendMessage peek(int index) {
+    if (encoding != session.getClientEncoding()) {
+      Charset oldCharset = encoding.getCharset();
+      encoding = session.getClientEncoding();
+      decoded.replaceAll(message -> FrontendDecoder.decodeAgain(message, oldCharset, encoding.getCharset()));
+    }
     while (decoded.size() <= headIndex + index) {
       FrontendMessage message = decodeNext();
       if (message == null) {
@@ -169,7 +181,7 @@ final class ClientInput {
     try {
       int frameSize = FrontendDecoder.getFrameSize(buffer);
       reserveMemory(frameSize);
-      FrontendMessage message = FrontendDecoder.decode(buffer);
+      FrontendMessage message = FrontendDecoder.decode(buffer, encoding.getCharset());
       decodedBytes += message == null ? 0 : frameSize;
       return message;
     } catch (RuntimeException error) {

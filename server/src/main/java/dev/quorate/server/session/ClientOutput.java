@@ -1,4 +1,6 @@
 package dev.quorate.server.session;
+import dev.quorate.pgwire.MessageTranscoder;
+import dev.quorate.sql.type.Encoding;
 
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.sql.error.SqlState;
@@ -32,6 +34,9 @@ final class ClientOutput implements RowDestination {
   private final Runnable requestedFlush = this::flushIfRequested;
   private @Nullable ByteBuf buffer;
 
+  /** The client's encoding when the buffered messages were written. */
+  private Encoding encoding = Encoding.UTF8;
+
   // The range of the last BindComplete in the buffer. The end is -1 after a flush.
   private int bindStartIndex;
   private int bindEndIndex = -1;
@@ -57,12 +62,27 @@ final class ClientOutput implements RowDestination {
 
   @Override
   public ByteBuf getBuffer() {
+ updateEncoding();
     if (buffer == null) {
       // A statement can end after its connection, when nothing would release a pooled buffer.
       buffer =
           channel.isOpen() ? channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES) : Unpooled.buffer();
     }
     return buffer;
+  }
+
+  private void updateEncoding() {
+    if (encoding != session.getClientEncoding()) {
+      flushEarly();
+      encoding = session.getClientEncoding();
+    }
+  }
+
+  /** Flushes, and leaves a requested flush due for the messages that follow. */
+  private void flushEarly() {
+    boolean wasFlushRequested = isFlushRequested;
+    flush();
+    isFlushRequested = wasFlushRequested;
   }
 
   /** Returns the total size of the arguments of {@link #writeMessages}. */
@@ -76,9 +96,8 @@ final class ClientOutput implements RowDestination {
       getBuffer().writeBytes(messages);
     } else {
       // A copy would take direct memory, which Netty's pool keeps at its peak.
-      boolean wasFlushRequested = isFlushRequested;
-      flush();
-      isFlushRequested = wasFlushRequested;
+ flushEarly();
+ updateEncoding();
       send(Unpooled.wrappedBuffer(messages));
     }
   }
@@ -240,7 +259,8 @@ final class ClientOutput implements RowDestination {
     send(message);
   }
 
-  private void send(ByteBuf messages) {
+  private void send(ByteBuf utf8Messages) {
+    ByteBuf messages = encoding == Encoding.UTF8 ? utf8Messages : MessageTranscoder.transcode(utf8Messages, encoding.getCharset());
     if (backlog == null && !hasRunAhead && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
       channel.writeAndFlush(messages, channel.voidPromise());
       acknowledgments.handleWrite();

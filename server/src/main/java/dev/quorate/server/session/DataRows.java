@@ -72,9 +72,6 @@ final class DataRows {
       }
       return value;
     }
-    return toBinary
-        ? type.formatBinary(type.parseText(new String(value, UTF_8), context))
-        : type.formatText(type.parseBinary(ByteBuffer.wrap(value), context), context)
-            .getBytes(UTF_8);
+    return type.encodeValue(type.decodeValue(value, !toBinary, context), toBinary, context);
   }
 }

@@ -1,4 +1,5 @@
 package dev.quorate.server.session;
+import dev.quorate.sql.settings.Settings;
 
 import dev.quorate.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableDigest see {@link dev.quorate.sql.SqlEngine#digestTables}
  * @param verifiedState the state in which the values were last known to hold
- * @param timeZone the zone in which {@code sql} gives the same values again, or null if they came
+ * @param inputSettings those in which {@code sql} gives the same values again, or null if they came
  *     from the clock
  */
 record LiteralSource(
-    String sql, long tableDigest, SchemaState verifiedState, @Nullable String timeZone) {
+    String sql, long tableDigest, SchemaState verifiedState, @Nullable Settings inputSettings) {
   /** What this node knows, with no request, of whether a statement's tables may have changed. */
   record SchemaState(String searchPath, @Nullable Long appliedVersion, int ownChangeCount) {
     static SchemaState read(Session session, String searchPath, int ownChangeCount) {
@@ -28,8 +29,8 @@ record LiteralSource(
    * Returns whether the values can be used without an analysis. The applied version lags
    * acknowledged changes, so it suffices only while a missed change would give the same values.
    */
-  boolean isVerified(SchemaState current, String currentTimeZone) {
-    return current.equals(verifiedState) && currentTimeZone.equals(timeZone);
+  boolean isVerified(SchemaState current, Settings currentSettings) {
+    return current.equals(verifiedState) && inputSettings != null && BoundTimeZone.hasSameDateInput(inputSettings, currentSettings);
   }
 
   /** A coordinator of an earlier release gives the digest 0, which shows no change. */

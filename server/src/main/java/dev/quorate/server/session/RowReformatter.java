@@ -1,4 +1,6 @@
 package dev.quorate.server.session;
+import dev.quorate.sql.type.DateStyle;
+import dev.quorate.sql.type.Encoding;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,13 +25,17 @@ import org.jspecify.annotations.Nullable;
  * those apply when a row is sent, whenever it was computed.
  */
 final class RowReformatter {
-  private record OutputSettings(ZoneId timeZone, boolean hasIsoIntervalStyle, int floatDigits) {
+  private record OutputSettings(ZoneId timeZone, DateStyle dateStyle, Encoding encoding, boolean hasIsoIntervalStyle, int floatDigits) {
     static OutputSettings of(SessionState state) {
       // Every positive value selects exact output.
       return new OutputSettings(
-          state.getTimeZone(),
+          state.getTimeZone(), state.getDateStyle(), state.getClientEncoding(),
           state.hasIsoIntervalStyle(),
           Math.min(state.getExtraFloatDigits(), 1));
+    }
+
+    boolean hasInexactText(DataType type) {
+      return (type.hasFloats() && floatDigits <= 0) || (!dateStyle.isIso() && ResultEncoder.hasDates(type));
     }
   }
 
@@ -74,6 +80,9 @@ final class RowReformatter {
     if (storedSettings.size() == 1 && storedSettings.contains(OutputSettings.of(state))) {
       return row;
     }
+    if (storedSettings.stream().anyMatch(stored -> stored.encoding() != state.getClientEncoding())) {
+      throw SqlException.unsupported("a change of client_encoding between the fetches of a cursor");
+    }
     var values = DataRows.readValues(row);
     boolean hasBothFormats = values.length > typeOids.length;
     for (int index = 0; index < typeOids.length; index++) {
@@ -101,17 +110,13 @@ final class RowReformatter {
 
   private byte[] reformatValue(DataType type, byte[] text, byte @Nullable [] binary) {
     if (binary == null
-        && type.hasFloats()
-        && storedSettings.stream().anyMatch(stored -> stored.floatDigits() <= 0)) {
-      // The digits that were rounded off are lost.
+        && storedSettings.stream().anyMatch(stored -> stored.hasInexactText(type))) {
+      // The digits that were rounded off are lost, and a zone's abbreviation is ambiguous.
       return text;
     }
     try {
-      Object value =
-          binary == null
-              ? type.parseText(new String(text, UTF_8), state)
-              : type.parseBinary(ByteBuffer.wrap(binary), state);
-      return type.formatText(value, state).getBytes(UTF_8);
+      Object value = type.decodeValue(binary == null ? text : binary, binary != null, state);
+      return type.encodeValue(value, false, state);
     } catch (SqlException _) {
       // At the limits of timestamptz, the local time of a valid instant can be out of range.
       return text;

@@ -1,4 +1,5 @@
 package dev.quorate.server.session;
+import dev.quorate.server.execution.ResultEncoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -161,8 +162,8 @@ final class SessionCommands {
     boolean[] isBinary = new boolean[typeOids.length];
     for (int index = 0; index < typeOids.length; index++) {
       DataType type = Types.findByOid(typeOids[index]);
-      // The text of a float is rounded if extra_float_digits is not positive.
-      isBinary[index] = type != null && type.hasFloats();
+      // The text of a float or a date can be inexact, and the arguments can change the settings.
+      isBinary[index] = type != null && (type.hasFloats() || ResultEncoder.hasDates(type));
       String cast = type == null ? "" : "::pg_catalog." + Identifiers.quote(type.getName());
       sql.add("(" + SqlPrinter.print(arguments.get(index)) + ")" + cast);
     }

@@ -125,7 +125,7 @@ final class StatementDispatcher {
     LiteralSource source = prepared.getLiteralSource();
     return source == null
         || source.isVerified(
-            readSchemaState(), session.state.getSettings().get(BoundTimeZone.TIME_ZONE));
+            readSchemaState(), session.state.getSettings());
   }
 
   /** The description stays the one that the client knows. */
@@ -148,7 +148,7 @@ final class StatementDispatcher {
                                   source.sql(),
                                   analysis.tableDigest(),
                                   state,
-                                  source.timeZone()))));
+                                  source.inputSettings()))));
         });
   }
 
@@ -212,7 +212,7 @@ final class StatementDispatcher {
     String padding = " ".repeat(statement.getOffset());
     String sql = padding + (keepsText ? statement.getText() : analysis.resolvedSql());
     SchemaState state = keepsText ? null : readSchemaState(settings);
-    String timeZone = settings.get(BoundTimeZone.TIME_ZONE);
+    
     return parse(
         sql,
         () -> {
@@ -223,7 +223,7 @@ final class StatementDispatcher {
                       padding + statement.getText(),
                       analysis.tableDigest(),
                       state,
-                      statement.hasClockLiteral(sql) ? null : timeZone);
+                      statement.hasClockLiteral(sql) ? null : settings);
           return new PreparedStatement(
               engine.prepare(sql, description.parameterTypeOids()),
               description,

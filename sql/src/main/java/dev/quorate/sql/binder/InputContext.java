@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.EnumLabel;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ final class InputContext implements FunctionContext {
   private final FunctionContext session;
   private boolean hasReadClock;
   private boolean hasReadTimeZone;
+  private boolean hasReadDateStyle;
 
   InputContext(FunctionContext session) {
     this.session = session;
@@ -20,9 +22,19 @@ final class InputContext implements FunctionContext {
     return hasReadClock;
   }
 
-  /** Returns whether another time zone or another transaction could give another value. */
-  boolean dependsOnSession() {
+  boolean dependsOnZoneOrClock() {
     return hasReadClock || hasReadTimeZone;
+  }
+
+  /** Returns whether other settings or another transaction could give another value. */
+  boolean dependsOnSession() {
+    return dependsOnZoneOrClock() || hasReadDateStyle;
+  }
+
+  @Override
+  public DateStyle getDateStyle() {
+    hasReadDateStyle = true;
+    return session.getDateStyle();
   }
 
   @Override

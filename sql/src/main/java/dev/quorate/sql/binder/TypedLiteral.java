@@ -29,29 +29,19 @@ public record TypedLiteral(Expr.Literal literal, List<DataType> types) {
         part -> part.getCategory() == TypeCategory.DATETIME || Types.isOidAlias(part));
   }
 
-  /** Returns whether the value depends on the time zone or the clock. */
+  /** Returns whether the value depends on the time zone, {@code DateStyle} or the clock. */
   public boolean dependsOnSession(ExecutionContext context) {
-    InputContext input = new InputContext(context);
-    parseAll(literal.text(), input);
-    return input.dependsOnSession();
+    return traceInput(context).dependsOnSession();
   }
 
-  /** Returns whether the literal has a word such as {@code now} or {@code today}. */
-  public boolean followsClock() {
-    record Clock(long timestamp) implements TypeContext {
-      @Override
-      public ZoneId getTimeZone() {
-        return ZoneOffset.UTC;
-      }
+  public boolean dependsOnZoneOrClock(ExecutionContext context) {
+    return traceInput(context).dependsOnZoneOrClock();
+  }
 
-      @Override
-      public long getTransactionTimestamp() {
-        return timestamp;
-      }
-    }
-    long nextDay = DateTimes.MICROSECONDS_PER_DAY + 1;
-    return !parseAll(literal.text(), new Clock(0))
-        .equals(parseAll(literal.text(), new Clock(nextDay)));
+  private InputContext traceInput(ExecutionContext context) {
+    InputContext input = new InputContext(context);
+    parseAll(literal.text(), input);
+    return input;
   }
 
   /** Returns text that has, in a stored expression, the value that it has in {@code context}. */
@@ -63,7 +53,8 @@ public record TypedLiteral(Expr.Literal literal, List<DataType> types) {
     }
     // A timestamp with its local UTC offset is also input for the types that have no time zone.
     return Stream.concat(
-            Stream.of(literal.text()), values.stream().map(value -> format(value, context)))
+            Stream.of(literal.text()),
+            values.stream().map(value -> format(value, context.forIsoDates())))
         .filter(text -> hasFixedValues(text, values, stored))
         .findFirst()
         .orElseThrow(() ->

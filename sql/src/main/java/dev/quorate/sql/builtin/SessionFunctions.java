@@ -124,6 +124,7 @@ public final class SessionFunctions implements Extension {
     boolean isLocal = arguments[2] instanceof Boolean flag && flag;
     session.setSessionSettings(
         session.getSessionSettings().set(name, (String) arguments[1], isLocal));
+    session.getSettings().requireSupported(context.getCatalog());
     context.getSecurity().applyRoleSettings();
     context.getTransaction().setLockTimeout(session.getSettings().getLockTimeoutMillis());
     return session.getSettings().get(name);

@@ -3,11 +3,8 @@ package dev.quorate.sql.copy;
 import dev.quorate.sql.ast.Option;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.type.Texts;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
+import dev.quorate.sql.type.Encoding;
+import dev.quorate.sql.type.TypeContext;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The validated options of one COPY statement. Column sets are indexed as its columns are. */
 final class CopyOptions {
@@ -37,24 +35,6 @@ final class CopyOptions {
   private static final Set<String> CSV_NAMES =
       Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");
 
-  /** In each of these, a byte below 128 is always the ASCII character, as the readers require. */
-  private static final Map<String, String> CHARSETS =
-      Map.of(
-          "UTF8",
-          "UTF-8",
-          "UNICODE",
-          "UTF-8",
-          "SQLASCII",
-          "UTF-8",
-          "LATIN1",
-          "ISO-8859-1",
-          "ISO88591",
-          "ISO-8859-1",
-          "LATIN2",
-          "ISO-8859-2",
-          "LATIN9",
-          "ISO-8859-15");
-
   final Format format;
   final Header header;
   final byte delimiter;
@@ -66,7 +46,7 @@ final class CopyOptions {
   final BitSet forcedNulls;
 
   private final Map<String, Option> optionsByName = new HashMap<>();
-  private final Charset charset;
+  private final @Nullable Encoding encoding;
 
   CopyOptions(List<Option> options, List<String> columnNames, boolean isInput) {
     for (Option option : options) {
@@ -83,56 +63,17 @@ final class CopyOptions {
     quote = getCharacter("quote", '"');
     escape = getCharacter("escape", (char) quote);
     nullText = getText("null", format == Format.CSV ? "" : "\\N");
-    charset = parseCharset(getText("encoding", "UTF8"));
+    encoding =
+        optionsByName.containsKey("encoding") ? Encoding.parse(getText("encoding", "")) : null;
     forcedQuotes = getColumns("force_quote", columnNames);
     forcedNotNulls = getColumns("force_not_null", columnNames);
     forcedNulls = getColumns("force_null", columnNames);
     checkCharacters();
   }
 
-  String decode(byte[] bytes, int start, int end) {
-    if (isUtf8()) {
-      return Texts.decodeUtf8(bytes, start, end);
-    }
-    ByteBuffer input = ByteBuffer.wrap(bytes, start, end - start);
-    try {
-      return Texts.decodeUtf8(StandardCharsets.UTF_8.encode(charset.newDecoder().decode(input)));
-    } catch (CharacterCodingException e) {
-      throw new SqlException(
-          SqlState.UNTRANSLATABLE_CHARACTER,
-          "a byte has no character in encoding \"" + charset + "\"");
-    }
-  }
-
-  /** Estimates the largest array that {@link #decode} allocates for {@code length} bytes. */
-  long estimateDecodedBytes(byte[] bytes, int length) {
-    long nonAsciiCount = 0;
-    for (int index = 0; index < length; index++) {
-      nonAsciiCount += bytes[index] < 0 ? 1 : 0;
-    }
-    if (isUtf8()) {
-      return nonAsciiCount == 0 ? length : (long) Character.BYTES * length;
-    }
-    // Other encodings are converted to UTF-8 first, in which a non-ASCII byte takes up to three.
-    return Character.BYTES * (length + 2 * nonAsciiCount);
-  }
-
-  /** Decodes text for an error message, replacing what is invalid. */
-  String decodeLeniently(byte[] bytes, int length) {
-    return new String(bytes, 0, length, charset).replace('\0', '\uFFFD');
-  }
-
-  byte[] encode(String text) {
-    if (!isUtf8() && !charset.newEncoder().canEncode(CharBuffer.wrap(text))) {
-      throw new SqlException(
-          SqlState.UNTRANSLATABLE_CHARACTER,
-          "a character has no equivalent in encoding \"" + charset + "\"");
-    }
-    return text.getBytes(charset);
-  }
-
-  private boolean isUtf8() {
-    return charset.equals(StandardCharsets.UTF_8);
+  /** Returns the encoding of the text or CSV data. */
+  Encoding getEncoding(TypeContext context) {
+    return encoding == null ? context.getClientEncoding() : encoding;
   }
 
   private void checkApplicable(Option option, boolean isInput) {
@@ -206,18 +147,6 @@ final class CopyOptions {
       case "binary" -> Format.BINARY;
       default -> throw createInvalidError("COPY format \"" + name + "\" not recognized");
     };
-  }
-
-  private static Charset parseCharset(String name) {
-    String canonical = name.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "");
-    String javaName =
-        canonical.matches("WIN(DOWS)?125[0-47]")
-            ? "windows-" + canonical.substring(canonical.length() - 4)
-            : CHARSETS.get(canonical);
-    if (javaName == null) {
-      throw SqlException.unsupported("COPY encoding \"" + name + "\"");
-    }
-    return Charset.forName(javaName);
   }
 
   private String getText(String name, String defaultValue) {

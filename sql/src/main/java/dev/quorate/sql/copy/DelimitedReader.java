@@ -1,4 +1,7 @@
 package dev.quorate.sql.copy;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.Encoding;
 
 import static dev.quorate.sql.copy.RowReader.createFormatError;
 
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DelimitedReader implements RowReader {
   private static final int MAX_SHOWN_LENGTH = 100;
 
-  /** Holds more than {@link #MAX_SHOWN_LENGTH} characters in any encoding. */
+  /** Holds more than {@link #MAX_SHOWN_LENGTH}  characters. */
   private static final int MAX_SHOWN_BYTES = 4 * (MAX_SHOWN_LENGTH + 1);
 
   private final ParallelLines lines;
@@ -35,8 +38,9 @@ final class DelimitedReader implements RowReader {
       List<Column> columns,
       ExecutionContext context,
       @Nullable Function<Object[], byte[]> rowEncoder) {
-    lines =
-        new ParallelLines(new LineReader(input, options), options, columns, context, rowEncoder);
+    Encoding encoding = options.getEncoding(context);
+ InputStream text = encoding == Encoding.UTF8 ? input : new TranscodingInput(input, encoding);
+ lines = new ParallelLines(new LineReader(text, options), options, columns, context, rowEncoder);
     parser = new LineParser(options, columns, context);
     this.options = options;
     this.columns = columns;
@@ -86,7 +90,7 @@ final class DelimitedReader implements RowReader {
     }
     return line == null
         ? ""
-        : quote(options.decodeLeniently(line.bytes, Math.min(line.length, MAX_SHOWN_BYTES)));
+        : quote(new String(line.bytes, 0, Math.min(line.length, MAX_SHOWN_BYTES), UTF_8).replace('\0', '\uFFFD'));
   }
 
   private static String quote(String text) {
@@ -102,8 +106,8 @@ final class DelimitedReader implements RowReader {
   private void checkHeader(ParallelLines.Line header) {
     if (options.header != CopyOptions.Header.MATCH) {
       // A file in another encoding should fail here, with an error that names the cause.
-      LineParser.reserveDecodedLine(options, header.bytes, header.length);
-      var _ = options.decode(header.bytes, 0, header.length);
+      LineParser.reserveDecodedLine( header.bytes, header.length);
+      var _ = Texts.decodeUtf8(header.bytes, 0, header.length);
       return;
     }
     List<@Nullable String> fields = parser.splitLine(header.bytes, header.length);

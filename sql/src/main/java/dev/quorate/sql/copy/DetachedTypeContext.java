@@ -1,4 +1,5 @@
 package dev.quorate.sql.copy;
+import dev.quorate.sql.type.DateStyle;
 
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DetachedTypeContext implements TypeContext {
   private final ZoneId timeZone;
+ private final DateStyle dateStyle;
   private final long transactionTimestamp;
   private final boolean usesVersion3Results;
   private final boolean hasIsoIntervalStyle;
@@ -20,6 +22,7 @@ final class DetachedTypeContext implements TypeContext {
 
   DetachedTypeContext(ExecutionContext session) {
     timeZone = session.getTimeZone();
+ dateStyle = session.getDateStyle();
     transactionTimestamp = session.getTransactionTimestamp();
     usesVersion3Results = session.usesVersion3Results();
     hasIsoIntervalStyle = session.hasIsoIntervalStyle();
@@ -32,7 +35,12 @@ final class DetachedTypeContext implements TypeContext {
   }
 
   @Override
-  public long getTransactionTimestamp() {
+ public DateStyle getDateStyle() {
+ return dateStyle;
+ }
+
+ @Override
+ public long getTransactionTimestamp() {
     return transactionTimestamp;
   }
 

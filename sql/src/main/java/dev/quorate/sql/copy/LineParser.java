@@ -1,4 +1,7 @@
 package dev.quorate.sql.copy;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.IntStream;
+import dev.quorate.sql.type.Texts;
 
 import static dev.quorate.sql.copy.RowReader.createFormatError;
 
@@ -31,7 +34,7 @@ final class LineParser {
     this.options = options;
     this.columns = columns;
     this.context = context;
-    nullBytes = options.encode(options.nullText);
+    nullBytes = options.nullText.getBytes(UTF_8);
     isCsv = options.format == CopyOptions.Format.CSV;
   }
 
@@ -75,16 +78,17 @@ final class LineParser {
     bytes = line;
     lineEnd = length;
     fields.clear();
-    reserveDecodedLine(options, line, length);
+    reserveDecodedLine( line, length);
     for (int start = 0; start <= lineEnd && fields.size() <= columns.size(); ) {
       start = addField(start) + 1;
     }
     return fields;
   }
 
-  static void reserveDecodedLine(CopyOptions options, byte[] line, int length) {
+  static void reserveDecodedLine( byte[] line, int length) {
     if (length >= StatementMemory.MIN_LARGE_BYTES) {
-      StatementMemory.reserveValue(options.estimateDecodedBytes(line, length));
+      boolean isAscii = IntStream.range(0, length).allMatch(index -> line[index] >= 0);
+      StatementMemory.reserveValue(isAscii ? length : (long) Character.BYTES * length);
     }
   }
 
@@ -106,8 +110,8 @@ final class LineParser {
     } else {
       fields.add(
           isPlain
-              ? options.decode(bytes, start, end)
-              : options.decode(field.bytes, 0, field.length));
+              ? Texts.decodeUtf8(bytes, start, end)
+              : Texts.decodeUtf8(field.bytes, 0, field.length));
     }
     return end;
   }

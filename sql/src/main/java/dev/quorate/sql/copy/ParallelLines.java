@@ -1,4 +1,5 @@
 package dev.quorate.sql.copy;
+import java.util.Set;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
@@ -49,6 +50,9 @@ final class ParallelLines {
   private static final int CHUNK_MEMORY_BYTES = 4 * CHUNK_BYTES;
 
   private static final int MAX_CHUNK_COUNT = 8;
+
+  /** The errors that belong to a line, and so must follow those of earlier lines. */
+  private static final Set<SqlState> INPUT_ERRORS = Set.of(SqlState.BAD_COPY_FILE_FORMAT, SqlState.CHARACTER_NOT_IN_REPERTOIRE, SqlState.UNTRANSLATABLE_CHARACTER);
 
   private final LineReader reader;
   private final CopyOptions options;
@@ -144,7 +148,7 @@ final class ParallelLines {
         }
       }
     } catch (SqlException e) {
-      if (e.getState() != SqlState.BAD_COPY_FILE_FORMAT) {
+      if (!INPUT_ERRORS.contains(e.getState())) {
         throw e;
       }
       isStopped = true;

@@ -1,9 +1,12 @@
 package dev.quorate.sql.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.quorate.sql.copy.CopyOptions.Format;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
 import java.util.List;
 
@@ -19,6 +22,10 @@ final class RowWriter implements RowConsumer {
   private final TypeContext context;
   private final ResultSink sink;
   private final byte[] nullBytes;
+
+  /** That of whole lines. They are built in UTF-8, where no other character has an ASCII byte. */
+  private final Encoding encoding;
+
   private final RowBuffer row = new RowBuffer();
 
   RowWriter(CopyOptions options, List<ResultColumn> columns, TypeContext context, ResultSink sink) {
@@ -26,7 +33,8 @@ final class RowWriter implements RowConsumer {
     this.columns = columns;
     this.context = context;
     this.sink = sink;
-    nullBytes = options.encode(options.nullText);
+    nullBytes = options.nullText.getBytes(UTF_8);
+    encoding = options.format == Format.BINARY ? Encoding.UTF8 : options.getEncoding(context);
   }
 
   void start() {
@@ -73,7 +81,12 @@ final class RowWriter implements RowConsumer {
   }
 
   private void send() {
-    sink.addCopyData(row.bytes, row.length);
+    if (encoding == Encoding.UTF8) {
+      sink.addCopyData(row.bytes, row.length);
+    } else {
+      byte[] line = encoding.encode(new String(row.bytes, 0, row.length, UTF_8));
+      sink.addCopyData(line, line.length);
+    }
     row.length = 0;
   }
 
@@ -83,7 +96,7 @@ final class RowWriter implements RowConsumer {
       if (values[index] == null) {
         row.addInteger(-1, Integer.BYTES);
       } else {
-        byte[] bytes = columns.get(index).type().formatBinary(values[index]);
+        byte[] bytes = columns.get(index).type().encodeValue(values[index], true, context);
         row.addInteger(bytes.length, Integer.BYTES);
         row.add(bytes);
       }
@@ -97,7 +110,7 @@ final class RowWriter implements RowConsumer {
   }
 
   private void addText(String text, boolean forcesQuotes) {
-    byte[] bytes = options.encode(text);
+    byte[] bytes = text.getBytes(UTF_8);
     if (options.format == Format.TEXT) {
       addEscaped(bytes);
     } else if (forcesQuotes || needsQuotes(text, bytes)) {

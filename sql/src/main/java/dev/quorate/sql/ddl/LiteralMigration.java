@@ -128,7 +128,7 @@ final class LiteralMigration {
     return StoredLiterals.replace(
         split,
         literalFinder.apply(split).stream()
-            .filter(typed -> typed.dependsOnSession(context))
+            .filter(typed -> typed.dependsOnZoneOrClock(context))
             .toList(),
         typed ->
             typed.types().size() > 1
@@ -140,7 +140,7 @@ final class LiteralMigration {
   private <T> T splitComparisons(T tree, List<TypedLiteral> literals) {
     List<Expr.Literal> sharedLiterals =
         literals.stream()
-            .filter(typed -> typed.types().size() > 1 && typed.dependsOnSession(context))
+            .filter(typed -> typed.types().size() > 1 && typed.dependsOnZoneOrClock(context))
             .map(TypedLiteral::literal)
             .toList();
     return Trees.rewrite(

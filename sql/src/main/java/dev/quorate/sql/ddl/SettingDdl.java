@@ -86,7 +86,10 @@ final class SettingDdl {
       throw SqlException.unsupported("session_authorization for a role or the database");
     }
     // It throws the error that SET or RESET would.
-    var _ = SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of()).set(name, value, false);
+    SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, Map.of())
+        .set(name, value, false)
+        .current()
+        .requireSupported(context.getCatalog());
     if (!maySet(context, name)) {
       throw SettingDefinitions.createPermissionError(name);
     }

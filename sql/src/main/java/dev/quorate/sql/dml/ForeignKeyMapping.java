@@ -481,7 +481,7 @@ public final class ForeignKeyMapping {
           Object date = Objects.requireNonNull(toDate.function().call(context, timestamp));
           return timestamp.equals(toTimestamp.function().call(context, date))
               ? date
-              : Types.TIMESTAMP.formatText(timestamp, context);
+              : Types.TIMESTAMP.formatText(timestamp, context.forIsoDates());
         },
         toDate.volatility(),
         false);

@@ -3,6 +3,7 @@ package dev.quorate.sql.expression;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateStyle;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public final class DetachedContext implements EvaluationContext {
   @Override
   public ZoneId getTimeZone() {
     throw createError("the time zone");
+  }
+
+  @Override
+  public DateStyle getDateStyle() {
+    throw createError("DateStyle");
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.ByteStrings;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.Texts;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -50,17 +51,12 @@ public final class BinaryFunctions {
     registry
         .define("convert_to(text, name) bytea")
         .markStable()
-        .as((String text, String encoding) -> {
-          requireUtf8(encoding);
-          return text.getBytes(UTF_8);
-        });
+        .as((String text, String encoding) -> Encoding.parse(encoding).encode(text));
     registry
         .define("convert_from(bytea, name) text")
         .markStable()
-        .as((byte[] bytes, String encoding) -> {
-          requireUtf8(encoding);
-          return Texts.decodeUtf8(ByteBuffer.wrap(bytes));
-        });
+        .as((byte[] bytes, String encoding) ->
+            Encoding.parse(encoding).decode(ByteBuffer.wrap(bytes)));
     registerSendFunctions(registry);
     registerByteAccess(registry);
   }
@@ -225,12 +221,6 @@ public final class BinaryFunctions {
           "index " + index + " out of valid range, 0.." + (length - 1));
     }
     return (int) index;
-  }
-
-  private static void requireUtf8(String encoding) {
-    if (!encoding.replace("-", "").equalsIgnoreCase("utf8")) {
-      throw SqlException.unsupported("conversion with encoding \"" + encoding + "\"");
-    }
   }
 
   private static SqlException createEncodingError(String format) {

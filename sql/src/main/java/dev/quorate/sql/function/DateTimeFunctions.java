@@ -184,7 +184,7 @@ final class DateTimeFunctions {
   private static Object createZonedTimestamp(FunctionContext context, long local, String zone) {
     if (zone.matches("[+-][\\d:]+")) {
       return Types.TIMESTAMPTZ.parseText(
-          Types.TIMESTAMP.formatText(local, context) + " " + zone, context);
+          Types.TIMESTAMP.formatText(local, context.forIsoDates()) + " " + zone, context);
     }
     if (zone.matches("[\\d:]+")) {
       throw FunctionErrors.createInvalidParameter(

@@ -235,7 +235,8 @@ final class JsonBuilders {
 
   private static void appendScalar(
       StringBuilder output, FunctionContext context, DataType type, Object value) {
-    String text = type.formatText(value, context);
+    boolean hasDate = type.is(Types.DATE) || type.is(Types.TIMESTAMP) || type.is(Types.TIMESTAMPTZ);
+    String text = type.formatText(value, hasDate ? context.forIsoDates() : context);
     if (type.is(Types.JSON)
         || type.is(Types.JSONB)
         || type.isInteger()

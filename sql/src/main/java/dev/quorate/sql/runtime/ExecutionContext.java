@@ -18,6 +18,8 @@ import dev.quorate.sql.function.VolatileSource;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateStyle;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Values;
@@ -663,6 +665,16 @@ public final class ExecutionContext implements QueryContext {
   @Override
   public boolean hasIsoIntervalStyle() {
     return getTextSettings().hasIsoIntervalStyle();
+  }
+
+  @Override
+  public DateStyle getDateStyle() {
+    return getTextSettings().getDateStyle();
+  }
+
+  @Override
+  public Encoding getClientEncoding() {
+    return getTextSettings().getClientEncoding();
   }
 
   @Override

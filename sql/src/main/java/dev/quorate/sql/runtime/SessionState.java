@@ -6,7 +6,9 @@ import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.DateTimes;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -342,6 +344,16 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   @Override
   public boolean hasIsoIntervalStyle() {
     return settings.current().get("IntervalStyle").equals("iso_8601");
+  }
+
+  @Override
+  public DateStyle getDateStyle() {
+    return settings.current().getDateStyle();
+  }
+
+  @Override
+  public Encoding getClientEncoding() {
+    return settings.current().getClientEncoding();
   }
 
   @Override

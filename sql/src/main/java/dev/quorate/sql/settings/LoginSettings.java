@@ -53,7 +53,13 @@ public final class LoginSettings {
         warningHandler.accept(e);
       }
     }
-    return SessionSettings.create(settings, startupValues).resolveRoles(catalog);
+    if (startupValues.keySet().stream().anyMatch(Settings.DATE_STYLE::equalsIgnoreCase)) {
+      // As in PostgreSQL, a client's "ISO" replaces the field order of its role too.
+      settings = settings.withValue(Settings.DATE_STYLE, "default");
+    }
+    SessionSettings created = SessionSettings.create(settings, startupValues);
+    created.current().requireSupported(catalog);
+    return created.resolveRoles(catalog);
   }
 
   private static void checkRole(Catalog catalog, Role user, String roleName) {

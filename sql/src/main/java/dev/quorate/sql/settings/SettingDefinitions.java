@@ -2,6 +2,8 @@ package dev.quorate.sql.settings;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DateStyle;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.Resources;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +43,9 @@ public final class SettingDefinitions {
           "log_statement",
           "session_replication_role");
 
+  private static final Set<String> DEFAULT_STYLES =
+      Set.of("ISO", "MDY", "ISOMDY", "UTF8", "UNICODE", "SQLASCII");
+
   private static final Set<String> UNSUPPORTED_NAMES =
       Resources.readWords(SettingDefinitions.class, "unsupported.txt");
   private static final Map<String, SettingDefinition> BY_NAME =
@@ -69,6 +74,14 @@ public final class SettingDefinitions {
   public static boolean needsSuperuser(String name) {
     SettingDefinition definition = find(name);
     return definition != null && SUPERUSER_NAMES.contains(definition.name());
+  }
+
+  /** Returns whether {@link Settings#requireSupported} must follow this assignment. */
+  public static boolean needsVersionCheck(String name, List<String> values) {
+    return (name.equalsIgnoreCase(Settings.DATE_STYLE)
+            || name.equalsIgnoreCase(Settings.CLIENT_ENCODING))
+        && !values.stream()
+            .allMatch(value -> DEFAULT_STYLES.contains(Encoding.normalizeName(value)));
   }
 
   public static SqlException createPermissionError(String name) {
@@ -109,6 +122,13 @@ public final class SettingDefinitions {
         "string",
         (_, value) -> SettingValues.normalizeApplicationName(value));
     define("session_replication_role", "origin", "enum", choose("origin", "replica", "local"));
+    define(
+        Settings.CLIENT_ENCODING,
+        "UTF8",
+        "string",
+        (_, value) -> SettingValues.normalizeEncoding(value));
+    // Settings.withValue merges it with the current value.
+    defineText(Settings.DATE_STYLE, DateStyle.DEFAULT.toString());
     define("IntervalStyle", "postgres", "enum", SettingValues::normalizeIntervalStyle);
     define("TimeZone", "UTC", "string", SettingValues::normalizeTimeZone);
     define(
@@ -173,9 +193,6 @@ public final class SettingDefinitions {
 
   /** Defines the settings of which only the default is implemented. */
   private static void defineSingleValuedSettings() {
-    define("client_encoding", "UTF8", "string", SettingValues::normalizeEncoding);
-    define("DateStyle", "ISO, MDY", "string", SettingValues::normalizeDateStyle);
-
     defineSingleValued("bytea_output", "hex", "enum", choose("hex", "escape"));
     defineSingleValued(
         "standard_conforming_strings", "on", "bool", SettingValues::normalizeBoolean);

@@ -3,10 +3,13 @@ package dev.quorate.sql.settings;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.type.DateStyle;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -98,25 +101,44 @@ final class SettingValues {
     return value.substring(0, Math.min(value.length(), MAX_NAME_LENGTH)).replaceAll("[^ -~]", "?");
   }
 
-  /** SQL_ASCII asks for no conversion, so it is served as UTF8 is. */
-  static String normalizeEncoding(String name, String value) {
-    return switch (value.replaceAll("[^A-Za-z0-9]", "").toUpperCase(Locale.ROOT)) {
-      case "UTF8", "UNICODE" -> "UTF8";
-      case "SQLASCII" -> "SQL_ASCII";
-      default -> throw SqlException.unsupported(name + " = " + value);
-    };
+  static String normalizeEncoding(String value) {
+    return Encoding.normalizeName(value).equals("SQLASCII")
+        ? "SQL_ASCII"
+        : Encoding.parse(value).name();
   }
 
-  static String normalizeDateStyle(String name, String value) {
+  /** Returns {@code current} with the parts that {@code value} names. */
+  static DateStyle parseDateStyle(String value, DateStyle current) {
+    String name = Settings.DATE_STYLE;
+    Set<DateStyle.Output> outputs = EnumSet.noneOf(DateStyle.Output.class);
+    Set<DateStyle.FieldOrder> orders = EnumSet.noneOf(DateStyle.FieldOrder.class);
+    DateStyle base = current;
     for (String word : splitIdentifiers(name, value)) {
-      if (Set.of("sql", "postgres", "german", "dmy", "ymd", "euro", "european").contains(word)) {
-        throw SqlException.unsupported(name + " = " + value);
-      }
-      if (!Set.of("iso", "mdy", "us", "noneuro", "noneuropean", "default").contains(word)) {
-        throw createInvalidValueError(name, value);
+      String key = word.toUpperCase(Locale.ROOT);
+      switch (key) {
+        case "ISO", "SQL", "POSTGRES", "GERMAN" -> outputs.add(DateStyle.Output.valueOf(key));
+        case "POSTGRESQL" -> outputs.add(DateStyle.Output.POSTGRES);
+        case "MDY", "US", "NONEURO", "NONEUROPEAN" -> orders.add(DateStyle.FieldOrder.MDY);
+        case "DMY", "EURO", "EUROPEAN" -> orders.add(DateStyle.FieldOrder.DMY);
+        case "YMD" -> orders.add(DateStyle.FieldOrder.YMD);
+        case "DEFAULT" -> base = DateStyle.DEFAULT;
+        default ->
+            throw createInvalidValueError(name, value)
+                .with(SqlException.Field.DETAIL, "Unrecognized key word: \"" + word + "\".");
       }
     }
-    return "ISO, MDY";
+    if (outputs.size() > 1 || orders.size() > 1) {
+      throw createInvalidValueError(name, value)
+          .with(SqlException.Field.DETAIL, "Conflicting \"datestyle\" specifications.");
+    }
+    return new DateStyle(
+        outputs.stream().findAny().orElse(base.output()),
+        orders.stream()
+            .findAny()
+            .orElse(
+                outputs.contains(DateStyle.Output.GERMAN)
+                    ? DateStyle.FieldOrder.DMY
+                    : base.order()));
   }
 
   static String normalizeIntervalStyle(String name, String value) {

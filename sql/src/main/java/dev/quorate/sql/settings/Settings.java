@@ -2,9 +2,12 @@ package dev.quorate.sql.settings;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.type.DateStyle;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TimeZones;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
   /** The value of {@code max_replication_slots}. */
   public static final int MAX_SLOT_COUNT = 32;
+
+  public static final String DATE_STYLE = "DateStyle";
+  static final String CLIENT_ENCODING = "client_encoding";
 
   /** The limit on the total length of a session's names and values. */
   private static final int MAX_TOTAL_LENGTH = 1 << 20;
@@ -48,7 +54,7 @@ public final class Settings {
       int boundRoleOid,
       List<String> searchPath,
       @Nullable ZoneId timeZone,
-      boolean hasExactFloatOutput,
+      DateStyle dateStyle, boolean hasExactFloatOutput,
       boolean permitsRowSecurity) {
     /** Returns the environment of a plan that needs the privileges of the role {@code oid}. */
     public Environment withBoundRoleOid(int oid) {
@@ -58,14 +64,14 @@ public final class Settings {
           currentUser,
           oid,
           searchPath,
-          timeZone,
-          hasExactFloatOutput,
+          timeZone, dateStyle, hasExactFloatOutput,
           permitsRowSecurity);
     }
   }
 
   private final Map<String, String> values;
   private final Environment environment;
+  private final Encoding clientEncoding;
   private final int extraFloatDigits;
   private final long workMemoryBytes;
   private final String planCacheMode;
@@ -89,6 +95,9 @@ public final class Settings {
             ? authenticated
             : new RoleReference(authorization, roleOids.sessionUser());
     String role = get("role");
+    String dateStyle = values.get(DATE_STYLE);
+    String encodingName = get(CLIENT_ENCODING);
+    clientEncoding = encodingName.equals("UTF8") ? Encoding.UTF8 : Encoding.parse(encodingName);
     extraFloatDigits = Integer.parseInt(get("extra_float_digits"));
     environment =
         ENVIRONMENTS.intern(
@@ -99,7 +108,7 @@ public final class Settings {
                 Integer.parseInt(values.getOrDefault(BOUND_ROLE_OID, "0")),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
                 TimeZones.findSetting(get("TimeZone")),
-                extraFloatDigits > 0,
+                dateStyle == null ? DateStyle.DEFAULT : SettingValues.parseDateStyle(dateStyle, DateStyle.DEFAULT), extraFloatDigits > 0,
                 get("row_security").equals("on")));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
     planCacheMode = get("plan_cache_mode");
@@ -169,6 +178,24 @@ public final class Settings {
   public ZoneId getTimeZone() {
     ZoneId zone = environment.timeZone();
     return zone != null ? zone : TimeZones.parseSetting(get("TimeZone"));
+  }
+
+  public DateStyle getDateStyle() {
+    return environment.dateStyle();
+  }
+
+  public Encoding getClientEncoding() {
+    return clientEncoding;
+  }
+
+  /** Throws 0A000 if a member of the cluster may ignore one of these values. */
+  public void requireSupported(Catalog catalog) {
+    if (!getDateStyle().equals(DateStyle.DEFAULT)) {
+      catalog.requireClusterVersion(ClusterVersion.V4, DATE_STYLE + " = " + getDateStyle());
+    }
+    if (clientEncoding != Encoding.UTF8) {
+      catalog.requireClusterVersion(ClusterVersion.V4, CLIENT_ENCODING + " = " + clientEncoding);
+    }
   }
 
   public int getExtraFloatDigits() {
@@ -267,6 +294,8 @@ public final class Settings {
       throw new SqlException(
           SqlState.CANT_CHANGE_RUNTIME_PARAM,
           "parameter \"" + definition.name() + "\" cannot be changed");
+    } else if (definition.name().equals(DATE_STYLE)) {
+      changed.put(DATE_STYLE, SettingValues.parseDateStyle(value, getDateStyle()).toString());
     } else {
       changed.put(definition.name(), definition.normalizer().apply(definition.name(), value));
       if (definition.name().equals("session_authorization")) {

@@ -14,12 +14,12 @@ import dev.quorate.sql.parser.Keywords;
 import dev.quorate.sql.system.CatalogFunctions.Call;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.SequenceState;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,7 @@ final class InformationFunctions {
 
   /** Returns the number of the encoding {@code name}, in any case and punctuation, or -1. */
   private static long findEncoding(String name) {
-    String key = name.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "");
+    String key = Encoding.normalizeName(name);
     return ENCODING_NAMES.stream()
         .map(candidate -> candidate.replace("_", ""))
         .toList()

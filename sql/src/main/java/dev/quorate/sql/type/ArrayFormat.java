@@ -81,9 +81,9 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     ArrayValue array = (ArrayValue) value;
-    BinaryOutput output = new BinaryOutput();
+    BinaryOutput output = new BinaryOutput(encoding);
     output.writeInt(array.getDimensionCount());
     output.writeInt(Arrays.asList(array.elements()).contains(null) ? 1 : 0);
     output.writeInt(elementType.getDeclaredOid());

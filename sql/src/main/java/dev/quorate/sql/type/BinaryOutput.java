@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the binary format of an array or a record. */
 final class BinaryOutput extends ByteArrayOutputStream {
+  private final Encoding encoding;
+
+  BinaryOutput(Encoding encoding) {
+    this.encoding = encoding;
+  }
+
   void writeInt(int value) {
     writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
   }
@@ -15,7 +21,7 @@ final class BinaryOutput extends ByteArrayOutputStream {
     if (value == null) {
       writeInt(-1);
     } else {
-      byte[] bytes = type.formatBinary(value);
+      byte[] bytes = type.formatBinary(value, encoding);
       writeInt(bytes.length);
       writeBytes(bytes);
       Texts.checkLength(size() / 4);

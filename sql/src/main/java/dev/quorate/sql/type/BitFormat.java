@@ -53,7 +53,7 @@ enum BitFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     String bits = (String) value;
     byte[] bytes =
         ByteBuffer.allocate(Integer.BYTES + (bits.length() + 7) / 8).putInt(bits.length()).array();

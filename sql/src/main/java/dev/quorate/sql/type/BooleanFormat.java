@@ -25,7 +25,7 @@ final class BooleanFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     return new byte[] {(byte) ((Boolean) value ? 1 : 0)};
   }
 }

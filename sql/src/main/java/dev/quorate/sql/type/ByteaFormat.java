@@ -25,7 +25,7 @@ final class ByteaFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     return (byte[]) value;
   }
 }

@@ -473,7 +473,26 @@ public final class DataType {
   }
 
   public byte[] formatBinary(Object value) {
-    return definition.format().formatBinary(value);
+    return formatBinary(value, Encoding.UTF8);
+  }
+
+  /** Returns the binary format in which any text has {@code encoding}. */
+  public byte[] formatBinary(Object value, Encoding encoding) {
+    return definition.format().formatBinary(value, encoding);
+  }
+
+  /** Returns {@code value} as the client of {@code context} receives it. */
+  public byte[] encodeValue(Object value, boolean isBinary, TypeContext context) {
+    Encoding encoding = context.getClientEncoding();
+    return isBinary ? formatBinary(value, encoding) : encoding.encode(formatText(value, context));
+  }
+
+  /** Is the inverse of {@link #encodeValue}. */
+  public Object decodeValue(byte[] bytes, boolean isBinary, TypeContext context) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    return isBinary
+        ? parseBinary(input, context)
+        : parseText(context.getClientEncoding().decode(input), context);
   }
 
   /** Rounds, pads or checks {@code value}. Only an explicit cast truncates a string. */

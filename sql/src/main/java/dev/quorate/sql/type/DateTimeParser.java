@@ -12,8 +12,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses one date or time literal: ISO 8601, month/day/year, or a form with a month name, with an
- * optional time zone and era. Fields are scanned in one pass and then combined on request.
+ * Parses one date or time literal: ISO 8601, three numbers in the order of DateStyle, or a form
+ * with a month name, with an optional time zone and era. Fields are scanned in one pass and then
+ * combined on request.
  */
 final class DateTimeParser {
   private static final int MAX_TEXT_LENGTH = 160;
@@ -65,11 +66,14 @@ final class DateTimeParser {
       return keywordDate;
     }
     require(dateNumberCount == (namedMonth == ABSENT ? 3 : 2));
-    boolean isYearFirst = digitCounts[0] > 2;
+    DateStyle.FieldOrder order = getFieldOrder();
+    boolean isYearFirst = order == DateStyle.FieldOrder.YMD;
+    boolean isDayFirst = order == DateStyle.FieldOrder.DMY;
     int yearIndex = isYearFirst ? 0 : dateNumberCount - 1;
     long year = dateNumbers[yearIndex];
-    long month = namedMonth != ABSENT ? namedMonth : dateNumbers[isYearFirst ? 1 : 0];
-    long day = dateNumbers[isYearFirst ? dateNumberCount - 1 : dateNumberCount - 2];
+    long month = namedMonth != ABSENT ? namedMonth : dateNumbers[isYearFirst || isDayFirst ? 1 : 0];
+    long day =
+        dateNumbers[isYearFirst ? dateNumberCount - 1 : isDayFirst ? 0 : dateNumberCount - 2];
     if (digitCounts[yearIndex] <= 2 && !isBeforeCommonEra) {
       year += year < 70 ? 2000 : 1900;
     }
@@ -79,8 +83,21 @@ final class DateTimeParser {
     try {
       return DateTimes.createDate(isBeforeCommonEra ? 1 - year : year, month, day);
     } catch (SqlException e) {
-      throw createOverflowError();
+      throw month < 1 || month > 12 || day < 1 || day > 31
+          ? createOverflowError()
+              .with(SqlException.Field.HINT, "Perhaps you need a different \"datestyle\" setting.")
+          : createOverflowError();
     }
+  }
+
+  /** Reads {@code DateStyle} only for ambiguous text, since that makes a literal depend on it. */
+  private DateStyle.FieldOrder getFieldOrder() {
+    if (digitCounts[0] > 2) {
+      return DateStyle.FieldOrder.YMD;
+    }
+    return namedMonth != ABSENT && digitCounts[1] > 2
+        ? DateStyle.FieldOrder.MDY
+        : context.getDateStyle().order();
   }
 
   long getTime() {

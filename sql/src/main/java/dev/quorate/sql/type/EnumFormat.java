@@ -1,7 +1,5 @@
 package dev.quorate.sql.type;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
@@ -44,11 +42,11 @@ final class EnumFormat implements TypeFormat {
 
   @Override
   public Object parseBinary(ByteBuffer input, TypeContext context) {
-    return parseText(Texts.decodeUtf8(input), context);
+    return parseText(context.getClientEncoding().decode(input), context);
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
-    return ((EnumLabel) value).name().getBytes(UTF_8);
+  public byte[] formatBinary(Object value, Encoding encoding) {
+    return encoding.encode(((EnumLabel) value).name());
   }
 }

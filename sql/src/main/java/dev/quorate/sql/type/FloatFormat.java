@@ -69,7 +69,7 @@ enum FloatFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     double number = (Double) value;
     return this == REAL
         ? ByteBuffer.allocate(4).putFloat((float) number).array()

@@ -71,7 +71,7 @@ enum IntegerFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     long bits = (Long) value;
     byte[] bytes = new byte[byteCount];
     for (int index = byteCount - 1; index >= 0; index--, bits >>= 8) {

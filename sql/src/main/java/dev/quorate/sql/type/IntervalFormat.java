@@ -76,7 +76,7 @@ final class IntervalFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     Interval interval = (Interval) value;
     return ByteBuffer.allocate(16)
         .putLong(interval.microseconds())

@@ -1,7 +1,5 @@
 package dev.quorate.sql.type;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
@@ -33,12 +31,12 @@ enum JsonFormat implements TypeFormat {
       throw new SqlException(
           SqlState.INVALID_BINARY_REPRESENTATION, "unsupported jsonb version number");
     }
-    return parseText(Texts.decodeUtf8(input), context);
+    return parseText(context.getClientEncoding().decode(input), context);
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
-    return (this == JSONB ? JSONB_VERSION + JsonText.format((Jsonb) value) : (String) value)
-        .getBytes(UTF_8);
+  public byte[] formatBinary(Object value, Encoding encoding) {
+    return encoding.encode(
+        this == JSONB ? JSONB_VERSION + JsonText.format((Jsonb) value) : (String) value);
   }
 }

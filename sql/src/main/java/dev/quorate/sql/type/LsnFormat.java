@@ -50,7 +50,7 @@ public enum LsnFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
-    return IntegerFormat.BIGINT.formatBinary(value);
+  public byte[] formatBinary(Object value, Encoding encoding) {
+    return IntegerFormat.BIGINT.formatBinary(value, encoding);
   }
 }

@@ -48,12 +48,12 @@ record MultirangeFormat(RangeFormat rangeFormat) implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     List<RangeValue.Span> spans = ((RangeValue) value).spans();
-    BinaryOutput output = new BinaryOutput();
+    BinaryOutput output = new BinaryOutput(encoding);
     output.writeInt(spans.size());
     for (RangeValue.Span span : spans) {
-      byte[] bytes = rangeFormat.formatBinary(new RangeValue(List.of(span)));
+      byte[] bytes = rangeFormat.formatBinary(new RangeValue(List.of(span)), encoding);
       output.writeInt(bytes.length);
       output.writeBytes(bytes);
     }

@@ -72,7 +72,7 @@ enum NetworkFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     NetworkAddress network = NetworkAddress.decode((byte[]) value);
     byte[] address = network.getAddress();
     return ByteBuffer.allocate(Integer.BYTES + address.length)

@@ -64,7 +64,7 @@ final class NumericFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     if (!(value instanceof BigDecimal number)) {
       int sign =
           value == NonFiniteNumeric.NAN

@@ -29,8 +29,8 @@ record OidAliasFormat(int typeOid) implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
-    return IntegerFormat.OID.formatBinary(value);
+  public byte[] formatBinary(Object value, Encoding encoding) {
+    return IntegerFormat.OID.formatBinary(value, encoding);
   }
 
   private DataType getType() {

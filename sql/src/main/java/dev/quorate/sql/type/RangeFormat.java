@@ -81,13 +81,13 @@ record RangeFormat(RangeFamily family) implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     RangeValue range = (RangeValue) value;
     if (range.isEmpty()) {
       return new byte[] {EMPTY};
     }
     RangeValue.Span span = range.getHull();
-    BinaryOutput output = new BinaryOutput();
+    BinaryOutput output = new BinaryOutput(encoding);
     output.write(
         (span.lower().value() == null ? LACKS_LOWER : span.includesLower() ? INCLUDES_LOWER : 0)
             | (span.upper().value() == null

@@ -136,9 +136,9 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int ne
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     RecordValue record = (RecordValue) value;
-    BinaryOutput output = new BinaryOutput();
+    BinaryOutput output = new BinaryOutput(encoding);
     output.writeInt(record.values().length);
     for (int index = 0; index < record.values().length; index++) {
       DataType type = record.type().getFields().get(index).type();

@@ -46,14 +46,14 @@ enum TextFormat implements TypeFormat {
     if (this == CHAR) {
       return formatByte(input.get());
     }
-    return parseText(Texts.decodeUtf8(input), context);
+    return parseText(context.getClientEncoding().decode(input), context);
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     String text = (String) value;
     if (this != CHAR) {
-      return text.getBytes(UTF_8);
+      return encoding.encode(text);
     }
     return text.length() > 1
         ? ByteStrings.parseEscaped(text)

@@ -58,6 +58,31 @@ public interface TypeContext {
    */
   default void checkDomain(int domainOid, @Nullable Object value) {}
 
+  default DateStyle getDateStyle() {
+    return DateStyle.DEFAULT;
+  }
+
+  /** Returns the {@code client_encoding} setting, which also applies to text in binary values. */
+  default Encoding getClientEncoding() {
+    return Encoding.UTF8;
+  }
+
+  /** Returns a context that formats dates and times in this time zone, and in the ISO style. */
+  default TypeContext forIsoDates() {
+    TypeContext source = this;
+    return new TypeContext() {
+      @Override
+      public ZoneId getTimeZone() {
+        return source.getTimeZone();
+      }
+
+      @Override
+      public long getTransactionTimestamp() {
+        return source.getTransactionTimestamp();
+      }
+    };
+  }
+
   /** Returns whether the {@code IntervalStyle} setting is iso_8601 instead of postgres. */
   default boolean hasIsoIntervalStyle() {
     return false;

@@ -24,7 +24,7 @@ interface TypeFormat {
     return parseBinary(input, context);
   }
 
-  byte[] formatBinary(Object value);
+  byte[] formatBinary(Object value, Encoding encoding);
 
   /** Validates the numbers in {@code typeName(n, ...)} and returns them as a type modifier. */
   default int encodeTypmod(String typeName, List<Integer> modifiers) {

@@ -39,7 +39,7 @@ final class UuidFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     UUID uuid = (UUID) value;
     return ByteBuffer.allocate(16)
         .putLong(uuid.getMostSignificantBits())

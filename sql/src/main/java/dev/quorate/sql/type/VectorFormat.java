@@ -31,7 +31,7 @@ record VectorFormat(DataType elementType) implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
-    return new ArrayFormat(elementType).formatBinary(value);
+  public byte[] formatBinary(Object value, Encoding encoding) {
+    return new ArrayFormat(elementType).formatBinary(value, encoding);
   }
 }

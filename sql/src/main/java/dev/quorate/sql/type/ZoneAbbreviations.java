@@ -1,5 +1,6 @@
 package dev.quorate.sql.type;
 
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
@@ -21,13 +22,17 @@ public final class ZoneAbbreviations {
 
   /** Returns a name such as CEST or +0545, or null if it is not known. */
   public static @Nullable String findAbbreviation(ZonedDateTime value) {
-    if (value.getZone().equals(ZoneOffset.UTC)) {
+    return findAbbreviation(value.getZone(), value.getYear(), value.getOffset().getTotalSeconds());
+  }
+
+  static @Nullable String findAbbreviation(ZoneId zone, int year, int offsetSeconds) {
+    if (zone.equals(ZoneOffset.UTC)) {
       return "UTC";
     }
-    Names names = NAMES_BY_ZONE.get(value.getZone().getId());
-    return names == null || value.getYear() < names.firstYear()
+    Names names = NAMES_BY_ZONE.get(zone.getId());
+    return names == null || year < names.firstYear()
         ? null
-        : names.byOffsetSeconds().get(value.getOffset().getTotalSeconds());
+        : names.byOffsetSeconds().get(offsetSeconds);
   }
 
   private static Map<String, Names> readNames() {

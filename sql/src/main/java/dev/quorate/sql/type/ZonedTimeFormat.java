@@ -26,7 +26,7 @@ final class ZonedTimeFormat implements TypeFormat {
   }
 
   @Override
-  public byte[] formatBinary(Object value) {
+  public byte[] formatBinary(Object value, Encoding encoding) {
     return ByteBuffer.allocate(12)
         .putLong(ZonedTimes.getLocalTime((Long) value))
         .putInt(-ZonedTimes.getOffsetSeconds((Long) value))

@@ -76,9 +76,7 @@ final class MigrationIT {
         }
         cutOver(target, cluster.getConnectionString(coordinatorId % 3 + 1));
         checkTarget(source, target);
-        execute(target, "UPDATE account SET balance = -42 WHERE id = 1");
-        waitForRows(source, "SELECT balance FROM account WHERE id = 1", "-42");
-        assertThat(queryRows(source, "TABLE \"Note's ?\"")).containsExactly("1|a", "2|b");
+        goBack(source, target, cluster.getSqlPort(coordinatorId % 3 + 1));
       }
     }
   }
@@ -121,12 +119,34 @@ final class MigrationIT {
     assertThat(pause).isLessThan(Duration.ofSeconds(10));
   }
 
+  /** Runs the ledger on the cluster, and follows the manual's steps back to PostgreSQL. */
+  private void goBack(Connection source, Connection target, int port) throws Exception {
+    CommandResult.runQuorate("bench", "run", "--hosts=127.0.0.1:" + port, "--clients=4", "--rate=200", "--warmup=0", "--seconds=2").assertSuccess();
+    execute(target, "INSERT INTO \"Note's ?\" (body) VALUES ('c')");
+    waitForRows(source, "TABLE \"Note's ?\"", "1|a", "2|b", "3|c");
+    assertEqualLedgers(source, target);
+    String sequenceStatements =
+        """
+        SELECT format('SELECT setval(%L, %s);', format('%I.%I', schemaname, sequencename), last_value)
+        FROM pg_sequences WHERE last_value IS NOT NULL""";
+    execute(source, queryRows(target, sequenceStatements).toArray(String[]::new));
+    execute(source, "DROP SUBSCRIPTION quorate_migration_reverse");
+    execute(target, "DROP PUBLICATION quorate_migration_reverse");
+    assertThat(queryRows(target, "SELECT slot_name FROM pg_replication_slots")).isEmpty();
+    assertThat(queryValue(source, "SELECT nextval('shipment_id_seq') > max(id) FROM shipment")).isEqualTo("t");
+  }
+
+  private static void assertEqualLedgers(Connection source, Connection target) throws Exception {
+    for (String table : List.of("account", "inventory", "shipment", "shipment_event", "ledger_entry")) {
+      String sql = "SELECT md5(string_agg(md5(t::text), '' ORDER BY md5(t::text) COLLATE \"C\")) FROM " + table + " t";
+      assertThat(queryValue(target, sql)).as(table).isEqualTo(queryValue(source, sql));
+    }
+  }
+
   private void checkTarget(Connection source, Connection target) throws Exception {
+    assertEqualLedgers(source, target);
     for (String sql :
         List.of(
-            "SELECT count(*), sum(event_count), max(id), max(created_at) FROM shipment",
-            "SELECT count(*), sum(abs(amount)) FROM ledger_entry",
-            "SELECT sum(balance * (id % 97)) FROM account",
             "SELECT nextval('shipment_id_seq')",
             "SELECT add_note('x'), count FROM note_count",
             "SELECT rolpassword, has_table_privilege(oid, 'account', 'SELECT') FROM pg_authid WHERE rolname ~ 'Clerk'",

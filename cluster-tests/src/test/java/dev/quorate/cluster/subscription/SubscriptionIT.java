@@ -287,7 +287,7 @@ final class SubscriptionIT {
     execute(source, "CREATE PUBLICATION pub");
     String uri =
         "postgresql://postgres:" + PASSWORD + "@127.0.0.1:" + postgres.getPort() + "/postgres";
-    execute(target, "CREATE SUBSCRIPTION sub CONNECTION '" + uri + "' PUBLICATION pub");
+    execute(target, "SET log_min_duration_statement = 0", "CREATE SUBSCRIPTION sub CONNECTION '" + uri + "' PUBLICATION pub");
     assertRefused("CREATE SUBSCRIPTION bad '" + uri + "' PUBLICATION pub", "42601");
     assertRefused("ALTER SUBSCRIPTION sub CONNECTION 'password=a " + PASSWORD + "'", "42601");
     assertRefused("ALTER SUBSCRIPTION sub CONNECTION 'socketFactory=java.io.File'", "42601");
@@ -312,9 +312,11 @@ final class SubscriptionIT {
         .containsExactly("sub|null");
     assertRefused("ALTER SUBSCRIPTION sub REFRESH PUBLICATION", "42501");
     assertRefused("CREATE SUBSCRIPTION bad CONNECTION '" + uri + "' PUBLICATION pub", "42501");
+    StringBuilder logs = new StringBuilder();
     for (int nodeId : cluster.getNodeIds()) {
-      assertThat(Files.readString(cluster.getLogFile(nodeId))).doesNotContain(PASSWORD);
+      logs.append(Files.readString(cluster.getLogFile(nodeId)));
     }
+    assertThat(logs).contains("CREATE SUBSCRIPTION sub").doesNotContain(PASSWORD);
   }
 
   @Test

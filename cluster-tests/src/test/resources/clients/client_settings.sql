@@ -9,8 +9,9 @@ INSERT INTO moment VALUES
   (3, 'infinity', '12345-01-02', '-infinity');
 
 SELECT format($$SET DateStyle = '%s, %s'$$, output, field_order), 'SHOW DateStyle',
-  $$SELECT *, moment::text, ARRAY[day], tsrange(local, NULL), concat(day), to_json(moment),
-    local::text::timestamp = local, instant::text::timestamptz = instant FROM moment ORDER BY id$$,
+  $$SELECT *, moment::text, ARRAY[day], tsrange(local, NULL), concat(day), to_json(moment)
+    FROM moment ORDER BY id$$,
+  'SELECT local::text::timestamp = local, instant::text::timestamptz = instant FROM moment ORDER BY id',
   'COPY (SELECT * FROM moment ORDER BY id) TO STDOUT',
   $$SELECT make_timestamptz(2026, 3, 4, 5, 6, 7, '+02'), time '05:06', timetz '05:06+01'$$
 FROM unnest('{ISO,SQL,Postgres,German}'::text[]) output, unnest('{MDY,DMY,YMD}'::text[]) field_order

@@ -17,17 +17,26 @@ final class ClientSettingsIT {
   @Timeout(120)
   void psqlPrintsTheSameBytes(@TempDir Path directory) throws Exception {
     try (PostgresServer postgres = PostgresServer.start();
-        LocalCluster cluster = LocalCluster.builder(directory.resolve("cluster")).nodeCount(3).start()) {
+        LocalCluster cluster =
+            LocalCluster.builder(directory.resolve("cluster")).nodeCount(3).start()) {
       String expected = runScript(postgres.getConnectionString(), directory);
       assertThat(expected).contains("04.03.2026 06:06:07.8 CET", "caf\u00e9");
-      assertThat(runScript(cluster.getConnectionString(cluster.waitForCoordinator() % 3 + 1), directory).lines())
+      assertThat(
+              runScript(
+                      cluster.getConnectionString(cluster.waitForCoordinator() % 3 + 1), directory)
+                  .lines())
           .containsExactlyElementsOf(expected.lines().toList());
     }
   }
 
   private static String runScript(String connectionString, Path directory) throws Exception {
     Process psql =
-        new ProcessBuilder(PostgresServer.findProgram("psql"), "-Xq", "-f", SCRIPT.toAbsolutePath().toString(), connectionString)
+        new ProcessBuilder(
+                PostgresServer.findProgram("psql"),
+                "-Xq",
+                "-f",
+                SCRIPT.toAbsolutePath().toString(),
+                connectionString)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .start();

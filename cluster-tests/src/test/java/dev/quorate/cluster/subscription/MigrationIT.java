@@ -121,24 +121,38 @@ final class MigrationIT {
 
   /** Runs the ledger on the cluster, and follows the manual's steps back to PostgreSQL. */
   private void goBack(Connection source, Connection target, int port) throws Exception {
-    CommandResult.runQuorate("bench", "run", "--hosts=127.0.0.1:" + port, "--clients=4", "--rate=200", "--warmup=0", "--seconds=2").assertSuccess();
+    CommandResult.runQuorate(
+            "bench",
+            "run",
+            "--hosts=127.0.0.1:" + port,
+            "--clients=4",
+            "--rate=200",
+            "--warmup=0",
+            "--seconds=2")
+        .assertSuccess();
     execute(target, "INSERT INTO \"Note's ?\" (body) VALUES ('c')");
     waitForRows(source, "TABLE \"Note's ?\"", "1|a", "2|b", "3|c");
     assertEqualLedgers(source, target);
     String sequenceStatements =
         """
         SELECT format('SELECT setval(%L, %s);', format('%I.%I', schemaname, sequencename), last_value)
-        FROM pg_sequences WHERE last_value IS NOT NULL""";
+        FROM pg_sequences WHERE last_value IS NOT NULL\
+        """;
     execute(source, queryRows(target, sequenceStatements).toArray(String[]::new));
     execute(source, "DROP SUBSCRIPTION quorate_migration_reverse");
     execute(target, "DROP PUBLICATION quorate_migration_reverse");
     assertThat(queryRows(target, "SELECT slot_name FROM pg_replication_slots")).isEmpty();
-    assertThat(queryValue(source, "SELECT nextval('shipment_id_seq') > max(id) FROM shipment")).isEqualTo("t");
+    assertThat(queryValue(source, "SELECT nextval('shipment_id_seq') > max(id) FROM shipment"))
+        .isEqualTo("t");
   }
 
   private static void assertEqualLedgers(Connection source, Connection target) throws Exception {
-    for (String table : List.of("account", "inventory", "shipment", "shipment_event", "ledger_entry")) {
-      String sql = "SELECT md5(string_agg(md5(t::text), '' ORDER BY md5(t::text) COLLATE \"C\")) FROM " + table + " t";
+    for (String table :
+        List.of("account", "inventory", "shipment", "shipment_event", "ledger_entry")) {
+      String sql =
+          "SELECT md5(string_agg(md5(t::text), '' ORDER BY md5(t::text) COLLATE \"C\")) FROM "
+              + table
+              + " t";
       assertThat(queryValue(target, sql)).as(table).isEqualTo(queryValue(source, sql));
     }
   }

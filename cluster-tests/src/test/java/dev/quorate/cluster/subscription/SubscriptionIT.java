@@ -287,7 +287,10 @@ final class SubscriptionIT {
     execute(source, "CREATE PUBLICATION pub");
     String uri =
         "postgresql://postgres:" + PASSWORD + "@127.0.0.1:" + postgres.getPort() + "/postgres";
-    execute(target, "SET log_min_duration_statement = 0", "CREATE SUBSCRIPTION sub CONNECTION '" + uri + "' PUBLICATION pub");
+    execute(
+        target,
+        "SET log_min_duration_statement = 0",
+        "CREATE SUBSCRIPTION sub CONNECTION '" + uri + "' PUBLICATION pub");
     assertRefused("CREATE SUBSCRIPTION bad '" + uri + "' PUBLICATION pub", "42601");
     assertRefused("ALTER SUBSCRIPTION sub CONNECTION 'password=a " + PASSWORD + "'", "42601");
     assertRefused("ALTER SUBSCRIPTION sub CONNECTION 'socketFactory=java.io.File'", "42601");

@@ -1,4 +1,6 @@
 package dev.quorate.server.execution;
+import dev.quorate.sql.type.Texts;
+import java.nio.ByteBuffer;
 
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
@@ -20,7 +22,6 @@ import dev.quorate.sql.runtime.StatementHost;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Texts;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.StatementMemory;
@@ -30,7 +31,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -375,7 +375,11 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
           transaction.countWork(values[index].length / PARAMETER_BYTES_PER_ROW);
           StatementMemory.reserveValue(values[index].length);
         }
-        parameters[index] = types.get(index).decodeValue(values[index], request.parameters().formats().isBinary(index), context);
+        parameters[index] =
+            types
+                .get(index)
+                .decodeValue(
+                    values[index], request.parameters().formats().isBinary(index), context);
       }
     }
     return context;

@@ -1,5 +1,4 @@
 package dev.quorate.server.execution;
-import dev.quorate.sql.type.Encoding;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.Transaction;
 import java.util.List;
@@ -125,6 +125,9 @@ final class PortalAttempt {
           || (!knowsTypes && ResultEncoder.dependsOnSettings(type))
           || ResultEncoder.hasInexactText(type, session)) {
         return false;
-      } }
- // A row that cannot be encoded must not fail before its fetch.
- return session.getClientEncoding() == Encoding.UTF8; } }
+      }
+    }
+    // A row that cannot be encoded must not fail before its fetch.
+    return session.getClientEncoding() == Encoding.UTF8;
+  }
+}

@@ -1,7 +1,5 @@
 package dev.quorate.server.execution;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
@@ -121,12 +119,14 @@ public class ResultEncoder implements ResultSink {
   }
 
   public static boolean hasDates(DataType type) {
-    return type.contains(part -> part.is(Types.DATE) || part.is(Types.TIMESTAMP) || part.is(Types.TIMESTAMPTZ));
+    return type.contains(
+        part -> part.is(Types.DATE) || part.is(Types.TIMESTAMP) || part.is(Types.TIMESTAMPTZ));
   }
 
   /** Returns whether the text of {@code type} in {@code context} may not identify its value. */
   public static boolean hasInexactText(DataType type, TypeContext context) {
-    return (type.hasFloats() && context.getExtraFloatDigits() <= 0) || (!context.getDateStyle().isIso() && hasDates(type));
+    return (type.hasFloats() && context.getExtraFloatDigits() <= 0)
+        || (!context.getDateStyle().isIso() && hasDates(type));
   }
 
   private boolean isConvertible(DataType type) {
@@ -160,8 +160,7 @@ public class ResultEncoder implements ResultSink {
       return;
     }
     DataType type = columns.get(columnIndex).type();
-    byte[] bytes =
-        type.encodeValue(value, isBinary, context);
+    byte[] bytes = type.encodeValue(value, isBinary, context);
     checkRowSize((long) output.writerIndex() - rowStartIndex + bytes.length);
     output.writeInt(bytes.length).writeBytes(bytes);
   }

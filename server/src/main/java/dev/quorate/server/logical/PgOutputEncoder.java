@@ -1,7 +1,6 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.pgwire.PgOutput;
-import dev.quorate.pgwire.WireStrings;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -18,7 +17,6 @@ import dev.quorate.transaction.apply.Payload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -179,8 +177,7 @@ final class PgOutputEncoder {
         output.writeByte(PgOutput.NULL_VALUE);
       } else {
         DataType type = mapping.types[index];
-        byte[] bytes =
-            type.encodeValue(value, options.isBinary(), context);
+        byte[] bytes = type.encodeValue(value, options.isBinary(), context);
         output.writeByte(options.isBinary() ? PgOutput.BINARY_VALUE : PgOutput.TEXT_VALUE);
         output.writeInt(bytes.length).writeBytes(bytes);
       }
@@ -268,7 +265,8 @@ final class PgOutputEncoder {
 
   /** Writes the schema of {@code object}, which is empty for a built-in one, and {@code name}. */
   private void writeName(ByteBuf output, @Nullable SchemaObject object, String name) {
-    writeString(output, object == null ? "" : getCatalog().get(Schema.class, object.schemaOid()).name());
+    writeString(
+        output, object == null ? "" : getCatalog().get(Schema.class, object.schemaOid()).name());
     writeString(output, name);
   }
 

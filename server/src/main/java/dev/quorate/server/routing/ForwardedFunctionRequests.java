@@ -1,5 +1,4 @@
 package dev.quorate.server.routing;
-import dev.quorate.sql.type.Encoding;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -14,6 +13,7 @@ import dev.quorate.server.execution.StatementSource;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls.Result;
 import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.transaction.SequenceState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -29,7 +29,8 @@ final class ForwardedFunctionRequests {
 
   private ForwardedFunctionRequests() {}
 
-  static Request.Execute createRequest(ForwardedFunctionCalls.FunctionCall call, Encoding encoding) {
+  static Request.Execute createRequest(
+      ForwardedFunctionCalls.FunctionCall call, Encoding encoding) {
     StringJoiner sql =
         new StringJoiner(", ", "SELECT pg_catalog." + call.signature().name() + "(", ")");
     byte[][] values = new byte[call.arguments().size()][];
@@ -64,7 +65,8 @@ final class ForwardedFunctionRequests {
         notices.add(readNotice(body));
       }
     }
-    return new Result(value == null ? null : new String(value, encoding.getCharset()), notices, null);
+    return new Result(
+        value == null ? null : new String(value, encoding.getCharset()), notices, null);
   }
 
   static Result readSequenceResult(Reply reply) {

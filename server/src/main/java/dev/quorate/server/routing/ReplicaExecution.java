@@ -188,8 +188,11 @@ final class ReplicaExecution {
   private CompletableFuture<Result> makeCall(Call call) {
     return switch (call) {
       case ForwardedFunctionCalls.FunctionCall function ->
-          forward(ForwardedFunctionRequests.createRequest(function, session.getClientEncoding()), function.effects())
-              .thenApply(reply -> ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
+          forward(
+                  ForwardedFunctionRequests.createRequest(function, session.getClientEncoding()),
+                  function.effects())
+              .thenApply(reply ->
+                  ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
       // The coordinator confirms its term for this demand, and compares no schema version.
       case ForwardedFunctionCalls.SequenceRead(long sequenceId) ->
           link.allocateSequenceValues(

@@ -1,22 +1,19 @@
 package dev.quorate.server.session;
-import dev.quorate.sql.type.TypeCategory;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
-import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives the literals and text parameters of a portal the time zone and DateStyle of its Bind. They are
- * read when the portal starts, so they get ISO text with offsets if those have changed by then.
+ * Gives the literals and text parameters of a portal the time zone and DateStyle of its Bind. They
+ * are read when the portal starts, so they get ISO text with offsets if those have changed by then.
  */
 final class BoundTimeZone {
   private static final String TIME_ZONE = "TimeZone";
@@ -42,7 +39,7 @@ final class BoundTimeZone {
         current
             .set(TIME_ZONE, bound.get(TIME_ZONE), true)
             .set(Settings.DATE_STYLE, "ISO, " + bound.getDateStyle().order(), true)
-.set(DataStatements.SEARCH_PATH, bound.get(DataStatements.SEARCH_PATH), true));
+            .set(DataStatements.SEARCH_PATH, bound.get(DataStatements.SEARCH_PATH), true));
     return Steps.DONE
         .thenCompose(_ -> dispatcher.analyze(portal.prepared))
         .thenAccept(analyzed -> {
@@ -59,7 +56,9 @@ final class BoundTimeZone {
     for (int index = 0; index < Math.min(values.length, typeOids.length); index++) {
       DataType type = Types.findByOid(typeOids[index]);
       byte[] text = parameters.formats().isBinary(index) ? null : values[index];
-      if (text != null && type != null && type.contains(part -> part.getCategory() == TypeCategory.DATETIME)) {
+      if (text != null
+          && type != null
+          && type.contains(part -> part.getCategory() == TypeCategory.DATETIME)) {
         Object value = type.decodeValue(text, false, session.state);
         values[index] = type.encodeValue(value, false, session.state);
       }

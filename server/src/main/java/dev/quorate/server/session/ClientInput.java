@@ -1,17 +1,17 @@
 package dev.quorate.server.session;
-import java.nio.charset.Charset;
-import dev.quorate.sql.runtime.SessionState;
-import dev.quorate.sql.type.Encoding;
 
 import dev.quorate.pgwire.FrontendDecoder;
 import dev.quorate.pgwire.FrontendMessage;
 import dev.quorate.server.peer.FrameBuffers;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.Encoding;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,7 @@ final class ClientInput {
 
   private final Channel channel;
   private final SessionState session;
- private final SessionTimer timer;
+  private final SessionTimer timer;
   private final ConnectionMemory memory;
   private final Consumer<RuntimeException> onFatalError;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -42,9 +42,9 @@ final class ClientInput {
   private final List<FrontendMessage> decoded = new ArrayList<>();
 
   /** That in which {@link #decoded} was read. */
- private Encoding encoding = Encoding.UTF8;
+  private Encoding encoding = Encoding.UTF8;
 
- private int headIndex;
+  private int headIndex;
   private @Nullable CompletableFuture<Void> arrival;
 
   /** How much may be buffered, if that is more than the allowance. */
@@ -55,12 +55,14 @@ final class ClientInput {
 
   /** {@code onFatalError} ends the connection when its input cannot be read any further. */
   ClientInput(
-      Channel channel, SessionState session, SessionTimer timer,
+      Channel channel,
+      SessionState session,
+      SessionTimer timer,
       ConnectionMemory memory,
       Consumer<RuntimeException> onFatalError) {
     this.channel = channel;
     this.session = session;
- this.timer = timer;
+    this.timer = timer;
     this.memory = memory;
     this.onFatalError = onFatalError;
   }
@@ -97,7 +99,8 @@ final class ClientInput {
     if (encoding != session.getClientEncoding()) {
       Charset oldCharset = encoding.getCharset();
       encoding = session.getClientEncoding();
-      decoded.replaceAll(message -> FrontendDecoder.decodeAgain(message, oldCharset, encoding.getCharset()));
+      decoded.replaceAll(
+          message -> FrontendDecoder.decodeAgain(message, oldCharset, encoding.getCharset()));
     }
     while (decoded.size() <= headIndex + index) {
       FrontendMessage message = decodeNext();

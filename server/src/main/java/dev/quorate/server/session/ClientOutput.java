@@ -1,10 +1,10 @@
 package dev.quorate.server.session;
-import dev.quorate.pgwire.MessageTranscoder;
-import dev.quorate.sql.type.Encoding;
 
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.pgwire.MessageTranscoder;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.type.Encoding;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -62,7 +62,7 @@ final class ClientOutput implements RowDestination {
 
   @Override
   public ByteBuf getBuffer() {
- updateEncoding();
+    updateEncoding();
     if (buffer == null) {
       // A statement can end after its connection, when nothing would release a pooled buffer.
       buffer =
@@ -96,8 +96,8 @@ final class ClientOutput implements RowDestination {
       getBuffer().writeBytes(messages);
     } else {
       // A copy would take direct memory, which Netty's pool keeps at its peak.
- flushEarly();
- updateEncoding();
+      flushEarly();
+      updateEncoding();
       send(Unpooled.wrappedBuffer(messages));
     }
   }
@@ -260,7 +260,10 @@ final class ClientOutput implements RowDestination {
   }
 
   private void send(ByteBuf utf8Messages) {
-    ByteBuf messages = encoding == Encoding.UTF8 ? utf8Messages : MessageTranscoder.transcode(utf8Messages, encoding.getCharset());
+    ByteBuf messages =
+        encoding == Encoding.UTF8
+            ? utf8Messages
+            : MessageTranscoder.transcode(utf8Messages, encoding.getCharset());
     if (backlog == null && !hasRunAhead && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
       channel.writeAndFlush(messages, channel.voidPromise());
       acknowledgments.handleWrite();

@@ -1,7 +1,5 @@
 package dev.quorate.server.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;

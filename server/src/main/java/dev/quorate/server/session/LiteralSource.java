@@ -1,6 +1,6 @@
 package dev.quorate.server.session;
-import dev.quorate.sql.settings.Settings;
 
+import dev.quorate.sql.settings.Settings;
 import dev.quorate.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,9 @@ record LiteralSource(
    * acknowledged changes, so it suffices only while a missed change would give the same values.
    */
   boolean isVerified(SchemaState current, Settings currentSettings) {
-    return current.equals(verifiedState) && inputSettings != null && BoundTimeZone.hasSameDateInput(inputSettings, currentSettings);
+    return current.equals(verifiedState)
+        && inputSettings != null
+        && BoundTimeZone.hasSameDateInput(inputSettings, currentSettings);
   }
 
   /** A coordinator of an earlier release gives the digest 0, which shows no change. */

@@ -194,7 +194,7 @@ final class ReplicationSession {
     BackendEncoder.writeValues(
         output,
         Arrays.stream(values)
-            .map(value -> value == null ? null : value.getBytes(StandardCharsets.UTF_8))
+            .map(value -> value == null ? null : session.state.getClientEncoding().encode(value))
             .toArray(byte[][]::new));
     BackendEncoder.endMessage(output, lengthIndex);
     BackendEncoder.writeCommandComplete(output, tag);

@@ -1,8 +1,4 @@
 package dev.quorate.server.session;
-import dev.quorate.sql.type.DateStyle;
-import dev.quorate.sql.type.Encoding;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
@@ -10,6 +6,8 @@ import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateStyle;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.Types;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,17 +23,25 @@ import org.jspecify.annotations.Nullable;
  * those apply when a row is sent, whenever it was computed.
  */
 final class RowReformatter {
-  private record OutputSettings(ZoneId timeZone, DateStyle dateStyle, Encoding encoding, boolean hasIsoIntervalStyle, int floatDigits) {
+  private record OutputSettings(
+      ZoneId timeZone,
+      DateStyle dateStyle,
+      Encoding encoding,
+      boolean hasIsoIntervalStyle,
+      int floatDigits) {
     static OutputSettings of(SessionState state) {
       // Every positive value selects exact output.
       return new OutputSettings(
-          state.getTimeZone(), state.getDateStyle(), state.getClientEncoding(),
+          state.getTimeZone(),
+          state.getDateStyle(),
+          state.getClientEncoding(),
           state.hasIsoIntervalStyle(),
           Math.min(state.getExtraFloatDigits(), 1));
     }
 
     boolean hasInexactText(DataType type) {
-      return (type.hasFloats() && floatDigits <= 0) || (!dateStyle.isIso() && ResultEncoder.hasDates(type));
+      return (type.hasFloats() && floatDigits <= 0)
+          || (!dateStyle.isIso() && ResultEncoder.hasDates(type));
     }
   }
 
@@ -80,7 +86,8 @@ final class RowReformatter {
     if (storedSettings.size() == 1 && storedSettings.contains(OutputSettings.of(state))) {
       return row;
     }
-    if (storedSettings.stream().anyMatch(stored -> stored.encoding() != state.getClientEncoding())) {
+    if (storedSettings.stream()
+        .anyMatch(stored -> stored.encoding() != state.getClientEncoding())) {
       throw SqlException.unsupported("a change of client_encoding between the fetches of a cursor");
     }
     var values = DataRows.readValues(row);
@@ -109,8 +116,7 @@ final class RowReformatter {
   }
 
   private byte[] reformatValue(DataType type, byte[] text, byte @Nullable [] binary) {
-    if (binary == null
-        && storedSettings.stream().anyMatch(stored -> stored.hasInexactText(type))) {
+    if (binary == null && storedSettings.stream().anyMatch(stored -> stored.hasInexactText(type))) {
       // The digits that were rounded off are lost, and a zone's abbreviation is ambiguous.
       return text;
     }

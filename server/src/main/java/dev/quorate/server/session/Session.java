@@ -119,7 +119,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         new ClientTimeoutPolicy(
             state, eventLoop, timer, services.diagnostics().getBlockingSessions(), this::terminate);
     input =
-        new ClientInput(channel, state,  timer, memory, error -> terminate(Errors.toSqlException(error)));
+        new ClientInput(
+            channel, state, timer, memory, error -> terminate(Errors.toSqlException(error)));
     output = new ClientOutput(channel, state, timer, memory);
     transaction = new RoutedTransaction(state, router);
     transaction.setRequestAge(

@@ -1,5 +1,4 @@
 package dev.quorate.server.session;
-import dev.quorate.server.execution.ResultEncoder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,6 +9,7 @@ import dev.quorate.server.execution.Description;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.session.BufferedResult.RowSink;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
@@ -395,7 +395,7 @@ final class SessionCommands {
         .thenCompose(row ->
             row.values()[0] == null
                 ? completedFuture(null)
-                : prepare(new String(row.values()[0], UTF_8), NO_TYPES)
+                : prepare(new String(row.values()[0], session.state.getClientEncoding().getCharset()), NO_TYPES)
                     .thenCompose(query -> {
                       Portal cursor = new Portal(query, Parameters.NONE, Formats.TEXT);
                       cursor.isCursor = true;

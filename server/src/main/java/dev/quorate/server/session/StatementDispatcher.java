@@ -123,9 +123,7 @@ final class StatementDispatcher {
 
   private boolean hasVerifiedLiterals(PreparedStatement prepared) {
     LiteralSource source = prepared.getLiteralSource();
-    return source == null
-        || source.isVerified(
-            readSchemaState(), session.state.getSettings());
+    return source == null || source.isVerified(readSchemaState(), session.state.getSettings());
   }
 
   /** The description stays the one that the client knows. */
@@ -212,7 +210,7 @@ final class StatementDispatcher {
     String padding = " ".repeat(statement.getOffset());
     String sql = padding + (keepsText ? statement.getText() : analysis.resolvedSql());
     SchemaState state = keepsText ? null : readSchemaState(settings);
-    
+
     return parse(
         sql,
         () -> {

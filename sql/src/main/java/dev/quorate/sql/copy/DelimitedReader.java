@@ -1,13 +1,13 @@
 package dev.quorate.sql.copy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.quorate.sql.type.Texts;
-import dev.quorate.sql.type.Encoding;
 
 import static dev.quorate.sql.copy.RowReader.createFormatError;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.dml.Violations;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.Encoding;
+import dev.quorate.sql.type.Texts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DelimitedReader implements RowReader {
   private static final int MAX_SHOWN_LENGTH = 100;
 
-  /** Holds more than {@link #MAX_SHOWN_LENGTH}  characters. */
+  /** Holds more than {@link #MAX_SHOWN_LENGTH} characters. */
   private static final int MAX_SHOWN_BYTES = 4 * (MAX_SHOWN_LENGTH + 1);
 
   private final ParallelLines lines;
@@ -39,8 +39,8 @@ final class DelimitedReader implements RowReader {
       ExecutionContext context,
       @Nullable Function<Object[], byte[]> rowEncoder) {
     Encoding encoding = options.getEncoding(context);
- InputStream text = encoding == Encoding.UTF8 ? input : new TranscodingInput(input, encoding);
- lines = new ParallelLines(new LineReader(text, options), options, columns, context, rowEncoder);
+    InputStream text = encoding == Encoding.UTF8 ? input : new TranscodingInput(input, encoding);
+    lines = new ParallelLines(new LineReader(text, options), options, columns, context, rowEncoder);
     parser = new LineParser(options, columns, context);
     this.options = options;
     this.columns = columns;
@@ -90,7 +90,9 @@ final class DelimitedReader implements RowReader {
     }
     return line == null
         ? ""
-        : quote(new String(line.bytes, 0, Math.min(line.length, MAX_SHOWN_BYTES), UTF_8).replace('\0', '\uFFFD'));
+        : quote(
+            new String(line.bytes, 0, Math.min(line.length, MAX_SHOWN_BYTES), UTF_8)
+                .replace('\0', '\uFFFD'));
   }
 
   private static String quote(String text) {
@@ -106,7 +108,7 @@ final class DelimitedReader implements RowReader {
   private void checkHeader(ParallelLines.Line header) {
     if (options.header != CopyOptions.Header.MATCH) {
       // A file in another encoding should fail here, with an error that names the cause.
-      LineParser.reserveDecodedLine( header.bytes, header.length);
+      LineParser.reserveDecodedLine(header.bytes, header.length);
       var _ = Texts.decodeUtf8(header.bytes, 0, header.length);
       return;
     }

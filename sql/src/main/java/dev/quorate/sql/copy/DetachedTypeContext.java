@@ -1,8 +1,8 @@
 package dev.quorate.sql.copy;
-import dev.quorate.sql.type.DateStyle;
 
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.TypeContext;
 import java.time.ZoneId;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DetachedTypeContext implements TypeContext {
   private final ZoneId timeZone;
- private final DateStyle dateStyle;
+  private final DateStyle dateStyle;
   private final long transactionTimestamp;
   private final boolean usesVersion3Results;
   private final boolean hasIsoIntervalStyle;
@@ -22,7 +22,7 @@ final class DetachedTypeContext implements TypeContext {
 
   DetachedTypeContext(ExecutionContext session) {
     timeZone = session.getTimeZone();
- dateStyle = session.getDateStyle();
+    dateStyle = session.getDateStyle();
     transactionTimestamp = session.getTransactionTimestamp();
     usesVersion3Results = session.usesVersion3Results();
     hasIsoIntervalStyle = session.hasIsoIntervalStyle();
@@ -35,12 +35,12 @@ final class DetachedTypeContext implements TypeContext {
   }
 
   @Override
- public DateStyle getDateStyle() {
- return dateStyle;
- }
+  public DateStyle getDateStyle() {
+    return dateStyle;
+  }
 
- @Override
- public long getTransactionTimestamp() {
+  @Override
+  public long getTransactionTimestamp() {
     return transactionTimestamp;
   }
 

@@ -1,18 +1,18 @@
 package dev.quorate.sql.copy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.IntStream;
-import dev.quorate.sql.type.Texts;
 
 import static dev.quorate.sql.copy.RowReader.createFormatError;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one line of the text or CSV format into values. One thread uses an instance. */
@@ -78,14 +78,14 @@ final class LineParser {
     bytes = line;
     lineEnd = length;
     fields.clear();
-    reserveDecodedLine( line, length);
+    reserveDecodedLine(line, length);
     for (int start = 0; start <= lineEnd && fields.size() <= columns.size(); ) {
       start = addField(start) + 1;
     }
     return fields;
   }
 
-  static void reserveDecodedLine( byte[] line, int length) {
+  static void reserveDecodedLine(byte[] line, int length) {
     if (length >= StatementMemory.MIN_LARGE_BYTES) {
       boolean isAscii = IntStream.range(0, length).allMatch(index -> line[index] >= 0);
       StatementMemory.reserveValue(isAscii ? length : (long) Character.BYTES * length);

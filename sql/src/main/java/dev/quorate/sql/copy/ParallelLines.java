@@ -1,5 +1,4 @@
 package dev.quorate.sql.copy;
-import java.util.Set;
 
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,11 @@ final class ParallelLines {
   private static final int MAX_CHUNK_COUNT = 8;
 
   /** The errors that belong to a line, and so must follow those of earlier lines. */
-  private static final Set<SqlState> INPUT_ERRORS = Set.of(SqlState.BAD_COPY_FILE_FORMAT, SqlState.CHARACTER_NOT_IN_REPERTOIRE, SqlState.UNTRANSLATABLE_CHARACTER);
+  private static final Set<SqlState> INPUT_ERRORS =
+      Set.of(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          SqlState.UNTRANSLATABLE_CHARACTER);
 
   private final LineReader reader;
   private final CopyOptions options;

@@ -54,7 +54,8 @@ public final class Settings {
       int boundRoleOid,
       List<String> searchPath,
       @Nullable ZoneId timeZone,
-      DateStyle dateStyle, boolean hasExactFloatOutput,
+      DateStyle dateStyle,
+      boolean hasExactFloatOutput,
       boolean permitsRowSecurity) {
     /** Returns the environment of a plan that needs the privileges of the role {@code oid}. */
     public Environment withBoundRoleOid(int oid) {
@@ -64,7 +65,9 @@ public final class Settings {
           currentUser,
           oid,
           searchPath,
-          timeZone, dateStyle, hasExactFloatOutput,
+          timeZone,
+          dateStyle,
+          hasExactFloatOutput,
           permitsRowSecurity);
     }
   }
@@ -108,7 +111,10 @@ public final class Settings {
                 Integer.parseInt(values.getOrDefault(BOUND_ROLE_OID, "0")),
                 SettingValues.splitIdentifiers("search_path", get("search_path")),
                 TimeZones.findSetting(get("TimeZone")),
-                dateStyle == null ? DateStyle.DEFAULT : SettingValues.parseDateStyle(dateStyle, DateStyle.DEFAULT), extraFloatDigits > 0,
+                dateStyle == null
+                    ? DateStyle.DEFAULT
+                    : SettingValues.parseDateStyle(dateStyle, DateStyle.DEFAULT),
+                extraFloatDigits > 0,
                 get("row_security").equals("on")));
     workMemoryBytes = SettingValues.parseKibibytes("work_mem", get("work_mem")) * 1024;
     planCacheMode = get("plan_cache_mode");

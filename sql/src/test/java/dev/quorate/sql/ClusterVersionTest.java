@@ -70,6 +70,9 @@ class ClusterVersionTest {
         "CREATE POLICY own ON host USING (id > 0)",
         "GRANT SELECT (id) ON host TO PUBLIC",
         "CREATE VIEW report AS SELECT id FROM host WITH CHECK OPTION",
+        "SET DateStyle = 'ISO, DMY'",
+        "SELECT set_config('client_encoding', 'LATIN1', false)",
+        "ALTER ROLE quorate SET DateStyle = German",
         "CREATE EXTENSION pgcrypto"
       })
   void newKindOfObjectNeedsVersion4(String statement, @TempDir Path directory) {

@@ -1,6 +1,4 @@
 package dev.quorate.server.execution;
-import dev.quorate.sql.type.Texts;
-import java.nio.ByteBuffer;
 
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
@@ -22,6 +20,7 @@ import dev.quorate.sql.runtime.StatementHost;
 import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Texts;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.StatementMemory;
@@ -31,6 +30,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -375,10 +375,12 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
           transaction.countWork(values[index].length / PARAMETER_BYTES_PER_ROW);
           StatementMemory.reserveValue(values[index].length);
         }
+        DataType type = types.get(index);
+        // The literals of a template do not have the client's encoding.
         parameters[index] =
-            types
-                .get(index)
-                .decodeValue(
+            request.hasFlag(Request.Execute.LITERAL_TEMPLATE)
+                ? type.parseText(Texts.decodeUtf8(ByteBuffer.wrap(values[index])), context)
+                : type.decodeValue(
                     values[index], request.parameters().formats().isBinary(index), context);
       }
     }

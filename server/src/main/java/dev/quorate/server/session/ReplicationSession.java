@@ -17,7 +17,6 @@ import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.sql.type.Types;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.quorate.server.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
@@ -395,7 +394,9 @@ final class SessionCommands {
         .thenCompose(row ->
             row.values()[0] == null
                 ? completedFuture(null)
-                : prepare(new String(row.values()[0], session.state.getClientEncoding().getCharset()), NO_TYPES)
+                : prepare(
+                        new String(row.values()[0], session.state.getClientEncoding().getCharset()),
+                        NO_TYPES)
                     .thenCompose(query -> {
                       Portal cursor = new Portal(query, Parameters.NONE, Formats.TEXT);
                       cursor.isCursor = true;

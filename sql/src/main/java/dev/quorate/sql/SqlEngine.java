@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ddl.BulkInsertPlan;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -435,7 +436,7 @@ public final class SqlEngine {
       CommandResult result =
           context.isNested() && compiled.hasScans()
               ? executeNestedScan(statement, compiled, context, sink)
-              : choosePlan(statement, compiled, context, transaction.isBlocking())
+              : BulkInsertPlan.choosePlan(context, catalogStore, choosePlan(statement, compiled, context, transaction.isBlocking()), compiled.effects())
                   .execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);

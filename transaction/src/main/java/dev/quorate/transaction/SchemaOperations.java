@@ -78,6 +78,10 @@ public interface SchemaOperations {
    */
   void markAltered(long objectId);
 
+  default boolean isMarkedAltered(long objectId) {
+    return false;
+  }
+
   /** Marks the new {@code objectId} until this transaction ends. */
   void markUncommitted(long objectId);
 

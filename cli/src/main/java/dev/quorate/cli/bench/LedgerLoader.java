@@ -1,7 +1,6 @@
 package dev.quorate.cli.bench;
 
 import dev.quorate.cli.ParallelTasks;
-import dev.quorate.cli.admin.ProgressPrinter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
@@ -10,36 +9,25 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Creates the ledger's tables and loads the same rows as {@code ledger.sh load}. */
 final class LedgerLoader {
   static final int DEFAULT_JOB_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-  private static final int CHUNK_ROW_COUNT = 50_000;
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final String SERIALIZATION_FAILURE = "40001";
   private static final String DUPLICATE_TABLE = "42P07";
 
-  private static final String WAREHOUSES =
-      "warehouse (id, name, unit_rate) SELECT n, 'warehouse-' || n, 100 + n % 400";
-  private static final String INVENTORY =
-      "inventory (warehouse_id, sku, on_hand) SELECT 1 + (n - 1) / 20, 1 + (n - 1) % 20, 1000000000";
-  private static final String ACCOUNTS = "account (id) SELECT n";
-  private static final String[] SHIPMENTS = {
-    "shipment (id, customer_id, location_id, sku, quantity, manifest)"
-        + " SELECT n, 1 + n * 7919 % 1000000, 1 + n * 104729 % 30000, 1 + n / 7 % 20, 1 + n % 50,"
-        + " rpad('ref=' || md5(n::text), 300, ';pallet,standard,dry')",
-    "shipment_event (shipment_id, event_number, warehouse_id, kind)"
-        + " SELECT n, 1, 1 + n * 104729 % 30000, 'dispatched'",
-    "ledger_entry (shipment_id, leg, account_id, amount)"
-        + " SELECT n, 1, 1 + n * 7919 % 1000000, -100 - n % 900",
-    "ledger_entry (shipment_id, leg, account_id, amount)"
-        + " SELECT n, 2, 1000001 + n % 4000, 100 + n % 900"
-  };
+  /** {@code rows} is a column list and a select list over n, which runs from 1 to {@code rowCount}. */
+  private record TableLoad(String table, long rowCount, String rows) {
+    /** After TRUNCATE the INSERT is a bulk load, and the transaction can be repeated. */
+    String formatSql() {
+      return "SET maintenance_work_mem = '256MB'; TRUNCATE %s; INSERT INTO %s %s FROM generate_series(1, %d::bigint) AS n"
+          .formatted(table, table, rows, rowCount);
+    }
+  }
 
   private LedgerLoader() {}
 
@@ -50,20 +38,12 @@ final class LedgerLoader {
     }
     long startNanos = System.nanoTime();
     createTables(target);
-    List<List<String>> chunks = new ArrayList<>();
-    addChunks(chunks, 30_000, WAREHOUSES);
-    addChunks(chunks, 600_000, INVENTORY);
-    addChunks(chunks, 1_004_000, ACCOUNTS);
-    addChunks(chunks, shipmentCount, SHIPMENTS);
-    ProgressPrinter progress = new ProgressPrinter();
-    AtomicInteger finishedCount = new AtomicInteger();
     ParallelTasks.runAll(
-        chunks,
+        listLoads(shipmentCount),
         jobCount,
-        chunk -> {
-          execute(target, chunk);
-          int percent = 100 * finishedCount.incrementAndGet() / chunks.size();
-          progress.printProgress("loaded " + percent + "%");
+        load -> {
+          execute(target, List.of(load.formatSql()));
+          output.printf("loaded %s after %.1f s%n", load.table, (System.nanoTime() - startNanos) / 1e9);
         });
     // Inserted last, so that a run refuses a partial load.
     execute(target, List.of("INSERT INTO ledger_config VALUES (" + shipmentCount + ")", "ANALYZE"));
@@ -84,14 +64,33 @@ final class LedgerLoader {
     }
   }
 
-  private static void addChunks(List<List<String>> chunks, int rowCount, String... inserts) {
-    for (long first = 1; first <= rowCount; first += CHUNK_ROW_COUNT) {
-      String source =
-          " FROM generate_series(%d::bigint, %d::bigint) AS n"
-              .formatted(first, Math.min(first + CHUNK_ROW_COUNT - 1, rowCount));
-      chunks.add(
-          List.of(inserts).stream().map(insert -> "INSERT INTO " + insert + source).toList());
-    }
+  /** The largest come first. Each gives its rows in the order of the primary key. */
+  private static List<TableLoad> listLoads(long shipmentCount) {
+    return List.of(
+        new TableLoad(
+            "shipment",
+            shipmentCount,
+            "(id, customer_id, location_id, sku, quantity, manifest)"
+                + " SELECT n, 1 + n * 7919 % 1000000, 1 + n * 104729 % 30000, 1 + n / 7 % 20, 1 + n % 50,"
+                + " rpad('ref=' || md5(n::text), 300, ';pallet,standard,dry')"),
+        new TableLoad(
+            "ledger_entry",
+            2 * shipmentCount,
+            "(shipment_id, leg, account_id, amount) SELECT (n + 1) / 2, 2 - n % 2,"
+                + " CASE n % 2 WHEN 1 THEN 1 + (n + 1) / 2 * 7919 % 1000000 ELSE 1000001 + n / 2 % 4000 END,"
+                + " (1 - n % 2 * 2) * (100 + (n + 1) / 2 % 900)"),
+        new TableLoad(
+            "shipment_event",
+            shipmentCount,
+            "(shipment_id, event_number, warehouse_id, kind)"
+                + " SELECT n, 1, 1 + n * 104729 % 30000, 'dispatched'"),
+        new TableLoad("account", 1_004_000, "(id) SELECT n"),
+        new TableLoad(
+            "inventory",
+            600_000,
+            "(warehouse_id, sku, on_hand) SELECT 1 + (n - 1) / 20, 1 + (n - 1) % 20, 1000000000"),
+        new TableLoad(
+            "warehouse", 30_000, "(id, name, unit_rate) SELECT n, 'warehouse-' || n, 100 + n % 400"));
   }
 
   private static void execute(Target target, List<String> statements) throws SQLException {
@@ -103,7 +102,7 @@ final class LedgerLoader {
     }
   }
 
-  /** An autocommit statement gets 40001, and has had no effect, if it meets two failovers. */
+  /** A load gets 40001, and has had no effect, if it cannot be replayed after a failover. */
   static void executeWithRetries(Statement statement, String sql) throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {

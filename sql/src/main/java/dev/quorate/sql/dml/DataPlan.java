@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import java.util.function.Consumer;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
@@ -92,6 +94,19 @@ public final class DataPlan implements StatementPlan {
     }
     context.runEndActions();
     return rowCount;
+  }
+
+  /** Returns the target if this is an INSERT of a query's rows that needs no work for each write. */
+  public @Nullable Table findBulkLoadTarget() {
+    return plan.root() instanceof Insert insert && insert.allowsBulkLoad() && !locksRows
+        ? insert.table()
+        : null;
+  }
+
+  /** Passes {@code output} the rows for the result of {@link #findBulkLoadTarget}. */
+  public CommandResult prepareInsertedRows(ExecutionContext context, Consumer<Object[]> output) {
+    Object[] frame = new Object[plan.frameSize()];
+    return new CommandResult(command, ((Insert) plan.root()).prepareRows(frame, context, output));
   }
 
   /** Precedes the rows of each attempt. It does nothing without a locking clause. */

@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import java.util.Objects;
+import java.util.function.Consumer;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Operator;
@@ -70,13 +72,36 @@ record Insert(
     return conflictHandler == null ? description : conflictHandler.addDetails(description);
   }
 
-  private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
+  /** Returns whether {@link #prepareRows} and a bulk load can replace the operator. */
+  boolean allowsBulkLoad() {
+    return source != null && conflictHandler == null && firstSlot < 0 && inserter.allowsBulkLoad();
+  }
+
+  /** Passes each checked row to {@code output} instead of writing it, and returns their count. */
+  long prepareRows(Object[] frame, ExecutionContext context, Consumer<Object[]> output) {
+    long rowCount = 0;
+    try (Cursor input = Objects.requireNonNull(source).open(frame, context)) {
+      for (; input.next(); rowCount++) {
+        Object[] row = evaluateRow(rows[0], frame, context);
+        inserter.prepare(context, row);
+        output.accept(row);
+      }
+    }
+    return rowCount;
+  }
+
+  private Object[] evaluateRow(Scalar[] values, Object[] frame, ExecutionContext context) {
     Object[] row = new Object[defaults.length];
     for (int position : evaluationOrder) {
       int index = targetIndexes[position];
       Scalar value = index >= 0 && index < values.length ? values[index] : defaults[position];
       row[position] = value.evaluate(frame, context);
     }
+    return row;
+  }
+
+  private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
+    Object[] row = evaluateRow(values, frame, context);
     if (!inserter.fireBeforeTriggers(context, row)) {
       return false;
     }

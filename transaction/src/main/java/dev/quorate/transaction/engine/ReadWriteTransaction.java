@@ -346,6 +346,10 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
     schema.markEdited();
   }
 
+  boolean hasSchemaEdits() {
+    return schema.isChanged();
+  }
+
   @Override
   public @Nullable Object findSchemaEdits() {
     return schemaEdits;
@@ -369,6 +373,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   @Override
   public void markAltered(long objectId) {
     schema.getAlteredTableIds().add(objectId);
+  }
+
+  @Override
+  public boolean isMarkedAltered(long objectId) {
+    return schema.isChanged() && schema.getAlteredTableIds().contains(objectId);
   }
 
   @Override

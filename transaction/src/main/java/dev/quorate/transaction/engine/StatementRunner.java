@@ -102,7 +102,8 @@ final class StatementRunner {
         getSnapshot().finishSkippingScans();
         checkNotStale();
         reserveReads();
-        if (!(replies.expectsCommit() || attempt.defersLogging)
+        // A load often follows a schema change, and a logged write would hold all of its log.
+        if (!(replies.expectsCommit() || attempt.defersLogging || transaction.hasSchemaEdits())
             || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
           logger.logWrites();
         }

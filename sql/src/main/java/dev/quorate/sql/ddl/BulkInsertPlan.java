@@ -1,0 +1,50 @@
+package dev.quorate.sql.ddl;
+
+import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DataPlan;
+import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.runtime.CommandResult;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResultSink;
+import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.transaction.Transaction;
+
+/**
+ * Runs a long INSERT ... SELECT as a {@link BulkLoad}, if its transaction has created, truncated or
+ * altered the target, and that is empty. Other writers of the table then wait for it anyway.
+ */
+public record BulkInsertPlan(CatalogStore store, DataPlan insert, Table table) implements StatementPlan {
+  /** With these, other code could use the table while it lacks the rows so far. */
+  private static final PlanEffects EXCLUDED_EFFECTS =
+      PlanEffects.of(Effect.RUNS_UNANALYZED_CODE, Effect.WRITES_UNCOUNTED_ROWS);
+
+  /** Returns {@code plan}, which has {@code effects}, or a bulk load with the same result. */
+  public static StatementPlan choosePlan(
+      ExecutionContext context, CatalogStore store, StatementPlan plan, PlanEffects effects) {
+    Transaction transaction = context.getTransaction();
+    if (!(transaction.isBlocking() && plan instanceof DataPlan insert)) {
+      return plan;
+    }
+    Table table = insert.findBulkLoadTarget();
+    return table != null
+            && !table.isTemporary()
+            && transaction.isMarkedAltered(table.oid())
+            && !context.isNested()
+            && !effects.containsAny(EXCLUDED_EFFECTS)
+            && BulkLoad.isTableEmpty(transaction, table)
+        ? new BulkInsertPlan(store, insert, table)
+        : plan;
+  }
+
+  @Override
+  public CommandResult execute(ExecutionContext context, ResultSink sink) {
+    context.requireWritable("INSERT");
+    BulkLoad load = new BulkLoad(context, store, table);
+    CommandResult result = insert.prepareInsertedRows(context, row -> load.addRow(row, null, 0));
+    load.finish((error, _) -> error);
+    context.runEndActions();
+    return result;
+  }
+}

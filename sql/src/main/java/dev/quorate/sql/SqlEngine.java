@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.ddl.BulkInsertPlan;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -10,6 +9,7 @@ import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.ddl.BulkInsertPlan;
 import dev.quorate.sql.ddl.CatalogUpgrade;
 import dev.quorate.sql.ddl.TemporaryDdl;
 import dev.quorate.sql.dml.DataPlan;
@@ -436,7 +436,11 @@ public final class SqlEngine {
       CommandResult result =
           context.isNested() && compiled.hasScans()
               ? executeNestedScan(statement, compiled, context, sink)
-              : BulkInsertPlan.choosePlan(context, catalogStore, choosePlan(statement, compiled, context, transaction.isBlocking()), compiled.effects())
+              : BulkInsertPlan.choosePlan(
+                      context,
+                      catalogStore,
+                      choosePlan(statement, compiled, context, transaction.isBlocking()),
+                      compiled.effects())
                   .execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);

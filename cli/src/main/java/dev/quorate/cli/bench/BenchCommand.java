@@ -34,7 +34,7 @@ public final class BenchCommand {
     @Option(names = "--shipments", paramLabel = "COUNT", description = "A million are 0.45 GB.")
     int shipmentCount = 1_000_000;
 
-    @Option(names = "--jobs", paramLabel = "COUNT", description = "Parallel connections.")
+    @Option(names = "--jobs", paramLabel = "COUNT", description = "Tables loaded at once.")
     int jobCount = LedgerLoader.DEFAULT_JOB_COUNT;
 
     @Override

@@ -20,7 +20,9 @@ final class LedgerLoader {
   private static final String SERIALIZATION_FAILURE = "40001";
   private static final String DUPLICATE_TABLE = "42P07";
 
-  /** {@code rows} is a column list and a select list over n, which runs from 1 to {@code rowCount}. */
+  /**
+   * {@code rows} is a column list and a select list over n, which runs from 1 to {@code rowCount}.
+   */
   private record TableLoad(String table, long rowCount, String rows) {
     /** After TRUNCATE the INSERT is a bulk load, and the transaction can be repeated. */
     String formatSql() {
@@ -43,7 +45,8 @@ final class LedgerLoader {
         jobCount,
         load -> {
           execute(target, List.of(load.formatSql()));
-          output.printf("loaded %s after %.1f s%n", load.table, (System.nanoTime() - startNanos) / 1e9);
+          output.printf(
+              "loaded %s after %.1f s%n", load.table, (System.nanoTime() - startNanos) / 1e9);
         });
     // Inserted last, so that a run refuses a partial load.
     execute(target, List.of("INSERT INTO ledger_config VALUES (" + shipmentCount + ")", "ANALYZE"));
@@ -90,7 +93,9 @@ final class LedgerLoader {
             600_000,
             "(warehouse_id, sku, on_hand) SELECT 1 + (n - 1) / 20, 1 + (n - 1) % 20, 1000000000"),
         new TableLoad(
-            "warehouse", 30_000, "(id, name, unit_rate) SELECT n, 'warehouse-' || n, 100 + n % 400"));
+            "warehouse",
+            30_000,
+            "(id, name, unit_rate) SELECT n, 'warehouse-' || n, 100 + n % 400"));
   }
 
   private static void execute(Target target, List<String> statements) throws SQLException {

@@ -34,6 +34,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PointInTimeRecoveryIT {
+  /** 10 KB for each n, which take as much in the log. */
+  private static final String INCOMPRESSIBLE_TEXT =
+      "(SELECT string_agg(encode(sha512((n || '.' || m)::bytea), 'base64'), '') FROM generate_series(1, 113) m)";
+
   @TempDir Path directory;
   private Path archive;
   private Path backup;
@@ -319,7 +323,9 @@ class PointInTimeRecoveryIT {
   private static void padLog(LocalCluster cluster) throws SQLException {
     runSql(cluster, 1, "CREATE TABLE IF NOT EXISTS padding (label text)");
     runSql(
-        cluster, 1, "INSERT INTO padding SELECT repeat('x', 10000) FROM generate_series(1, 400)");
+        cluster,
+        1,
+        "INSERT INTO padding SELECT " + INCOMPRESSIBLE_TEXT + " FROM generate_series(1, 400) n");
   }
 
   private BackgroundCommand startArchiver(LocalCluster cluster) throws IOException {

@@ -20,6 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class LogLimitAbortTest {
+  /** 1 MB that the log cannot compress. */
+  private static final String RANDOM_TEXT =
+      "(SELECT string_agg(encode(sha512(random()::text::bytea), 'base64'), '') FROM generate_series(1, 11236))";
+
   @Test
   void limitRollsBackAnIdleTransactionButNoBulkLoad(@TempDir Path directory) throws Exception {
     int sqlPort = TestPorts.findFreePort();
@@ -46,7 +50,7 @@ class LogLimitAbortTest {
         writer.query("UPDATE t SET note = '' WHERE id = 1");
         long heldLsn = node.getStatus().lastLsn();
         for (int index = 0; index < 48; index++) {
-          assertThat(writer.query("UPDATE t SET note = repeat('x', 1000000) || " + index))
+          assertThat(writer.query("UPDATE t SET note = " + RANDOM_TEXT))
               .isEqualTo("C(UPDATE 1) Z(I)");
         }
 
@@ -57,8 +61,10 @@ class LogLimitAbortTest {
         holder.query("BEGIN; INSERT INTO t VALUES (2)");
         assertThat(
                 holder.query(
-                    "CREATE TABLE loaded AS SELECT repeat('x', 10000) FROM generate_series(1, 6000)"))
-            .isEqualTo("C(SELECT 6000) Z(T)");
+                    "CREATE TABLE loaded AS SELECT "
+                        + RANDOM_TEXT
+                        + " FROM generate_series(1, 60)"))
+            .isEqualTo("C(SELECT 60) Z(T)");
         Thread.sleep(200); // The limit is checked every 50 ms.
         assertThat(holder.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
       }

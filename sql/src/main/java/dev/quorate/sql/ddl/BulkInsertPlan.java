@@ -15,7 +15,8 @@ import dev.quorate.transaction.Transaction;
  * Runs a long INSERT ... SELECT as a {@link BulkLoad}, if its transaction has created, truncated or
  * altered the target, and that is empty. Other writers of the table then wait for it anyway.
  */
-public record BulkInsertPlan(CatalogStore store, DataPlan insert, Table table) implements StatementPlan {
+public record BulkInsertPlan(CatalogStore store, DataPlan insert, Table table)
+    implements StatementPlan {
   /** With these, other code could use the table while it lacks the rows so far. */
   private static final PlanEffects EXCLUDED_EFFECTS =
       PlanEffects.of(Effect.RUNS_UNANALYZED_CODE, Effect.WRITES_UNCOUNTED_ROWS);

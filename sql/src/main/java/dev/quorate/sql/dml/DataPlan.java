@@ -1,11 +1,10 @@
 package dev.quorate.sql.dml;
 
-import java.util.function.Consumer;
-import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -20,6 +19,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.NeedsCoordinatorException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The plan of a SELECT, INSERT, UPDATE, DELETE or MERGE statement. */
@@ -96,7 +96,9 @@ public final class DataPlan implements StatementPlan {
     return rowCount;
   }
 
-  /** Returns the target if this is an INSERT of a query's rows that needs no work for each write. */
+  /**
+   * Returns the target if this is an INSERT of a query's rows that needs no work for each write.
+   */
   public @Nullable Table findBulkLoadTarget() {
     return plan.root() instanceof Insert insert && insert.allowsBulkLoad() && !locksRows
         ? insert.table()

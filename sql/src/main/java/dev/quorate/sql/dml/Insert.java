@@ -1,7 +1,5 @@
 package dev.quorate.sql.dml;
 
-import java.util.Objects;
-import java.util.function.Consumer;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Operator;
@@ -10,6 +8,8 @@ import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.TableLockMode;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

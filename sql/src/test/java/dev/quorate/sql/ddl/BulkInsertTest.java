@@ -1,0 +1,63 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** INSERT ... SELECT into a table that its transaction has truncated. */
+class BulkInsertTest extends DatabaseTest {
+  private static final String SOURCE = " FROM generate_series(1, 20000) n";
+
+  /** A bulk load records its storage in a side transaction. */
+  private final AtomicInteger sideTransactionCount = new AtomicInteger();
+
+  @BeforeEach
+  void truncateTable() {
+    session.execute(
+        """
+        CREATE TABLE item (
+          id serial PRIMARY KEY, code int NOT NULL UNIQUE CHECK (code >= 0),
+          doubled int GENERATED ALWAYS AS (code * 2) STORED);
+        INSERT INTO item VALUES (0, 0);
+        CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM item'
+        """);
+    session.execute("BEGIN; TRUNCATE item; SAVEPOINT empty");
+    database.setSideTransactionListener(sideTransactionCount::incrementAndGet);
+  }
+
+  @Test
+  void loadHasDefaultsAndIndexesAndIsUndoneBySavepoint() {
+    String insert = "INSERT INTO item (code) SELECT 20001 - n" + SOURCE;
+    assertThat(session.execute(insert).tag).isEqualTo("INSERT 0 20000");
+    assertThat(sideTransactionCount).hasPositiveValue();
+    session.execute("ROLLBACK TO empty");
+    assertThat(session.query("SELECT count(*) FROM item")).containsExactly("0");
+
+    session.execute(insert + "; INSERT INTO item (code) VALUES (0)");
+    assertThat(other.query("SELECT count(*) FROM item")).containsExactly("1");
+    session.execute("COMMIT");
+    database.failOver();
+
+    assertThat(other.query("SELECT id, doubled FROM item WHERE code = 3"))
+        .containsExactly("39998|6");
+    assertThat(other.query("SELECT count(*) FROM item")).containsExactly("20001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n % 19999, 23505", "19999 - n, 23514", "'nullif(n, 20000)', 23502"})
+  void loadChecksConstraints(String code, String expectedState) {
+    assertThat(session.getSqlState("INSERT INTO item (code) SELECT " + code + SOURCE))
+        .isEqualTo(expectedState);
+  }
+
+  @Test
+  void volatileFunctionSeesTheEarlierRows() {
+    session.execute("INSERT INTO item (code) SELECT count_items() FROM generate_series(1, 5)");
+    assertThat(session.query("SELECT sum(code) FROM item")).containsExactly("10");
+  }
+}

@@ -1,10 +1,11 @@
 package dev.quorate.cli.bench;
 
 import dev.quorate.pgwire.PgOutput;
-import dev.quorate.sql.type.DateTimes;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -24,6 +25,8 @@ import picocli.CommandLine.Option;
       "It ends at the first message of pg_logical_emit_message(true, ...)."
     })
 final class StreamCommand implements Callable<Integer> {
+  private static final Instant POSTGRES_EPOCH = Instant.parse("2000-01-01T00:00:00Z");
+
   @Mixin Target target = new Target();
 
   @Option(names = "--slot", paramLabel = "NAME", description = "An existing slot.")
@@ -82,7 +85,8 @@ final class StreamCommand implements Callable<Integer> {
             stream.setFlushedLSN(end);
           }
           if (isMeasured) {
-            lagMicros.recordValue(Math.max(0, DateTimes.readClock() - message.getLong()));
+            long nowMicros = ChronoUnit.MICROS.between(POSTGRES_EPOCH, Instant.now());
+            lagMicros.recordValue(Math.max(0, nowMicros - message.getLong()));
           }
           hasEnded = isLast;
         }

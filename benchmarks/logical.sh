@@ -5,7 +5,7 @@
 #
 #   logical.sh [RATE] [SECONDS] [SYSTEM...]    default 15,000 arrivals (12,000 writes) a second, 20 s, both
 #
-# The environment is that of nodes.sh.
+# Environment: SHIPMENTS (100000), QUORATE_CLIENTS (256), POSTGRESQL_CLIENTS (96), and those of nodes.sh.
 set -euo pipefail
 # shellcheck source=benchmarks/servers.sh
 source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/servers.sh"
@@ -15,9 +15,10 @@ process_count=1
 export WAL_LEVEL=logical
 
 run_sql() { psql -X -q -At -v ON_ERROR_STOP=1 -d "$conninfo" -c "$1" >/dev/null; }
-run_bench() { (run_client "$@" --user "$user" --database "$user" 2>>"$work_directory/log"); }
+run_bench() { (run_client "$@" --user "$user" --database "$user" 2>"$work_directory/$1.log") || { tail "$work_directory/$1.log" >&2 && return 1; }; }
 run_ledger() {
-    run_bench run --hosts "$client_hosts" --seconds "$seconds" --warmup 3 --lightweight --shared --skip-invariants "$@" | tail -n 1
+    run_bench run --hosts "$client_hosts" --seconds "$seconds" --warmup 3 --lightweight --shared --skip-invariants \
+        --clients "$client_count" "$@" | tail -n 1
 }
 read_slot() { run_bench stream --hosts "$slot_host" "$@"; }
 create_slot() { run_sql "SELECT pg_create_logical_replication_slot('bench', 'pgoutput')"; }
@@ -35,8 +36,11 @@ record_fields() {
 
 for system in "${systems[@]}"; do
     start_servers "$system"
-    slot_host=127.0.0.1:$port
-    [[ $system != quorate ]] || slot_host=$(get_address $((coordinator % ${#nodes[@]} + 1)))
+    if [[ $system == quorate ]]; then
+        slot_host=$(get_address $((coordinator % ${#nodes[@]} + 1))) client_count=${QUORATE_CLIENTS:-256}
+    else
+        slot_host=127.0.0.1:$port client_count=${POSTGRESQL_CLIENTS:-96}
+    fi
     run_bench load --hosts "$client_hosts" --shipments "${SHIPMENTS:-100000}"
     run_ledger >/dev/null
     for _ in 1 2 3; do

@@ -175,6 +175,10 @@ final class ChangeFootprint {
       References references = new References();
       changedFields.forEach(
           field -> references.addNewParts(field, oldTree.path(field), newTree.path(field)));
+      if (changedFields.isEmpty()) {
+        // OR REPLACE with an equal definition has still resolved its names.
+        references.addNode(newTree);
+      }
       if (affectsDependents) {
         // An expression can name a label or a field of a column's type without naming the type.
         references.oids.add(oid);
@@ -196,11 +200,19 @@ final class ChangeFootprint {
   }
 
   private static Set<NameKey> listNames(@Nullable CatalogObject object) {
-    return Stream.concat(
-            Stream.ofNullable(object),
-            object instanceof Table table ? table.indexes().stream() : Stream.empty())
-        .map(CatalogMaps::getNameKey)
-        .collect(Collectors.toSet());
+    Set<NameKey> names = new HashSet<>();
+    if (object != null) {
+      names.add(CatalogMaps.getNameKey(object));
+    }
+    if (object instanceof Table table) {
+      table.indexes().forEach(index -> names.add(CatalogMaps.getNameKey(index)));
+      // Generated names avoid those of all constraints in the schema.
+      table
+          .constraints()
+          .forEach(constraint ->
+              names.add(new NameKey(Constraint.class, table.schemaOid(), constraint.name())));
+    }
+    return names;
   }
 
   /** Adds the use of the record that defines {@code oid}, if there is one, and of its types. */

@@ -212,7 +212,7 @@ final class ConstraintDdl {
     if (name == null) {
       name =
           GeneratedNames.chooseRelationName(
-              context.getCatalog(),
+              context,
               table,
               definition.primary()
                   ? List.of()
@@ -411,7 +411,7 @@ final class ConstraintDdl {
     return givenName != null
         ? givenName
         : GeneratedNames.chooseConstraintName(
-            context.getCatalog(),
+            context,
             table,
             columns.stream().map(position -> table.columns().get(position).name()).toList(),
             label);

@@ -144,7 +144,7 @@ final class DomainDdl {
     }
     String name = written.name();
     if (name == null) {
-      name = GeneratedNames.chooseConstraintName(context.getCatalog(), rules, List.of(), "check");
+      name = GeneratedNames.chooseConstraintName(context, rules, List.of(), "check");
     }
     ConstraintDdl.checkNewName(rules, name);
     Expr condition =

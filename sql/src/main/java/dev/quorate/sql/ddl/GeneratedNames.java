@@ -1,7 +1,6 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.binder.ColumnNames;
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
 import java.nio.charset.StandardCharsets;
@@ -17,38 +16,40 @@ final class GeneratedNames {
   private GeneratedNames() {}
 
   static String chooseRelationName(
-      Catalog catalog, Table table, List<String> columnNames, String label) {
+      DdlContext context, Table table, List<String> columnNames, String label) {
     return choose(
-        catalog,
+        context,
         table,
         ColumnNames.numberDuplicates(columnNames),
         label,
-        name -> catalog.findRelation(table.schemaOid(), name) != null);
+        name -> context.getCatalog().findRelation(table.schemaOid(), name) != null);
   }
 
   static String chooseConstraintName(
-      Catalog catalog, Table table, List<String> columnNames, String label) {
-    return choose(catalog, table, columnNames, label, _ -> false);
+      DdlContext context, Table table, List<String> columnNames, String label) {
+    return choose(context, table, columnNames, label, _ -> false);
   }
 
   private static String choose(
-      Catalog catalog,
+      DdlContext context,
       Table table,
       List<String> columnNames,
       String label,
       Predicate<String> isTaken) {
     String columns = String.join("_", columnNames);
-    String name = join(table.name(), columns, label);
+
     Set<String> constraintNames =
         table.constraints().stream().map(Constraint::name).collect(Collectors.toSet());
-    for (int suffix = 1;
-        constraintNames.contains(name)
-            || catalog.hasConstraintName(table.schemaOid(), name)
-            || isTaken.test(name);
-        suffix++) {
-      name = join(table.name(), columns, label + suffix);
+    for (int suffix = 0; ; suffix++) {
+      String name = join(table.name(), columns, suffix == 0 ? label : label + suffix);
+      // The choice also depends on each name that it skips.
+      context.editor.lockName(table.schemaOid(), name);
+      if (!constraintNames.contains(name)
+          && !context.getCatalog().hasConstraintName(table.schemaOid(), name)
+          && !isTaken.test(name)) {
+        return name;
+      }
     }
-    return name;
   }
 
   /** Shortens the longer of the first two parts until the name fits. */

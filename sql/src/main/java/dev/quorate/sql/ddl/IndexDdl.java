@@ -182,7 +182,7 @@ final class IndexDdl {
     String name =
         statement.name() != null
             ? statement.name()
-            : GeneratedNames.chooseRelationName(context.getCatalog(), table, columnNames, label);
+            : GeneratedNames.chooseRelationName(context, table, columnNames, label);
     if (!context.checkRelationNameIsFree(table.schemaOid(), name, statement.ifNotExists())) {
       return null;
     }
@@ -210,7 +210,7 @@ final class IndexDdl {
     nameParts.addAll(included);
     String name =
         GeneratedNames.chooseRelationName(
-            context.getCatalog(),
+            context,
             table,
             original.isPrimary() ? List.of() : nameParts,
             original.isPrimary()

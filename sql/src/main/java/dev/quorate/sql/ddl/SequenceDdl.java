@@ -50,7 +50,7 @@ final class SequenceDdl {
                 instanceof SequenceOption.SequenceName given
             ? given.name().name()
             : GeneratedNames.chooseRelationName(
-                context.getCatalog(), table, List.of(table.columns().get(position).name()), "seq");
+                context, table, List.of(table.columns().get(position).name()), "seq");
     context.requireCreateOnSchemaOf(table, context.getCurrentRole());
     context.checkRelationNameIsFree(table.schemaOid(), name, false);
     DataType type = table.columns().get(position).type();

@@ -104,6 +104,33 @@ class ConcurrentSchemaChangeTest extends DatabaseTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"ledger_pkey, PRIMARY KEY (id)", "ledger_id_check, CHECK (id > 0)"})
+  void generatedNameWaitsForAChangeThatFreesIt(String name, String constraint) {
+    session.execute("CREATE TABLE holder (id int, CONSTRAINT " + name + " " + constraint + ")");
+    session.execute("BEGIN; DROP TABLE holder");
+    CompletableFuture<String> waiting =
+        startBlocked("CREATE TABLE ledger (id int, " + constraint + ")");
+
+    session.execute("COMMIT");
+
+    assertThat(waiting).succeedsWithin(TIMEOUT).isEqualTo("00000");
+    assertThat(
+            session.query("SELECT conname FROM pg_constraint WHERE conrelid = 'ledger'::regclass"))
+        .containsExactly(name);
+  }
+
+  @Test
+  void replacementByAnEqualDefinitionKeepsItsNames() {
+    String definition = "CREATE OR REPLACE VIEW summary AS SELECT id FROM account";
+    session.execute(definition + "; BEGIN; " + definition);
+    CompletableFuture<String> waiting = startBlocked("ALTER TABLE account SET SCHEMA billing");
+
+    session.execute("COMMIT");
+
+    assertThat(waiting).succeedsWithin(TIMEOUT).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"SERIALIZABLE", "READ COMMITTED"})
   void savepointUndoesOnlyItsOwnChanges(String isolation) {
     session.execute("BEGIN ISOLATION LEVEL " + isolation + "; CREATE TABLE kept (id int)");

@@ -70,6 +70,7 @@ final class BatchingLoader implements StorageLoader {
 
   private void commitBatch() {
     control.countWork(batch.size());
+    coordinator.awaitStoreCapacity(control);
     coordinator.awaitLogCapacity(control, true);
     unappliedBatches.addLast(coordinator.commitInternal(Payload.COMMIT, batch));
     batch.clear();

@@ -108,7 +108,7 @@ successor's event loops, up to 332 of them in one client process, and are repeat
 
 ## After local execution
 
-Five 8-core servers and six client machines, with a round trip of 3 ms. [Performance](../docs/performance.md#five-machines) has the
+Five 8-core servers and six client machines, with a round trip of 3 ms. [Performance](measurements-version-3.md#five-machines) has the
 alternating runs: 20,700 writes a second, against 7,800 for c58b583. Hot rows no longer matter, because no lock is held across a round trip.
 
 - **Learners add nothing to writes.** Seven and nine nodes with sessions gave 18,700 to 19,500, and five gave 18,750 in between. One client

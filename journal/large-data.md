@@ -149,7 +149,7 @@ writes a second. SIGKILL of the coordinator under that overload gave an outage o
 ## Five machines, with local execution
 
 Five 8-core servers with `--memory 3g` and two 6-core clients, with pipelined pgjdbc over TLS, spread over all nodes.
-[Performance](../docs/performance.md#data-larger-than-memory) has the setup and the 30-minute run. Every row here is one run of 20 to 25 s.
+[Performance](measurements-version-3.md#data-larger-than-memory) has the setup and the 30-minute run. Every row here is one run of 20 to 25 s.
 
 **The network, not the data, sets the latency.** The same load on 300,000 cached shipments separates the two:
 

@@ -176,7 +176,7 @@ writes a second, about 12% under c58b583 in the adjacent run. That single run al
 ## Figures before d28f5e9
 
 These had a million shipments and `-Dquorate.sqlThreads=14`, on a host where PostgreSQL was slower than in the
-[current comparison](../docs/performance.md#ledger-throughput).
+[current comparison](measurements-version-3.md#ledger-throughput).
 
 Clients send one statement to a round trip, and Quorate's are spread over all five nodes. These are three alternating rounds, in writes a
 second, with the write p99 in milliseconds. A dagger marks a run with 8 to 20% steal; the others had under 1.5%.
@@ -193,7 +193,7 @@ second, with the write p99 in milliseconds. A dagger marks a run with 8 to 20% s
 | JDBC, a single hot row, 5 s | Quorate | 256 | 18,691 (26) | 10,384 (45)† | 20,518 (27) |
 
 With the default of six event loops, three closed-loop runs on another host of the same type gave 25,638, 27,824 and 24,224, at a p99 of 42 to 51 ms.
-Six cost throughput, and [shorten a failover](../docs/performance.md#34000-connections).
+Six cost throughput, and [shorten a failover](measurements-version-3.md#34000-connections).
 
 **The goals are missed.** In the table, the closed loop is 2.0 to 2.2 times PostgreSQL, not 3, and JDBC is 1.5 to 1.7 times, not 2.5. The goal itself is the highest fixed rate
 with a p99 of at most 25 ms, queueing included, and none of the three rates that were tried met it. Over 34,000 connections, 12,000 a second had a p99 of

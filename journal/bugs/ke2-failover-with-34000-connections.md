@@ -16,7 +16,7 @@ Before the fixes, the built-in driver had these delays:
 | One host, with `-Dquorate.sqlThreads=14` | Under 1% | 2.5, 2.7, 2.96, **3.1, 3.2, 3.4, 3.7, 4.2** |
 | The same | 9 to 36% | **3.9, 5.4, 8.7, 10.0, 24.2**, and one that was overloaded before the kill and did not recover under that load |
 
-After them, five trials with each driver ran on d26067fc and five on 81ef3947, which has the same product code ([figures](../../docs/performance.md#34000-connections)).
+After them, five trials with each driver ran on d26067fc and five on 81ef3947, which has the same product code ([figures](../measurements-version-3.md#34000-connections)).
 With the built-in driver, no node held a request for 3 s, and a client waited longer in two of ten. With pgjdbc, a node did in four of ten, and a client in all.
 
 **Cause.** The dead node's sockets take 0.3 to 1.1 s to reset, and its clients then log in to nodes that have a backlog. The

@@ -61,6 +61,20 @@ class LateBulkLoadTest extends DatabaseTest {
   }
 
   @Test
+  void becomesABulkLoadInsteadOfSpilling() {
+    String oldStorageId = getStorageId();
+    CompletableFuture<String> copy = startCopy(0, FITTING_ROW_COUNT);
+    other.execute("ROLLBACK");
+
+    assertThat(copy.join()).isEqualTo("COPY " + FITTING_ROW_COUNT);
+    assertThat(getStorageId()).isNotEqualTo(oldStorageId);
+  }
+
+  private String getStorageId() {
+    return session.query("SELECT relfilenode FROM pg_class WHERE relname = 't'").getFirst();
+  }
+
+  @Test
   void keepsAGrantOnItsTable() {
     CompletableFuture<String> copy = startCopy(0, FITTING_ROW_COUNT);
     session.execute("GRANT SELECT ON t TO reader");

@@ -58,6 +58,10 @@ public final class MemoryAccount {
 
   /** All transactions share the budget, so one that is not small counts the others too. */
   public double getUsedFraction() {
+    // A load that can avoid its row locks should do so before they spill.
+    if (hasSpilled || usedBytes > limits.spillBytes() / 8 * 7) {
+      return 1;
+    }
     long sharedBytes = isSmall() ? 0 : limits.budget().getUsedBytes(MemoryUse.TRANSACTIONS);
     return (double) Math.max(usedBytes, sharedBytes) / limits.getMaxReservedBytes();
   }

@@ -32,7 +32,8 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
 
   /**
    * Returns how much of the size limit the transaction's locks and writes take, from 0 to about 1.
-   * Unless it is small, those of all others count too, since they share one budget.
+   * Unless it is small, those of all others count too, since they share one budget. It is 1 from
+   * shortly before the transaction spills.
    */
   double getUsedSizeFraction();
 
@@ -117,6 +118,15 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
    * they must only hand work over.
    */
   CompletableFuture<?> commit();
+
+  /**
+   * Is {@link #commit}, but returns only when the commit has its position in the log or the result
+   * has failed, so that the caller's next transaction can rely on it. It blocks while spilled
+   * writes are logged.
+   */
+  default CompletableFuture<?> commitInOrder() {
+    return commit();
+  }
 
   /**
    * Ends the transaction without blocking; it does nothing to one that has ended. The result never

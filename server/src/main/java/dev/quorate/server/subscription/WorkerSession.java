@@ -129,7 +129,7 @@ final class WorkerSession implements AutoCloseable {
       runStatement(context ->
           scope.engine().finishTransaction(session, context.getTransaction(), context::sendNotice));
     }
-    CompletableFuture<?> commit = getTransaction().commit();
+    CompletableFuture<?> commit = getTransaction().commitInOrder();
     transaction = null;
     return commit;
   }

@@ -43,7 +43,7 @@ public final class SideTransactions {
         side.setParent(context.getTransaction());
         side.setLockTimeout(Math.min(LOCK_POLL_MILLIS, remainingMillis));
         T result = side.runStatement(() -> work.apply(side));
-        CompletableFuture<?> commit = side.commit();
+        CompletableFuture<?> commit = side.commitInOrder();
         if (commit.isCompletedExceptionally()) {
           await(context, commit);
         }

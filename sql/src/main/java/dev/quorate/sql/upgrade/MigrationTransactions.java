@@ -131,7 +131,7 @@ public final class MigrationTransactions {
       try {
         transaction.setLockTimeout(LOCK_TIMEOUT_MILLIS);
         T result = transaction.runStatement(() -> work.apply(transaction));
-        CompletableFuture<?> commit = transaction.commit();
+        CompletableFuture<?> commit = transaction.commitInOrder();
         if (waitsForCommit || commit.isCompletedExceptionally()) {
           commit.join();
         }

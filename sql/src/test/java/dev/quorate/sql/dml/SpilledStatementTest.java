@@ -213,6 +213,18 @@ class SpilledStatementTest extends DatabaseTest {
   }
 
   @Test
+  void concurrentIndexBuildWaitsForItsSpilledBatches() {
+    assertThat(
+            session.getSqlState(
+                "CREATE UNIQUE INDEX CONCURRENTLY ON parent ((id %% %d))".formatted(ROW_COUNT - 1)))
+        .isEqualTo("23505");
+    session.execute("CREATE INDEX CONCURRENTLY ON parent (amount)");
+
+    assertThat(session.query("SELECT id FROM parent WHERE amount = " + ROW_COUNT))
+        .containsExactly("" + ROW_COUNT);
+  }
+
+  @Test
   void truncateAndIndexBuildFollowSpilledWrites() {
     session.execute(
         """

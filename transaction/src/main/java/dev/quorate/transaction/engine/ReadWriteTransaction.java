@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   private boolean hasReadWholeCatalog;
   private boolean idRevealed;
   private boolean ended;
+  private @Nullable Throwable commitFailure;
 
   /** The result of {@link #commit} if the transaction has spilled, since another thread runs it. */
   private volatile @Nullable CompletableFuture<?> spilledCommit;
@@ -513,6 +515,18 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
 
   @Override
   public CompletableFuture<?> commit() {
+    return commit(Cleanup.EXECUTOR);
+  }
+
+  @Override
+  public CompletableFuture<?> commitInOrder() {
+    CompletableFuture<?> result = commit(Runnable::run);
+    // The result of a large transaction also waits for the release of its locks.
+    return commitFailure == null ? result : CompletableFuture.failedFuture(commitFailure);
+  }
+
+  /** {@code spillLogger} runs the commit if the transaction has spilled. */
+  private CompletableFuture<?> commit(Executor spillLogger) {
     checkNotEnded();
     closeCursors();
     if (!hasEffects() && !writes.hasLoggedEvent()) {
@@ -523,17 +537,17 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
       return end(false, Objects.requireNonNullElse(barrier, COMPLETED));
     }
     schema.checkCommittable();
-    return spiller == null ? appendCommit() : startSpilledCommit(spiller);
+    return spiller == null ? appendCommit() : startSpilledCommit(spiller, spillLogger);
   }
 
-  private CompletableFuture<?> startSpilledCommit(TransactionSpiller source) {
+  private CompletableFuture<?> startSpilledCommit(TransactionSpiller source, Executor executor) {
     control.setBlocking(true);
     control.setThrottle(() -> {});
     control.startStatement();
-    CompletableFuture<?> result =
-        CompletableFuture.supplyAsync(() -> commitSpilled(source), Cleanup.EXECUTOR)
-            .thenCompose(committed -> committed);
+    CompletableFuture<CompletableFuture<?>> appended = new CompletableFuture<>();
+    CompletableFuture<?> result = appended.thenCompose(committed -> committed);
     spilledCommit = result;
+    appended.completeAsync(() -> commitSpilled(source), executor);
     return result;
   }
 
@@ -551,7 +565,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
             snapshot.catchUpIfLagging();
           });
     } catch (RuntimeException | Error e) {
-      return abort().thenCompose(_ -> CompletableFuture.failedFuture(e));
+      return failCommit(e);
     } finally {
       control.endStatement();
     }
@@ -574,7 +588,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
           writes.encodeCommitRecord(coordinator.commitClock.readMicros()),
           memory.getUsedBytes());
     } catch (TransactionException e) {
-      return abort().thenCompose(done -> CompletableFuture.failedFuture(e));
+      return failCommit(e);
     }
     forgetDroppedSequences();
     return end(false, commit.durability)
@@ -593,6 +607,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
       return committing.handle((_, _) -> null);
     }
     return ended ? COMPLETED : abort();
+  }
+
+  private CompletableFuture<?> failCommit(Throwable failure) {
+    commitFailure = failure;
+    return abort().thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<?> abort() {

@@ -254,6 +254,26 @@ class SpillTest extends TransactionFixture {
   }
 
   @Test
+  void commitInOrderHasItsPositionOrItsFailureOnReturn() {
+    Transaction first = begin();
+    Transaction second = begin();
+    get(second, 5);
+    putRows(first, 0, ROW_COUNT, 1);
+    putRows(second, ROW_COUNT, 2 * ROW_COUNT, 1);
+    long sequence = database.getCoordinator().history.getLast().sequence;
+    database.setStalled(true);
+
+    CompletableFuture<?> commit = first.commitInOrder();
+    assertThat(database.getCoordinator().history.getLast().sequence).isEqualTo(sequence + 1);
+    assertThat(second.commitInOrder()).isCompletedExceptionally();
+
+    database.setStalled(false);
+    commit.join();
+    second.rollback().join();
+    assertThat(readCommittedRows()).hasSize(ROW_COUNT);
+  }
+
+  @Test
   void laterSnapshotWaitsUntilTheCommitIsApplied() {
     Transaction writer = begin();
     putRows(writer, 0, ROW_COUNT, 1);

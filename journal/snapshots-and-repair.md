@@ -61,4 +61,5 @@ acknowledged before the first flush failed, and every node then reported "waitin
 Within 6 s of deleting the filler all five were ready, with exactly 21,000 rows and equal checksums.
 
 Damaged files are moved to `quarantine/`, not deleted. If the same defect hit every node, deleting
-would destroy the last copy.
+would destroy the last copy. A disk that is over half full then had no room for the snapshot, so the rows there are now deleted file by file
+when under 256 MiB is free. That happens only while a current peer is sending verified files, and only if the whole snapshot will fit.

@@ -37,8 +37,8 @@ record Backup(Path directory, Manifest manifest) {
   /** The format version of a backup is the version of its cluster. */
   static final int MAX_FORMAT_VERSION = 4;
 
-  private static final String MANIFEST_FILE = "manifest.json";
-  private static final String ROWS_DIRECTORY = "rows";
+  static final String MANIFEST_FILE = "manifest.json";
+  static final String ROWS_DIRECTORY = "rows";
 
   /**
    * Describes a backup.
@@ -57,29 +57,36 @@ record Backup(Path directory, Manifest manifest) {
 
   /**
    * Extracts {@code archive}, reads every file back, and only then writes the manifest. With a
-   * {@code base}, the archive starts with the listing of the files that it shares with that.
+   * {@code base} or a {@code partial} backup, which exclude each other, the archive starts with the
+   * listing of the files that it shares with that.
    */
   static Backup create(
       Path directory,
       NodeStatus source,
       Instant startedAt,
       InputStream archive,
-      @Nullable Backup base)
+      @Nullable Backup base,
+      @Nullable PartialBackup partial)
       throws IOException {
     Path rows = directory.resolve(ROWS_DIRECTORY);
     Map<String, Integer> checksums = new TreeMap<>();
     if (base != null) {
       checksums.putAll(
           base.linkFiles(SnapshotDelta.readListing(new DataInputStream(archive)).keySet(), rows));
+    } else if (partial != null) {
+      Map<String, String> shared = SnapshotDelta.readListing(new DataInputStream(archive));
+      SnapshotDelta.retainSharedFiles(rows, shared);
+      checksums.putAll(partial.fileChecksums());
+      checksums.keySet().retainAll(shared.keySet());
     }
     long reusedBytes = DurableFiles.sumFileSizes(rows);
     checksums.putAll(
         SnapshotArchive.extractArchive(
             archive, rows, new ProgressPrinter().createListener("copied")));
-    if (base != null) {
+    if (base != null || partial != null) {
       System.out.printf(
           "Reused %,d bytes of %s, and copied %,d%n",
-          reusedBytes, base.directory, DurableFiles.sumFileSizes(rows) - reusedBytes);
+          reusedBytes, base == null ? "the interrupted run" : base.directory, DurableFiles.sumFileSizes(rows) - reusedBytes);
     }
     AppliedState state = Database.readCheckpointState(rows);
     Manifest manifest =
@@ -104,8 +111,8 @@ record Backup(Path directory, Manifest manifest) {
     return backup;
   }
 
-  /** Returns the listing of this backup's table files that {@link SnapshotDelta} defines. */
-  byte[] encodeListing() throws IOException {
+  /** Returns the listing of the table files in the backup {@code directory} that {@link SnapshotDelta} defines. */
+  static byte[] encodeListing(Path directory) throws IOException {
     ByteArrayOutputStream listing = new ByteArrayOutputStream();
     SnapshotDelta.writeListing(directory.resolve(ROWS_DIRECTORY), new DataOutputStream(listing));
     return listing.toByteArray();
@@ -134,7 +141,7 @@ record Backup(Path directory, Manifest manifest) {
   }
 
   static boolean isEntryName(String name) {
-    return Set.of(ROWS_DIRECTORY, MANIFEST_FILE, MANIFEST_FILE + ".tmp").contains(name);
+    return Set.of(ROWS_DIRECTORY, MANIFEST_FILE, MANIFEST_FILE + ".tmp", PartialBackup.SOURCE_FILE).contains(name);
   }
 
   static Backup open(Path directory) throws IOException {

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description = "Takes a consistent online backup from a follower, and verifies it.")
 public final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A new or empty directory on this machine.")
+  @Parameters(paramLabel = "DIR", description = "A new or empty directory on this machine, or that of an interrupted backup.")
   Path directory = Path.of("");
 
   @Option(
@@ -39,13 +39,30 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws SQLException, IOException {
     OutputDirectory.checkAvailable(directory, Backup::isEntryName);
     Backup base = baseDirectory == null ? null : Backup.open(baseDirectory);
-    byte[] listing = base == null ? null : base.encodeListing();
-    NodeStatus status;
-    Backup backup;
     Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    try (AdminConnection connection = connectToSource(base);
-        OutputDirectory output = new OutputDirectory(directory, Backup::isEntryName)) {
-      status = connection.fetchStatus();
+    Backup backup;
+    try (OutputDirectory output =
+        new OutputDirectory(directory, Backup::isEntryName, PartialBackup::exists)) {
+      // An interrupted run has linked the files of its base already.
+      backup =
+          PartialBackup.exists(directory)
+              ? copyRows(startedAt, null, PartialBackup.open(directory))
+              : copyRows(startedAt, base, null);
+      Files.delete(directory.resolve(PartialBackup.SOURCE_FILE));
+      output.markComplete();
+    }
+    System.out.println("The backup is complete and verified: " + backup.describeContents());
+    recordBackup(backup, startedAt);
+    return 0;
+  }
+
+  private Backup copyRows(Instant startedAt, @Nullable Backup base, @Nullable PartialBackup partial)
+      throws SQLException, IOException {
+    Path earlierDirectory = base != null ? base.directory() : partial != null ? directory : null;
+    byte[] listing = earlierDirectory == null ? null : Backup.encodeListing(earlierDirectory);
+    try (AdminConnection connection =
+        connectToSource(base != null ? base.manifest().nodeId() : PartialBackup.readSourceId(directory))) {
+      NodeStatus status = connection.fetchStatus();
       if (base != null && !base.manifest().clusterId().equals(status.clusterId())) {
         throw new IOException(
             "--base is a backup of cluster %s, not of cluster %s"
@@ -54,22 +71,17 @@ public final class BackupCommand implements Callable<Integer> {
       System.out.printf(
           "Backing up node %d (%s) to %s%n", status.nodeId(), status.role(), directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+      Files.writeString(directory.resolve(PartialBackup.SOURCE_FILE), Integer.toString(status.nodeId()));
       Object backupId =
           listing == null
               ? connection.callFunction("quorate_start_backup")
               : connection.callFunction("quorate_start_backup", (Object) listing);
-      backup =
-          Backup.create(directory, status, startedAt, new ArchiveInput(connection, backupId), base);
-      output.markComplete();
+      return Backup.create(directory, status, startedAt, new ArchiveInput(connection, backupId), base, partial);
     }
-    System.out.println("The backup is complete and verified: " + backup.describeContents());
-    recordBackup(backup, startedAt);
-    return 0;
   }
 
-  /** Replicas compact independently, so only the source of {@code base} shares files with it. */
-  private AdminConnection connectToSource(@Nullable Backup base) throws SQLException, IOException {
-    Integer nodeId = base == null ? null : base.manifest().nodeId();
+  /** Replicas compact independently, so only {@code nodeId} shares files with its earlier copy. */
+  private AdminConnection connectToSource(@Nullable Integer nodeId) throws SQLException, IOException {
     if (nodeId != null) {
       try (AdminConnection probe = cluster.connect(status -> status.nodeId() == nodeId)) {
         if (probe.fetchStatus().nodeId() == nodeId) {
@@ -77,7 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
       }
       System.out.println(
-          "Node " + nodeId + ", the source of --base, is unavailable, so all files are copied");
+          "Node " + nodeId + ", the source of the earlier files, is unavailable, so all files are copied");
     }
     return cluster.connect(status -> status.role().equals("follower"));
   }

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * written. It is not renamed into place, because it may be the root of a file system.
  *
  * <p>Instead it holds a marker file from before the first write until after the last. The marker's
- * lock tells a running command from a killed one, whose output the next run deletes.
+ * lock tells a running command from a killed one, whose output the next run deletes or resumes.
  */
 final class OutputDirectory implements Closeable {
   private final Path directory;
@@ -27,10 +27,17 @@ final class OutputDirectory implements Closeable {
   private final Predicate<String> isOutputName;
   private final boolean existed;
   private final FileChannel markerLock;
+  private final Predicate<Path> isResumable;
   private boolean complete;
 
   /** {@code isOutputName} accepts the entries that the command writes. No other is ever deleted. */
   OutputDirectory(Path directory, Predicate<String> isOutputName) throws IOException {
+    this(directory, isOutputName, _ -> false);
+  }
+
+  /** The incomplete output of a {@code directory} that {@code isResumable} is not deleted. */
+  OutputDirectory(Path directory, Predicate<String> isOutputName, Predicate<Path> isResumable) throws IOException {
+    this.isResumable = isResumable;
     this.directory = directory;
     this.isOutputName = isOutputName;
     markerFile = directory.resolve(INCOMPLETE_FILE);
@@ -43,7 +50,7 @@ final class OutputDirectory implements Closeable {
       if (!Files.exists(markerFile)) {
         throw new IOException(directory + " is in use by another process");
       }
-      if (marked) {
+      if (marked && !isResumable.test(directory)) {
         System.out.println("Deleting the output of an interrupted run in " + directory);
         deleteOutput();
       }
@@ -89,7 +96,9 @@ final class OutputDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     try (markerLock) {
-      if (!complete) {
+      if (!complete && isResumable.test(directory)) {
+        System.err.println("Repeat the command to resume it, or delete " + directory);
+      } else if (!complete) {
         deleteOutput();
         DurableFiles.syncPath(directory);
         Files.delete(markerFile);

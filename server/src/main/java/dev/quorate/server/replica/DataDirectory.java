@@ -3,6 +3,8 @@ package dev.quorate.server.replica;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import dev.quorate.replication.Member;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.Closeable;
@@ -31,6 +33,7 @@ public final class DataDirectory implements Closeable {
   static final String NODE_FILE = "node-id";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String QUARANTINED_ROWS_PREFIX = "rows-";
   private static final String TRUST_FILE = "trust-disk";
   private static final String RECOVERY_FILE = "recovery-incomplete";
   private static final Set<String> ENTRY_NAMES =
@@ -213,8 +216,23 @@ public final class DataDirectory implements Closeable {
   /** Moves the row store away atomically, so that the next start rebuilds it. */
   public void quarantineRows() throws IOException {
     DurableFiles.createDirectory(getQuarantineDirectory());
-    Path target = getQuarantineDirectory().resolve("rows-" + UUID.randomUUID());
+    Path target = getQuarantineDirectory().resolve(QUARANTINED_ROWS_PREFIX + UUID.randomUUID());
     DurableFiles.renameDurably(getRowsDirectory(), target);
+  }
+
+  /** Lists the files that {@link #quarantineRows} has moved. */
+  List<Path> listQuarantinedRowFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    if (Files.isDirectory(getQuarantineDirectory())) {
+      for (Path entry : DurableFiles.listDirectory(getQuarantineDirectory())) {
+        if (entry.getFileName().toString().startsWith(QUARANTINED_ROWS_PREFIX)) {
+          try (Stream<Path> paths = Files.walk(entry)) {
+            paths.filter(Files::isRegularFile).forEach(files::add);
+          }
+        }
+      }
+    }
+    return files;
   }
 
   public long getUsableBytes() {

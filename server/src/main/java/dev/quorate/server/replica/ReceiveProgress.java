@@ -1,10 +1,19 @@
 package dev.quorate.server.replica;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.LongSupplier;
 import dev.quorate.storage.snapshot.SnapshotArchive;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Describes an incoming archive, and refuses one that does not fit on the disk. */
+/**
+ * Describes an incoming archive, and refuses one that does not fit on the disk. It deletes
+ * quarantined rows only as fast as their replacement needs the space.
+ */
 final class ReceiveProgress implements SnapshotArchive.ProgressListener {
   /** The receiver's failure, which another source would not cure. */
   static final class NoSpaceException extends IOException {
@@ -18,21 +27,33 @@ final class ReceiveProgress implements SnapshotArchive.ProgressListener {
     }
   }
 
-  private final DataDirectory directory;
+  /** Above the free space at which a node stops, with room for the log. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  private final LongSupplier usableBytes;
+  private final Queue<Path> quarantinedFiles;
   private final int sourceId;
   private final long reusedBytes;
   private volatile @Nullable String description;
 
-  ReceiveProgress(DataDirectory directory, int sourceId, long reusedBytes) {
-    this.directory = directory;
+  ReceiveProgress(LongSupplier usableBytes, List<Path> quarantinedFiles, int sourceId, long reusedBytes) {
+    this.usableBytes = usableBytes;
+    this.quarantinedFiles = new ArrayDeque<>(quarantinedFiles);
     this.sourceId = sourceId;
     this.reusedBytes = reusedBytes;
   }
 
   @Override
-  public void onProgress(long copiedBytes, long totalBytes) throws NoSpaceException {
-    if (description == null && directory.getUsableBytes() < totalBytes - copiedBytes) {
-      throw new NoSpaceException(totalBytes - copiedBytes, directory.getUsableBytes());
+  public void onProgress(long copiedBytes, long totalBytes) throws IOException {
+    if (description == null) {
+      long availableBytes =
+          usableBytes.getAsLong() + quarantinedFiles.stream().mapToLong(file -> file.toFile().length()).sum();
+      if (availableBytes < totalBytes - copiedBytes) {
+        throw new NoSpaceException(totalBytes - copiedBytes, availableBytes);
+      }
+    }
+    while (!quarantinedFiles.isEmpty() && usableBytes.getAsLong() < RESERVE_BYTES) {
+      Files.deleteIfExists(quarantinedFiles.remove());
     }
     description =
         "receiving a snapshot from node %d: %d of %d MiB"

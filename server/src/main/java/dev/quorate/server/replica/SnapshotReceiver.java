@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.nio.file.Files;
 import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.server.peer.PeerStreams;
 import dev.quorate.storage.log.DurableFiles;
@@ -73,6 +74,10 @@ final class SnapshotReceiver implements Closeable {
     Path checkpoint = directory.createTemporaryPath("snapshot");
     try {
       runRebuild(input, output, checkpoint);
+      // The verified snapshot replaces them, and catching up may need their space.
+      for (Path file : directory.listQuarantinedRowFiles()) {
+        Files.deleteIfExists(file);
+      }
       installSnapshot(checkpoint);
       SnapshotTransfers.writeSignal(output);
     } catch (RowStoreException e) {

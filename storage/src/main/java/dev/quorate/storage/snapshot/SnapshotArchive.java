@@ -183,12 +183,12 @@ public final class SnapshotArchive {
     return (int) checksum.getValue();
   }
 
-  static boolean isTableFile(Path file) {
+  public static boolean isTableFile(Path file) {
     return file.toString().endsWith(".sst");
   }
 
   /** Checks the block checksums, so that damage on this disk never spreads to a copy. */
-  private static void verifyTable(Path file) throws IOException {
+  public static void verifyTable(Path file) throws IOException {
     if (isTableFile(file)) {
       try (Options options = new Options();
           SstFileReader reader = new SstFileReader(options)) {

@@ -31,6 +31,7 @@ public enum Command {
       case UtilityStatement.CopyTableTo _, UtilityStatement.CopyQueryTo _ -> COPY_TO;
       case UtilityStatement.LockTables _ -> LOCK_TABLES;
       case DdlStatement.CreateIndex create when create.concurrently() -> SELF_COMMITTING;
+      case DdlStatement.Reindex reindex when reindex.concurrently() -> SELF_COMMITTING;
       case DdlStatement.Drop drop when drop.concurrently() -> SELF_COMMITTING;
       case UtilityStatement.Vacuum _ -> SELF_COMMITTING;
       case SessionStatement.Discard discard

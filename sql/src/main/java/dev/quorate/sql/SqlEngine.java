@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -105,6 +106,7 @@ public final class SqlEngine {
             new UnindexedRowScans(),
             new EngineStatements(this, catalogStore),
             new RoutineCache(BuiltInExtensions.LANGUAGES),
+            extensions.stream().map(Extension::findProgressRegistry).filter(Objects::nonNull).findFirst().orElseGet(ProgressRegistry::new),
             extensions.stream()
                 .map(Extension::findSubscriptionHost)
                 .filter(Objects::nonNull)

@@ -83,6 +83,8 @@ final class StatementClassifier {
       case DataStatement data -> findDataEffects(data);
       case DdlStatement.CreateIndex index when index.concurrently() ->
           SCHEMA_CHANGE.with(Effect.COMMITS_IN_STEPS);
+      case DdlStatement.Reindex reindex when reindex.concurrently() ->
+          SCHEMA_CHANGE.with(Effect.COMMITS_IN_STEPS);
       case DdlStatement _ -> SCHEMA_CHANGE.union(findCallEffects(statement));
       case UtilityStatement.Listen _ ->
           PlanEffects.of(Effect.READS_RELATIONS, Effect.CHANGES_SETTINGS);

@@ -199,9 +199,9 @@ final class StatementCompiler {
           };
       case UtilityStatement.CopyFrom copy -> new CopyFromPlan(context, resolver, catalogs, copy);
       case UtilityStatement.CopyTableTo copy ->
-          new CopyToPlan(binder, CopyToPlan.toQuery(resolver, copy), copy.options());
+          new CopyToPlan(binder, CopyToPlan.toQuery(resolver, copy), resolver.resolvePlainTable(copy.table()).oid(), copy.options());
       case UtilityStatement.CopyQueryTo copy ->
-          new CopyToPlan(binder, copy.query(), copy.options());
+          new CopyToPlan(binder, copy.query(), 0, copy.options());
       case SessionStatement.Show _ -> new SuperuserPlan();
       case SessionStatement.SetVariable set -> SettingCommands.planRestrictedChange(set);
       case SessionStatement.Reset reset -> SettingCommands.planRestrictedChange(reset);

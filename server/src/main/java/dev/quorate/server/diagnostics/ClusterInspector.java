@@ -1,5 +1,6 @@
 package dev.quorate.server.diagnostics;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.execution.BackendActivity;
 import dev.quorate.server.execution.BackendRegistry;
@@ -31,6 +32,7 @@ final class ClusterInspector {
     DENIED
   }
 
+  final ProgressRegistry progress = new ProgressRegistry();
   private final DiagnosticContext node;
   private final StatementTable statements;
   private final SessionDirectory sessions;
@@ -64,6 +66,7 @@ final class ClusterInspector {
             ? new BackendActivity[0]
             : backends.listActivities(coordinator).toArray(BackendActivity[]::new);
       }
+      case DiagnosticRequest.ListProgress() -> progress.listReports().toArray(ProgressRegistry.Report[]::new);
       case DiagnosticRequest.SignalSession signal -> signalSession(signal);
     };
   }

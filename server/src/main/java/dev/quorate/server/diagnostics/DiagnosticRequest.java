@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(DiagnosticRequest.ListSessions.class),
   @JsonSubTypes.Type(DiagnosticRequest.ListDatabaseSessions.class),
   @JsonSubTypes.Type(DiagnosticRequest.ListBackends.class),
+  @JsonSubTypes.Type(DiagnosticRequest.ListProgress.class),
   @JsonSubTypes.Type(DiagnosticRequest.SignalSession.class)
 })
 public sealed interface DiagnosticRequest {
@@ -24,6 +25,9 @@ public sealed interface DiagnosticRequest {
   record ListDatabaseSessions(int databaseOid) implements DiagnosticRequest {}
 
   record ListBackends() implements DiagnosticRequest {}
+
+  /** Needs cluster version 4. */
+  record ListProgress() implements DiagnosticRequest {}
 
   /** Cancels a session's statement, or with {@code terminates} ends the session. */
   record SignalSession(int processId, boolean terminates, Viewer sender)

@@ -24,7 +24,9 @@ public enum KeySpace {
   /** The positions and the tables of subscriptions, by the OID of their subscription. */
   SUBSCRIPTION(12),
   /** The catalog records that schema changes replaced, for the decoding of earlier log. */
-  CATALOG_HISTORY(13);
+  CATALOG_HISTORY(13),
+  /** How far each unfinished concurrent index build has come, by storage ID. */
+  INDEX_BUILD(17);
 
   public static final int PREFIX_LENGTH = 5;
 

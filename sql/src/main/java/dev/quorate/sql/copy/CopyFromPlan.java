@@ -1,5 +1,6 @@
 package dev.quorate.sql.copy;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.RowSecurity;
@@ -154,14 +155,20 @@ public final class CopyFromPlan implements StatementPlan {
     triggers.fireBefore(context);
     Destination destination = new Destination(context);
     context.getTransaction().forbidRerun();
+    try (ProgressRegistry.Task progress = ProgressRegistry.startTask(context, "COPY FROM", table.oid(), 0)) {
+      return copyInput(context, sink, destination, progress);
+    }
+  }
+
+  private CommandResult copyInput(ExecutionContext context, ResultSink sink, Destination destination, ProgressRegistry.Task progress) {
     boolean isBinary = options.format == CopyOptions.Format.BINARY;
-    InputStream input = sink.startCopyInput(isBinary, columns.size());
+    InputStream input = new CountedInput(sink.startCopyInput(isBinary, columns.size()), progress);
     RowReader reader =
         isBinary
             ? new BinaryReader(input, columns, context)
             : new DelimitedReader(input, options, columns, context, destination.findRowEncoder());
     try {
-      long rowCount = copyRows(context, reader, destination);
+      long rowCount = copyRows(context, reader, destination, progress);
       destination.finish();
       input.transferTo(OutputStream.nullOutputStream());
       triggers.queueAfter(context);
@@ -176,7 +183,7 @@ public final class CopyFromPlan implements StatementPlan {
     }
   }
 
-  private long copyRows(ExecutionContext context, RowReader reader, Destination destination)
+  private long copyRows(ExecutionContext context, RowReader reader, Destination destination, ProgressRegistry.Task progress)
       throws IOException {
     Object[] values = new Object[positions.length];
     long rowCount = 0;
@@ -185,11 +192,13 @@ public final class CopyFromPlan implements StatementPlan {
       try {
         Object[] row = completeRow(context, values);
         if (condition != null && !condition.test(row, context)) {
+          progress.addExcludedRow();
           continue;
         }
         if (inserter.fireBeforeTriggers(context, row)) {
           inserter.prepare(context, row);
           destination.addRow(row, reader.getEncodedRow(), reader.getLineNumber());
+          progress.addRows(1);
           rowCount++;
         } else if (countsSkippedRows) {
           rowCount++;

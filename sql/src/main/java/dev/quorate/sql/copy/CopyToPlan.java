@@ -1,5 +1,6 @@
 package dev.quorate.sql.copy;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -24,10 +25,13 @@ import java.util.List;
 /** COPY TO STDOUT. */
 public final class CopyToPlan implements StatementPlan {
   private final DataPlan source;
+  private final int tableOid;
   private final List<ResultColumn> columns;
   private final CopyOptions options;
 
-  public CopyToPlan(Binder binder, DataStatement query, List<Option> options) {
+  /** {@code tableOid} is 0 if the statement names a query. */
+  public CopyToPlan(Binder binder, DataStatement query, int tableOid, List<Option> options) {
+    this.tableOid = tableOid;
     source = new DataPlan(binder, query);
     if (source.getColumns() == null) {
       throw new SqlException(
@@ -63,10 +67,12 @@ public final class CopyToPlan implements StatementPlan {
 
   @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
-    RowWriter writer = new RowWriter(options, columns, context, sink);
+    try (ProgressRegistry.Task progress = ProgressRegistry.startTask(context, "COPY TO", tableOid, 0)) {
+ RowWriter writer = new RowWriter(options, columns, context, sink, progress);
     writer.start();
     long rowCount = source.run(context, writer);
     writer.finish();
     return new CommandResult("COPY", rowCount);
+ }
   }
 }

@@ -2,6 +2,7 @@ package dev.quorate.sql.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.copy.CopyOptions.Format;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
@@ -21,6 +22,7 @@ final class RowWriter implements RowConsumer {
   private final List<ResultColumn> columns;
   private final TypeContext context;
   private final ResultSink sink;
+  private final ProgressRegistry.Task progress;
   private final byte[] nullBytes;
 
   /** That of whole lines. They are built in UTF-8, where no other character has an ASCII byte. */
@@ -28,7 +30,8 @@ final class RowWriter implements RowConsumer {
 
   private final RowBuffer row = new RowBuffer();
 
-  RowWriter(CopyOptions options, List<ResultColumn> columns, TypeContext context, ResultSink sink) {
+  RowWriter(CopyOptions options, List<ResultColumn> columns, TypeContext context, ResultSink sink, ProgressRegistry.Task progress) {
+    this.progress = progress;
     this.options = options;
     this.columns = columns;
     this.context = context;
@@ -71,6 +74,7 @@ final class RowWriter implements RowConsumer {
       row.add('\n');
     }
     send();
+    progress.addRows(1);
   }
 
   void finish() {
@@ -83,6 +87,7 @@ final class RowWriter implements RowConsumer {
   private void send() {
     if (encoding == Encoding.UTF8) {
       sink.addCopyData(row.bytes, row.length);
+    progress.addBytes(row.length);
     } else {
       byte[] line = encoding.encode(new String(row.bytes, 0, row.length, UTF_8));
       sink.addCopyData(line, line.length);

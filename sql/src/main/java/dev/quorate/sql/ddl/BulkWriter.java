@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryStorage;
@@ -76,6 +77,8 @@ final class BulkWriter {
   private final EntryConsumer entryConsumer = this::addEntry;
   private final EntryBlock.Writer unorderedEntries = new EntryBlock.Writer();
 
+  private ProgressRegistry.@Nullable Task loadProgress;
+  private long sortedEntryCount;
   private long nextRowId;
   private long rowIdLimit;
   private long transactionalBytes;
@@ -174,9 +177,17 @@ final class BulkWriter {
         write(key, entry.getValue());
       } else {
         unorderedEntries.add(entry);
+        sortedEntryCount++;
       }
     }
     sorter.addBlock(unorderedEntries.takeBlock());
+  }
+
+  /** Is {@link #finish} for the build of an index, which reports to {@code progress}. */
+  void finishBuild(ProgressRegistry.Task progress) {
+    progress.startPhase(ProgressRegistry.LOADING_PHASE, sortedEntryCount);
+    loadProgress = progress;
+    finish(DuplicateReporter.OF_BUILD);
   }
 
   /** Writes all entries, and makes them visible to the statement. */
@@ -250,6 +261,9 @@ final class BulkWriter {
           throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
         }
         write(key, entry.getValue());
+        if (loadProgress != null) {
+          loadProgress.addRows(1);
+        }
         previousKey = key;
         entry = sorter.takeEntry();
       }

@@ -1,5 +1,9 @@
 package dev.quorate.sql.ddl;
 
+import java.util.Objects;
+import dev.quorate.sql.runtime.ProgressRegistry;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
@@ -35,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * such entries, and then add those of the existing rows, each under its row's lock. A batch skips
  * locked rows, which are then handled one by one. No transaction waits while it holds a row lock,
  * so no writer can deadlock with the build. The last marks the index valid. As in PostgreSQL, a
- * build that fails leaves the invalid index to be dropped.
+ * build that fails leaves the invalid index. REINDEX CONCURRENTLY resumes it at its {@link BuildPosition}.
  */
 final class ConcurrentIndexBuild {
   private static final int BATCH_ROW_COUNT = 1000;
@@ -53,8 +57,10 @@ final class ConcurrentIndexBuild {
   private final ExecutionContext context;
   private final CatalogStore store;
   private final Index index;
+  private final ProgressRegistry.Task progressTask;
 
-  private ConcurrentIndexBuild(ExecutionContext context, CatalogStore store, Index index) {
+  private ConcurrentIndexBuild(ExecutionContext context, CatalogStore store, Index index, ProgressRegistry.Task progressTask) {
+    this.progressTask = progressTask;
     this.context = context;
     this.store = store;
     this.index = index;
@@ -62,9 +68,7 @@ final class ConcurrentIndexBuild {
 
   static void run(
       ExecutionContext context, CatalogStore store, DdlStatement.CreateIndex statement) {
-    context.getTransaction().forbidRerun();
-    // The statement then logs a commit of its own, which makes the side transactions durable.
-    context.getTransaction().revealId();
+    prepareStatement(context);
     Table known = context.createResolver().resolveTable(statement.table());
     if (context.getCatalog().isMember(context.getCurrentRole(), known.acl().ownerOid())) {
       // A schema change can fail a statement that cannot run again, such as a long COPY.
@@ -79,9 +83,42 @@ final class ConcurrentIndexBuild {
                   ddl.lockOwnedTable(statement.table(), TableLockMode.SHARE_UPDATE_EXCLUSIVE);
               Optional<Index> index = Optional.ofNullable(IndexDdl.define(ddl, table, statement));
               index.ifPresent(defined -> ddl.editor.put(table.withIndex(defined.withValid(false))));
+              if (ddl.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V4)) {
+                index.ifPresent(defined -> BuildPosition.START.write(ddl.transaction, defined));
+              }
               return index;
             });
-    created.ifPresent(index -> new ConcurrentIndexBuild(context, store, index).fillAndValidate());
+    created.ifPresent(index -> buildFrom(context, store, index, BuildPosition.START, "CREATE INDEX CONCURRENTLY"));
+  }
+
+  /** Continues the build that has left the index of {@code statement} invalid. */
+  static void resume(ExecutionContext context, CatalogStore store, DdlStatement.Reindex statement) {
+    Relation target =
+        changeSchema(
+            context,
+            store,
+            ddl -> (Relation) Objects.requireNonNull(ObjectLookup.findOwned(ddl, statement.kind(), statement.name(), false)));
+    BuildPosition position =
+        target instanceof Index index
+            ? SideTransactions.run(context, side -> Optional.ofNullable(BuildPosition.read(side, index))).orElse(null)
+            : null;
+    if (position == null) {
+      throw SqlException.unsupported("REINDEX CONCURRENTLY of anything but an interrupted concurrent build");
+    }
+    prepareStatement(context);
+    buildFrom(context, store, (Index) target, position, "REINDEX CONCURRENTLY");
+  }
+
+  private static void prepareStatement(ExecutionContext context) {
+    context.getTransaction().forbidRerun();
+    // The statement then logs a commit of its own, which makes the side transactions durable.
+    context.getTransaction().revealId();
+  }
+
+  private static void buildFrom(ExecutionContext context, CatalogStore store, Index index, BuildPosition position, String command) {
+    try (ProgressRegistry.Task task = ProgressRegistry.startTask(context, command, index.tableOid(), index.oid())) {
+      new ConcurrentIndexBuild(context, store, index, task).fillAndValidate(position);
+    }
   }
 
   private static <T> T changeSchema(
@@ -97,23 +134,31 @@ final class ConcurrentIndexBuild {
         });
   }
 
-  private void fillAndValidate() {
-    context.getTransaction().awaitTableWriters(index.tableOid());
-    runPass(true);
-    runPass(false);
+  private void fillAndValidate(BuildPosition start) {
+    if (start.scansIndex()) {
+      progressTask.startPhase(ProgressRegistry.WAITING_PHASE, 0);
+      context.getTransaction().awaitTableWriters(index.tableOid());
+      runPass(start);
+    }
+    runPass(start.scansIndex() ? BuildPosition.FIRST_ROW : start);
     changeSchema(
         context,
         store,
         ddl -> {
           Index valid = getCurrentIndex(ddl.getCatalog()).withValid(true);
           ddl.editor.put(ddl.getTable(index.tableOid()).withIndex(valid));
+          BuildPosition.delete(ddl.transaction, index.storageId());
           return valid;
         });
   }
 
-  /** Visits the index's entries if {@code scansIndex}, and otherwise the table's rows. */
-  private void runPass(boolean scansIndex) {
-    byte[] nextSuffix = {};
+  /** Visits the index's entries or the table's rows, from {@code start} on. */
+  private void runPass(BuildPosition start) {
+    boolean scansIndex = start.scansIndex();
+    progressTask.startPhase(
+        scansIndex ? ProgressRegistry.INDEX_VALIDATION_PHASE : ProgressRegistry.TABLE_VALIDATION_PHASE,
+        SideTransactions.run(context, side -> new Batch(side).estimateKeyCount(start)));
+    byte[] nextSuffix = start.keySuffix();
     while (nextSuffix != null) {
       byte[] startSuffix = nextSuffix;
       Progress progress =
@@ -124,6 +169,7 @@ final class ConcurrentIndexBuild {
         blockedTasks.addAll(
             SideTransactions.run(context, side -> new Batch(side).resumeTask(blocked)));
       }
+      progressTask.addRows(BATCH_ROW_COUNT);
       nextSuffix = progress.nextKey() == null ? null : TableLayout.toLocator(progress.nextKey());
     }
   }
@@ -164,7 +210,15 @@ final class ConcurrentIndexBuild {
       positions = writer.getColumns().stream().toArray();
     }
 
+    long estimateKeyCount(BuildPosition start) {
+      int storageId = start.scansIndex() ? index.storageId() : table.storageId();
+      return transaction.estimateKeyCount(
+          TableLayout.concatenate(KeySpace.DATA.getPrefix(storageId), start.keySuffix()),
+          KeySpace.DATA.getPrefix(storageId + 1));
+    }
+
     Progress scanFrom(boolean scansIndex, byte[] startSuffix) {
+      new BuildPosition(scansIndex, startSuffix).update(transaction, index);
       int storageId = scansIndex ? index.storageId() : table.storageId();
       try (KeyCursor cursor =
           transaction.scanWithoutValidation(

@@ -285,6 +285,7 @@ final class DdlContext {
     if (isTemporaryOnly) {
       TemporaryStorage.discardKeys(transaction, storageId);
     } else {
+      BuildPosition.delete(transaction, storageId);
       transaction.discardRange(
           KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1));
     }

@@ -65,6 +65,13 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         return CommandResult.of(command);
       }
     }
+    if (statement instanceof DdlStatement.Reindex reindex && reindex.concurrently()) {
+      execution.requireNoTransactionBlock("REINDEX CONCURRENTLY");
+      if (!isTemporaryOnly) {
+        ConcurrentIndexBuild.resume(execution, store, reindex);
+        return CommandResult.of(command);
+      }
+    }
     if (statement instanceof PublicationStatement) {
       // It decides what the changes of any table must log, and which are allowed.
       execution.getTransaction().lockSchema();

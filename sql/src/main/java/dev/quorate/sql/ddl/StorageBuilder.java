@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
@@ -19,13 +21,17 @@ final class StorageBuilder {
 
   /** Stores {@code table} with the new secondary {@code index}, and fills that. */
   static void buildIndex(DdlContext context, Table table, Index index) {
+    buildIndex(context, table, index, "CREATE INDEX");
+  }
+
+  private static void buildIndex(DdlContext context, Table table, Index index, String command) {
     BulkWriter output = BulkWriter.forIndex(context, table, index);
     BitSet columns = new IndexWriter(context.createExpressions(table), index).getColumns();
     // The owner's index expressions must not run with the privileges of whoever rebuilds the index.
     context.runActionAsOwner(
         table,
         () -> {
-          TableSweep.computeEntries(
+try (ProgressRegistry.Task progress = startProgress(context, command, table, index)) { TableSweep.computeEntries(
               context,
               table,
               columns,
@@ -33,8 +39,8 @@ final class StorageBuilder {
               output.hasParallelSafeIndexes(),
               (threadContext, key, row, entries) ->
                   output.computeIndexEntries(threadContext, key, row, 0, entries),
-              output::addBlock);
-          output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+              output::addBlock, progress);
+ output.finishBuild(progress); }
         });
   }
 
@@ -44,7 +50,7 @@ final class StorageBuilder {
     buildIndex(
         context,
         context.getTable(index.tableOid()),
-        index.withStorageId(context.editor.allocateId()));
+        index.withStorageId(context.editor.allocateId()), "REINDEX");
   }
 
   /**
@@ -89,7 +95,7 @@ final class StorageBuilder {
     context.runActionAsOwner(
         newTable,
         () -> {
-          TableSweep.computeEntries(
+try (ProgressRegistry.Task progress = startProgress(context, "CREATE INDEX", newTable, newTable.findPrimaryKey())) { TableSweep.computeEntries(
               context,
               oldTable,
               columns,
@@ -103,10 +109,14 @@ final class StorageBuilder {
                 entries.add(key, value, 0);
                 output.computeIndexEntries(threadContext, key, row, 0, entries);
               },
-              output::addBlock);
-          output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
+              output::addBlock, progress);
+ output.finishBuild(progress); }
         });
     context.discardStorage(oldTable);
+  }
+
+  private static ProgressRegistry.Task startProgress(DdlContext context, String command, Table table, @Nullable Index index) {
+    return ProgressRegistry.startTask(context.createExecutionContext(), command, table.oid(), index == null ? 0 : index.oid());
   }
 
   /** Returns {@code table} with new, empty storage for itself and its indexes. */

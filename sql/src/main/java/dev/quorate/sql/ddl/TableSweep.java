@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Gather;
@@ -109,7 +110,8 @@ final class TableSweep {
       EncodedPart part,
       boolean isParallelSafe,
       EntrySource source,
-      Consumer<byte[]> output) {
+      Consumer<byte[]> output,
+ ProgressRegistry.Task progress) {
     if (context.isKnownEmpty(table)) {
       return;
     }
@@ -117,7 +119,8 @@ final class TableSweep {
     Object[] frame = createFrame(table);
     TableScan scan = planScan(table, columns, part);
     BlockScan blocks =
-        new BlockScan(scan, table.columns().size(), getPartSlot(table, part), source);
+        new BlockScan(scan, table.columns().size(), getPartSlot(table, part), source, progress);
+    progress.startPhase(ProgressRegistry.SCANNING_PHASE, estimateRowCount(execution, table));
     List<Slot> slots = List.of(new Slot(blocks.getBlockSlot(), Types.BYTEA, ""));
     // Small blocks of index entries would make the merge wide. Rows are mostly in order.
     int keyCount = part == EncodedPart.KEY ? 4 * PARTITION_KEY_COUNT : 2 * PARTITION_KEY_COUNT;
@@ -132,7 +135,7 @@ final class TableSweep {
   }
 
   /** Reduces the rows of {@code scan} to blocks of entries. */
-  private record BlockScan(TableScan scan, int columnCount, int partSlot, EntrySource source)
+  private record BlockScan(TableScan scan, int columnCount, int partSlot, EntrySource source, ProgressRegistry.Task progress)
       implements Operator {
     int getBlockSlot() {
       return columnCount + 3;
@@ -156,6 +159,7 @@ final class TableSweep {
                 Arrays.copyOf(frame, columnCount),
                 output);
           }
+          progress.addRows(rowCount);
           frame[getBlockSlot()] = block.takeBlock();
           return rowCount > 0;
         }
@@ -237,6 +241,11 @@ final class TableSweep {
         () -> OperatorDescription.of("Seq Scan on " + table.name()));
   }
 
+  static long estimateRowCount(ExecutionContext context, Table table) {
+    TableLayout layout = new TableLayout(table);
+    return context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey());
+  }
+
   /** Returns {@code input}, or for a large table a plan that runs it on several threads. */
   private static Operator parallelize(
       ExecutionContext context,
@@ -245,8 +254,7 @@ final class TableSweep {
       TableScan scan,
       List<Slot> slots,
       int partitionKeyCount) {
-    TableLayout layout = new TableLayout(table);
-    long keyCount = context.getReader().estimateKeyCount(layout.getStartKey(), layout.getEndKey());
+    long keyCount = estimateRowCount(context, table);
     int helperCount = context.getSession().getSettings().getMaxHelperCount();
     return keyCount < MIN_PARALLEL_KEY_COUNT || helperCount == 0
         ? input

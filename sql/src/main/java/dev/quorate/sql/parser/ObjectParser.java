@@ -54,8 +54,8 @@ final class ObjectParser {
       tokens.refuse(scope, "REINDEX of more than one table");
     }
     ObjectKind kind = tokens.expectEither("table", "index") ? ObjectKind.TABLE : ObjectKind.INDEX;
-    tokens.refuse("concurrently", "REINDEX CONCURRENTLY");
-    return new DdlStatement.Reindex(kind, tokens.parseQualifiedName());
+    boolean isConcurrent = tokens.accept("concurrently");
+    return new DdlStatement.Reindex(kind, tokens.parseQualifiedName(), isConcurrent);
   }
 
   /** Parses what follows {@code EXTENSION}. */

@@ -29,6 +29,7 @@ public record EngineEnvironment(
     UnindexedRowScans unindexedRowScans,
     NestedStatements statements,
     RoutineCache routines,
+    ProgressRegistry progress,
     @Nullable SubscriptionHost subscriptionHost,
     List<Extension> extensions) {
 

@@ -16,6 +16,11 @@ public interface Extension {
     return List.of();
   }
 
+  /** Returns null unless this extension shows the progress of statements. */
+  default @Nullable ProgressRegistry findProgressRegistry() {
+    return null;
+  }
+
   /** Returns null unless this extension runs subscriptions. */
   default @Nullable SubscriptionHost findSubscriptionHost() {
     return null;

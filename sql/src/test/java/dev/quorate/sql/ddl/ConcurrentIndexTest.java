@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
@@ -25,6 +26,36 @@ class ConcurrentIndexTest extends DatabaseTest {
         CREATE TABLE parcel (id int PRIMARY KEY, code text);
         INSERT INTO parcel VALUES (1, '1'), (2, 'x'), (3, 'y')
         """);
+  }
+
+  @Test
+  void reindexResumesAFailedBuildAtItsPosition() {
+    session.execute("INSERT INTO parcel SELECT n, n FROM generate_series(4, 20000) n UNION ALL SELECT 19500000, '4'");
+    assertThat(session.getSqlState(CREATE_INDEX)).isEqualTo("23505");
+    session.execute("DELETE FROM parcel WHERE id = 19500000; UPDATE parcel SET code = 'moved' WHERE id = 7");
+    database.failOver();
+    AtomicInteger transactionCount = new AtomicInteger();
+    database.setSideTransactionListener(transactionCount::incrementAndGet);
+
+    session.execute("REINDEX INDEX CONCURRENTLY by_code");
+
+    assertThat(transactionCount).hasValueLessThan(10);
+    assertThat(session.query("SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_code'::regclass")).containsExactly("t");
+    assertThat(session.query("SELECT id FROM parcel WHERE code IN ('4', '7', 'moved', '20000') ORDER BY 1"))
+        .containsExactly("4", "7", "20000");
+    assertThat(countKeys(KeySpace.DATA, 0, Integer.MAX_VALUE)).isEqualTo(40_000);
+    assertThat(session.getSqlState("REINDEX INDEX CONCURRENTLY by_code")).isEqualTo("0A000");
+  }
+
+  @Test
+  void droppedIndexLeavesNoPosition() {
+    session.execute("INSERT INTO parcel VALUES (4, 'x')");
+    assertThat(session.getSqlState(CREATE_INDEX)).isEqualTo("23505");
+    assertThat(countKeys(KeySpace.INDEX_BUILD, 0, Integer.MAX_VALUE)).isOne();
+
+    session.execute("DROP INDEX by_code");
+
+    assertThat(countKeys(KeySpace.INDEX_BUILD, 0, Integer.MAX_VALUE)).isZero();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -30,6 +29,7 @@ import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.NoticeSink;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RoutineCache;
 import dev.quorate.sql.runtime.SessionState;
@@ -106,7 +106,11 @@ public final class SqlEngine {
             new UnindexedRowScans(),
             new EngineStatements(this, catalogStore),
             new RoutineCache(BuiltInExtensions.LANGUAGES),
-            extensions.stream().map(Extension::findProgressRegistry).filter(Objects::nonNull).findFirst().orElseGet(ProgressRegistry::new),
+            extensions.stream()
+                .map(Extension::findProgressRegistry)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(ProgressRegistry::new),
             extensions.stream()
                 .map(Extension::findSubscriptionHost)
                 .filter(Objects::nonNull)

@@ -199,7 +199,11 @@ final class StatementCompiler {
           };
       case UtilityStatement.CopyFrom copy -> new CopyFromPlan(context, resolver, catalogs, copy);
       case UtilityStatement.CopyTableTo copy ->
-          new CopyToPlan(binder, CopyToPlan.toQuery(resolver, copy), resolver.resolvePlainTable(copy.table()).oid(), copy.options());
+          new CopyToPlan(
+              binder,
+              CopyToPlan.toQuery(resolver, copy),
+              resolver.resolvePlainTable(copy.table()).oid(),
+              copy.options());
       case UtilityStatement.CopyQueryTo copy ->
           new CopyToPlan(binder, copy.query(), 0, copy.options());
       case SessionStatement.Show _ -> new SuperuserPlan();

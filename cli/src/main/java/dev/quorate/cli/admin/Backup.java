@@ -86,7 +86,9 @@ record Backup(Path directory, Manifest manifest) {
     if (base != null || partial != null) {
       System.out.printf(
           "Reused %,d bytes of %s, and copied %,d%n",
-          reusedBytes, base == null ? "the interrupted run" : base.directory, DurableFiles.sumFileSizes(rows) - reusedBytes);
+          reusedBytes,
+          base == null ? "the interrupted run" : base.directory,
+          DurableFiles.sumFileSizes(rows) - reusedBytes);
     }
     AppliedState state = Database.readCheckpointState(rows);
     Manifest manifest =
@@ -111,7 +113,10 @@ record Backup(Path directory, Manifest manifest) {
     return backup;
   }
 
-  /** Returns the listing of the table files in the backup {@code directory} that {@link SnapshotDelta} defines. */
+  /**
+   * Returns the listing of the table files in the backup {@code directory} that {@link
+   * SnapshotDelta} defines.
+   */
   static byte[] encodeListing(Path directory) throws IOException {
     ByteArrayOutputStream listing = new ByteArrayOutputStream();
     SnapshotDelta.writeListing(directory.resolve(ROWS_DIRECTORY), new DataOutputStream(listing));
@@ -141,7 +146,8 @@ record Backup(Path directory, Manifest manifest) {
   }
 
   static boolean isEntryName(String name) {
-    return Set.of(ROWS_DIRECTORY, MANIFEST_FILE, MANIFEST_FILE + ".tmp", PartialBackup.SOURCE_FILE).contains(name);
+    return Set.of(ROWS_DIRECTORY, MANIFEST_FILE, MANIFEST_FILE + ".tmp", PartialBackup.SOURCE_FILE)
+        .contains(name);
   }
 
   static Backup open(Path directory) throws IOException {

@@ -23,7 +23,9 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description = "Takes a consistent online backup from a follower, and verifies it.")
 public final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A new or empty directory on this machine, or that of an interrupted backup.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "A new or empty directory on this machine, or that of an interrupted backup.")
   Path directory = Path.of("");
 
   @Option(
@@ -61,7 +63,8 @@ public final class BackupCommand implements Callable<Integer> {
     Path earlierDirectory = base != null ? base.directory() : partial != null ? directory : null;
     byte[] listing = earlierDirectory == null ? null : Backup.encodeListing(earlierDirectory);
     try (AdminConnection connection =
-        connectToSource(base != null ? base.manifest().nodeId() : PartialBackup.readSourceId(directory))) {
+        connectToSource(
+            base != null ? base.manifest().nodeId() : PartialBackup.readSourceId(directory))) {
       NodeStatus status = connection.fetchStatus();
       if (base != null && !base.manifest().clusterId().equals(status.clusterId())) {
         throw new IOException(
@@ -71,17 +74,20 @@ public final class BackupCommand implements Callable<Integer> {
       System.out.printf(
           "Backing up node %d (%s) to %s%n", status.nodeId(), status.role(), directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-      Files.writeString(directory.resolve(PartialBackup.SOURCE_FILE), Integer.toString(status.nodeId()));
+      Files.writeString(
+          directory.resolve(PartialBackup.SOURCE_FILE), Integer.toString(status.nodeId()));
       Object backupId =
           listing == null
               ? connection.callFunction("quorate_start_backup")
               : connection.callFunction("quorate_start_backup", (Object) listing);
-      return Backup.create(directory, status, startedAt, new ArchiveInput(connection, backupId), base, partial);
+      return Backup.create(
+          directory, status, startedAt, new ArchiveInput(connection, backupId), base, partial);
     }
   }
 
   /** Replicas compact independently, so only {@code nodeId} shares files with its earlier copy. */
-  private AdminConnection connectToSource(@Nullable Integer nodeId) throws SQLException, IOException {
+  private AdminConnection connectToSource(@Nullable Integer nodeId)
+      throws SQLException, IOException {
     if (nodeId != null) {
       try (AdminConnection probe = cluster.connect(status -> status.nodeId() == nodeId)) {
         if (probe.fetchStatus().nodeId() == nodeId) {
@@ -89,7 +95,9 @@ public final class BackupCommand implements Callable<Integer> {
         }
       }
       System.out.println(
-          "Node " + nodeId + ", the source of the earlier files, is unavailable, so all files are copied");
+          "Node "
+              + nodeId
+              + ", the source of the earlier files, is unavailable, so all files are copied");
     }
     return cluster.connect(status -> status.role().equals("follower"));
   }

@@ -36,7 +36,8 @@ final class OutputDirectory implements Closeable {
   }
 
   /** The incomplete output of a {@code directory} that {@code isResumable} is not deleted. */
-  OutputDirectory(Path directory, Predicate<String> isOutputName, Predicate<Path> isResumable) throws IOException {
+  OutputDirectory(Path directory, Predicate<String> isOutputName, Predicate<Path> isResumable)
+      throws IOException {
     this.isResumable = isResumable;
     this.directory = directory;
     this.isOutputName = isOutputName;

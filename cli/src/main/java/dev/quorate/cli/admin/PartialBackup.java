@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param fileChecksums the CRC32C of each file by name
  */
 record PartialBackup(Map<String, Integer> fileChecksums) {
-  /** Has the ID of the source until the backup is complete. It is a hint: fingerprints decide reuse. */
+  /**
+   * Has the ID of the source until the backup is complete. It is a hint: fingerprints decide reuse.
+   */
   static final String SOURCE_FILE = "source-node";
 
   static boolean exists(Path directory) {
     String[] names = directory.resolve(Backup.ROWS_DIRECTORY).toFile().list();
-    return names != null && Arrays.stream(names).map(Path::of).anyMatch(SnapshotArchive::isTableFile);
+    return names != null
+        && Arrays.stream(names).map(Path::of).anyMatch(SnapshotArchive::isTableFile);
   }
 
   static @Nullable Integer readSourceId(Path directory) {

@@ -6,9 +6,9 @@ import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.cli.local.Launcher;
 import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.storage.log.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,28 +100,33 @@ class BackupIT {
   void resumesAnInterruptedBackupAndReplacesItsDamagedFiles() throws Exception {
     Path backup = directory.resolve("backup");
     Path rows = backup.resolve("rows");
-    try (LocalCluster cluster = AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
-      runSql(cluster, 1, "CREATE TABLE item AS SELECT md5(n::text) FROM generate_series(1, 1000) n");
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      runSql(
+          cluster, 1, "CREATE TABLE item AS SELECT md5(n::text) FROM generate_series(1, 1000) n");
       runCommand(cluster, "backup", backup.toString()).assertSuccess();
       // The state of a run that was killed in the middle of a file.
       Files.move(backup.resolve("manifest.json"), rows.resolve("000999.sst.partial"));
       Files.createFile(backup.resolve(DataDirectory.INCOMPLETE_FILE));
       runSql(cluster, 1, "INSERT INTO item VALUES ('later')");
 
-      cluster.stop(1);
-      assertThat(runCommand(cluster, "backup", backup.toString()).output()).contains("to resume it");
-      cluster.start(1);
-      cluster.waitUntilCaughtUp();
       assertThat(runCommand(cluster, "backup", backup.toString()).assertSuccess())
           .containsPattern("Reused [1-9].* of the interrupted run");
 
       Files.createFile(backup.resolve(DataDirectory.INCOMPLETE_FILE));
+      cluster.stop(1);
+      assertThat(runCommand(cluster, "backup", backup.toString()).output())
+          .contains("to resume it");
+      cluster.start(1);
+      cluster.waitUntilCaughtUp();
       damageTables(rows);
-      assertThat(runCommand(cluster, "backup", backup.toString()).assertSuccess()).contains("Reused 0 bytes");
+      assertThat(runCommand(cluster, "backup", backup.toString()).assertSuccess())
+          .contains("Reused 0 bytes");
     }
 
     Path restored = directory.resolve("restored");
-    runQuorate("restore", backup.toString(), "--members=1", "--data-dir=" + restored).assertSuccess();
+    runQuorate("restore", backup.toString(), "--members=1", "--data-dir=" + restored)
+        .assertSuccess();
     try (LocalCluster cluster = AdminCommands.createBuilder(restored).nodeCount(1).start()) {
       assertThat(runSql(cluster, 1, "SELECT count(*) FROM item")).isEqualTo("1001");
     }

@@ -1,6 +1,5 @@
 package dev.quorate.server.diagnostics;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.execution.BackendActivity;
 import dev.quorate.server.execution.BackendRegistry;
@@ -8,6 +7,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +66,8 @@ final class ClusterInspector {
             ? new BackendActivity[0]
             : backends.listActivities(coordinator).toArray(BackendActivity[]::new);
       }
-      case DiagnosticRequest.ListProgress() -> progress.listReports().toArray(ProgressRegistry.Report[]::new);
+      case DiagnosticRequest.ListProgress() ->
+          progress.listReports().toArray(ProgressRegistry.Report[]::new);
       case DiagnosticRequest.SignalSession signal -> signalSession(signal);
     };
   }

@@ -54,7 +54,10 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
   }
 
   public List<Extension> createExtensions() {
-    return List.of(new ActivityExtension(inspector), new StatisticsExtension(inspector), new ProgressExtension(inspector));
+    return List.of(
+        new ActivityExtension(inspector),
+        new StatisticsExtension(inspector),
+        new ProgressExtension(inspector));
   }
 
   public BackendRegistry getBackends() {

@@ -1,10 +1,10 @@
 package dev.quorate.server.diagnostics;
 
-import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
@@ -49,8 +49,12 @@ final class ProgressExtension implements Extension {
             COPY_OID,
             "pg_stat_progress_copy",
             Stream.concat(
-                Stream.of(Column.of("relid", Types.OID), Column.of("command", Types.TEXT), Column.of("type", Types.TEXT)),
-                createCounters("bytes_processed", "bytes_total", "tuples_processed", "tuples_excluded")),
+                Stream.of(
+                    Column.of("relid", Types.OID),
+                    Column.of("command", Types.TEXT),
+                    Column.of("type", Types.TEXT)),
+                createCounters(
+                    "bytes_processed", "bytes_total", "tuples_processed", "tuples_excluded")),
             ProgressExtension::listCopyValues),
         createView(
             INDEX_OID,
@@ -60,8 +64,15 @@ final class ProgressExtension implements Extension {
                     Column.of("relid", Types.OID), Column.of("index_relid", Types.OID),
                     Column.of("command", Types.TEXT), Column.of("phase", Types.TEXT)),
                 createCounters(
-                    "lockers_total", "lockers_done", "current_locker_pid", "blocks_total", "blocks_done",
-                    "tuples_total", "tuples_done", "partitions_total", "partitions_done")),
+                    "lockers_total",
+                    "lockers_done",
+                    "current_locker_pid",
+                    "blocks_total",
+                    "blocks_done",
+                    "tuples_total",
+                    "tuples_done",
+                    "partitions_total",
+                    "partitions_done")),
             ProgressExtension::listIndexValues));
   }
 
@@ -71,19 +82,36 @@ final class ProgressExtension implements Extension {
 
   private static Object[] listCopyValues(Report task) {
     return new Object[] {
-      (long) task.tableOid(), task.command(), "PIPE", task.byteCount(), 0L, task.doneRowCount(), task.excludedRowCount()
+      (long) task.tableOid(),
+      task.command(),
+      "PIPE",
+      task.byteCount(),
+      0L,
+      task.doneRowCount(),
+      task.excludedRowCount()
     };
   }
 
   private static Object[] listIndexValues(Report task) {
     return new Object[] {
-      (long) task.tableOid(), (long) task.indexOid(), task.command(), task.phase(), 0L, 0L, 0L,
-      Math.ceilDiv(task.totalRowCount(), ROWS_PER_BLOCK), task.doneRowCount() / ROWS_PER_BLOCK,
-      task.totalRowCount(), task.doneRowCount(), 0L, 0L
+      (long) task.tableOid(),
+      (long) task.indexOid(),
+      task.command(),
+      task.phase(),
+      0L,
+      0L,
+      0L,
+      Math.ceilDiv(task.totalRowCount(), ROWS_PER_BLOCK),
+      task.doneRowCount() / ROWS_PER_BLOCK,
+      task.totalRowCount(),
+      task.doneRowCount(),
+      0L,
+      0L
     };
   }
 
-  private VirtualTable createView(int oid, String name, Stream<Column> ownColumns, Function<Report, Object[]> ownValues) {
+  private VirtualTable createView(
+      int oid, String name, Stream<Column> ownColumns, Function<Report, Object[]> ownValues) {
     List<Column> columns = Stream.concat(COMMON_COLUMNS.stream(), ownColumns).toList();
     return new VirtualTable(
         oid,
@@ -94,7 +122,9 @@ final class ProgressExtension implements Extension {
         context -> {
           context.getCatalog().requireClusterVersion(ClusterVersion.V4, name);
           Viewer viewer = Viewer.of(context);
-          return inspector.queryAllNodes(context, new DiagnosticRequest.ListProgress(), Report[].class).stream()
+          return inspector
+              .queryAllNodes(context, new DiagnosticRequest.ListProgress(), Report[].class)
+              .stream()
               .flatMap(Arrays::stream)
               .filter(task -> task.command().startsWith("COPY") == (oid == COPY_OID))
               .map(task -> {
@@ -110,7 +140,10 @@ final class ProgressExtension implements Extension {
   }
 
   private static Object[] listCommonValues(ExecutionContext context, Report task) {
-    DatabaseDefinition database = context.getCatalog().find(DatabaseDefinition.class, task.databaseOid());
-    return new Object[] {(long) task.processId(), (long) task.databaseOid(), database == null ? null : database.name()};
+    DatabaseDefinition database =
+        context.getCatalog().find(DatabaseDefinition.class, task.databaseOid());
+    return new Object[] {
+      (long) task.processId(), (long) task.databaseOid(), database == null ? null : database.name()
+    };
   }
 }

@@ -1,13 +1,13 @@
 package dev.quorate.server.replica;
 
+import dev.quorate.storage.snapshot.SnapshotArchive;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
-import dev.quorate.storage.snapshot.SnapshotArchive;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,8 @@ final class ReceiveProgress implements SnapshotArchive.ProgressListener {
   private final long reusedBytes;
   private volatile @Nullable String description;
 
-  ReceiveProgress(LongSupplier usableBytes, List<Path> quarantinedFiles, int sourceId, long reusedBytes) {
+  ReceiveProgress(
+      LongSupplier usableBytes, List<Path> quarantinedFiles, int sourceId, long reusedBytes) {
     this.usableBytes = usableBytes;
     this.quarantinedFiles = new ArrayDeque<>(quarantinedFiles);
     this.sourceId = sourceId;
@@ -47,7 +48,8 @@ final class ReceiveProgress implements SnapshotArchive.ProgressListener {
   public void onProgress(long copiedBytes, long totalBytes) throws IOException {
     if (description == null) {
       long availableBytes =
-          usableBytes.getAsLong() + quarantinedFiles.stream().mapToLong(file -> file.toFile().length()).sum();
+          usableBytes.getAsLong()
+              + quarantinedFiles.stream().mapToLong(file -> file.toFile().length()).sum();
       if (availableBytes < totalBytes - copiedBytes) {
         throw new NoSpaceException(totalBytes - copiedBytes, availableBytes);
       }

@@ -79,7 +79,9 @@ final class SnapshotFetch {
     SnapshotDelta.retainSharedFiles(files, SnapshotDelta.readListing(input));
     long reusedBytes = staged.getSizeBytes();
     LOGGER.info("fetching a snapshot from node {}, reusing {} MiB", peerId, reusedBytes >> 20);
-    ReceiveProgress listener = new ReceiveProgress(directory::getUsableBytes, directory.listQuarantinedRowFiles(), peerId, reusedBytes);
+    ReceiveProgress listener =
+        new ReceiveProgress(
+            directory::getUsableBytes, directory.listQuarantinedRowFiles(), peerId, reusedBytes);
     progress = listener;
     SnapshotArchive.extractArchive(input, files, listener);
   }

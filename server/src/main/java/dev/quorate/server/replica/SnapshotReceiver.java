@@ -2,7 +2,6 @@ package dev.quorate.server.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.nio.file.Files;
 import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.server.peer.PeerStreams;
 import dev.quorate.storage.log.DurableFiles;
@@ -13,6 +12,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -50,7 +50,8 @@ class ProgressViewTest {
     String query =
         "SELECT concat_ws('|', datname, relid::regclass, command, bytes_processed, tuples_processed, tuples_excluded) FROM pg_stat_progress_copy";
     execute(monitor, "CREATE ROLE clerk");
-    CopyIn copy = worker.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY item FROM STDIN WHERE id <> 2");
+    CopyIn copy =
+        worker.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY item FROM STDIN WHERE id <> 2");
     copy.writeToCopy("1\n2\n3\n".getBytes(UTF_8), 0, 6);
     copy.flushCopy();
 
@@ -76,9 +77,12 @@ class ProgressViewTest {
         CREATE FUNCTION wait_at_end(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
           'BEGIN IF id = 20000 THEN PERFORM pg_sleep(30); END IF; RETURN id; END'
         """);
-    Future<?> build = startInBackground(() -> execute(worker, command + " ON item (wait_at_end(id))"));
+    Future<?> build =
+        startInBackground(() -> execute(worker, command + " ON item (wait_at_end(id))"));
 
-    waitUntil(() -> queryColumn(monitor, query).equals(List.of("item|" + command + "|" + expectedPhase + "|t|t")));
+    waitUntil(() ->
+        queryColumn(monitor, query)
+            .equals(List.of("item|" + command + "|" + expectedPhase + "|t|t")));
     worker.unwrap(PGConnection.class).cancelQuery();
     waitUntil(build::isDone);
     assertThat(queryColumn(monitor, query)).isEmpty();

@@ -3,13 +3,13 @@ package dev.quorate.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.io.IOException;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +25,8 @@ class ReceiveProgressTest {
     resumed.onProgress(0, 1 << 20);
     assertThat(resumed.getDescription()).endsWith("1099511627776 of 1099511627777 MiB");
 
-    assertThatThrownBy(() -> new ReceiveProgress(() -> 1 << 20, List.of(), 2, 0).onProgress(0, EXBIBYTE))
+    assertThatThrownBy(
+            () -> new ReceiveProgress(() -> 1 << 20, List.of(), 2, 0).onProgress(0, EXBIBYTE))
         .isInstanceOf(ReceiveProgress.NoSpaceException.class);
   }
 
@@ -34,7 +35,9 @@ class ReceiveProgressTest {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Files.createDirectory(directory.getRowsDirectory());
       for (int number = 0; number < 10; number++) {
-        try (RandomAccessFile file = new RandomAccessFile(directory.getRowsDirectory().resolve(number + ".sst").toFile(), "rw")) {
+        try (RandomAccessFile file =
+            new RandomAccessFile(
+                directory.getRowsDirectory().resolve(number + ".sst").toFile(), "rw")) {
           file.setLength(GIBIBYTE);
         }
       }
@@ -44,7 +47,8 @@ class ReceiveProgressTest {
       LongSupplier usableBytes =
           () -> (13 - files.stream().filter(Files::exists).count()) * GIBIBYTE - copiedBytes.get();
 
-      assertThatThrownBy(() -> new ReceiveProgress(usableBytes, files, 2, 0).onProgress(0, 14 * GIBIBYTE))
+      assertThatThrownBy(
+              () -> new ReceiveProgress(usableBytes, files, 2, 0).onProgress(0, 14 * GIBIBYTE))
           .isInstanceOf(ReceiveProgress.NoSpaceException.class);
       ReceiveProgress progress = new ReceiveProgress(usableBytes, files, 2, 0);
       progress.onProgress(copiedBytes.addAndGet(2 * GIBIBYTE), 10 * GIBIBYTE);

@@ -210,7 +210,8 @@ public sealed interface DdlStatement extends Statement {
   record ReassignOwned(List<String> roles, String newOwner) implements DdlStatement {}
 
   /** {@code REINDEX} of a table or an index. */
-  record Reindex(ObjectKind kind, QualifiedName name, boolean concurrently) implements DdlStatement {}
+  record Reindex(ObjectKind kind, QualifiedName name, boolean concurrently)
+      implements DdlStatement {}
 
   /**
    * {@code CLUSTER}. Rows stay in the order of the primary key, so it only checks its arguments.

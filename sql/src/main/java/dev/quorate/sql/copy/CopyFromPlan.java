@@ -1,6 +1,5 @@
 package dev.quorate.sql.copy;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.RowSecurity;
@@ -27,6 +26,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.table.TableLayout;
@@ -155,12 +155,17 @@ public final class CopyFromPlan implements StatementPlan {
     triggers.fireBefore(context);
     Destination destination = new Destination(context);
     context.getTransaction().forbidRerun();
-    try (ProgressRegistry.Task progress = ProgressRegistry.startTask(context, "COPY FROM", table.oid(), 0)) {
+    try (ProgressRegistry.Task progress =
+        ProgressRegistry.startTask(context, "COPY FROM", table.oid(), 0)) {
       return copyInput(context, sink, destination, progress);
     }
   }
 
-  private CommandResult copyInput(ExecutionContext context, ResultSink sink, Destination destination, ProgressRegistry.Task progress) {
+  private CommandResult copyInput(
+      ExecutionContext context,
+      ResultSink sink,
+      Destination destination,
+      ProgressRegistry.Task progress) {
     boolean isBinary = options.format == CopyOptions.Format.BINARY;
     InputStream input = new CountedInput(sink.startCopyInput(isBinary, columns.size()), progress);
     RowReader reader =
@@ -183,7 +188,11 @@ public final class CopyFromPlan implements StatementPlan {
     }
   }
 
-  private long copyRows(ExecutionContext context, RowReader reader, Destination destination, ProgressRegistry.Task progress)
+  private long copyRows(
+      ExecutionContext context,
+      RowReader reader,
+      Destination destination,
+      ProgressRegistry.Task progress)
       throws IOException {
     Object[] values = new Object[positions.length];
     long rowCount = 0;

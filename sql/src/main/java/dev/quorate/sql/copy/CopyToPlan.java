@@ -1,6 +1,5 @@
 package dev.quorate.sql.copy;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -17,6 +16,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
@@ -67,12 +67,13 @@ public final class CopyToPlan implements StatementPlan {
 
   @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
-    try (ProgressRegistry.Task progress = ProgressRegistry.startTask(context, "COPY TO", tableOid, 0)) {
- RowWriter writer = new RowWriter(options, columns, context, sink, progress);
-    writer.start();
-    long rowCount = source.run(context, writer);
-    writer.finish();
-    return new CommandResult("COPY", rowCount);
- }
+    try (ProgressRegistry.Task progress =
+        ProgressRegistry.startTask(context, "COPY TO", tableOid, 0)) {
+      RowWriter writer = new RowWriter(options, columns, context, sink, progress);
+      writer.start();
+      long rowCount = source.run(context, writer);
+      writer.finish();
+      return new CommandResult("COPY", rowCount);
+    }
   }
 }

@@ -2,8 +2,8 @@ package dev.quorate.sql.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.copy.CopyOptions.Format;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
@@ -30,7 +30,12 @@ final class RowWriter implements RowConsumer {
 
   private final RowBuffer row = new RowBuffer();
 
-  RowWriter(CopyOptions options, List<ResultColumn> columns, TypeContext context, ResultSink sink, ProgressRegistry.Task progress) {
+  RowWriter(
+      CopyOptions options,
+      List<ResultColumn> columns,
+      TypeContext context,
+      ResultSink sink,
+      ProgressRegistry.Task progress) {
     this.progress = progress;
     this.options = options;
     this.columns = columns;
@@ -87,7 +92,7 @@ final class RowWriter implements RowConsumer {
   private void send() {
     if (encoding == Encoding.UTF8) {
       sink.addCopyData(row.bytes, row.length);
-    progress.addBytes(row.length);
+      progress.addBytes(row.length);
     } else {
       byte[] line = encoding.encode(new String(row.bytes, 0, row.length, UTF_8));
       sink.addCopyData(line, line.length);

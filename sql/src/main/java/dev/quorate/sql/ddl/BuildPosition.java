@@ -37,7 +37,8 @@ record BuildPosition(boolean scansIndex, byte[] keySuffix) {
 
   /** Writes it unless there is no position, as after another run has finished the build. */
   void update(Transaction transaction, Index index) {
-    if (transaction.getForUpdate(getKey(index.storageId()), LockMode.EXCLUSIVE, ColumnMasks.NONE) != null) {
+    if (transaction.getForUpdate(getKey(index.storageId()), LockMode.EXCLUSIVE, ColumnMasks.NONE)
+        != null) {
       write(transaction, index);
     }
   }

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryStorage;
@@ -10,6 +9,7 @@ import dev.quorate.sql.dml.RowKeys;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;

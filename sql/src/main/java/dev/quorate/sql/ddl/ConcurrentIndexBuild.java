@@ -1,13 +1,11 @@
 package dev.quorate.sql.ddl;
 
-import java.util.Objects;
-import dev.quorate.sql.runtime.ProgressRegistry;
-import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.IndexWriter;
@@ -15,6 +13,7 @@ import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * such entries, and then add those of the existing rows, each under its row's lock. A batch skips
  * locked rows, which are then handled one by one. No transaction waits while it holds a row lock,
  * so no writer can deadlock with the build. The last marks the index valid. As in PostgreSQL, a
- * build that fails leaves the invalid index. REINDEX CONCURRENTLY resumes it at its {@link BuildPosition}.
+ * build that fails leaves the invalid index. REINDEX CONCURRENTLY resumes it at its {@link
+ * BuildPosition}.
  */
 final class ConcurrentIndexBuild {
   private static final int BATCH_ROW_COUNT = 1000;
@@ -59,7 +60,11 @@ final class ConcurrentIndexBuild {
   private final Index index;
   private final ProgressRegistry.Task progressTask;
 
-  private ConcurrentIndexBuild(ExecutionContext context, CatalogStore store, Index index, ProgressRegistry.Task progressTask) {
+  private ConcurrentIndexBuild(
+      ExecutionContext context,
+      CatalogStore store,
+      Index index,
+      ProgressRegistry.Task progressTask) {
     this.progressTask = progressTask;
     this.context = context;
     this.store = store;
@@ -88,7 +93,8 @@ final class ConcurrentIndexBuild {
               }
               return index;
             });
-    created.ifPresent(index -> buildFrom(context, store, index, BuildPosition.START, "CREATE INDEX CONCURRENTLY"));
+    created.ifPresent(index ->
+        buildFrom(context, store, index, BuildPosition.START, "CREATE INDEX CONCURRENTLY"));
   }
 
   /** Continues the build that has left the index of {@code statement} invalid. */
@@ -97,13 +103,19 @@ final class ConcurrentIndexBuild {
         changeSchema(
             context,
             store,
-            ddl -> (Relation) Objects.requireNonNull(ObjectLookup.findOwned(ddl, statement.kind(), statement.name(), false)));
+            ddl ->
+                (Relation)
+                    Objects.requireNonNull(
+                        ObjectLookup.findOwned(ddl, statement.kind(), statement.name(), false)));
     BuildPosition position =
         target instanceof Index index
-            ? SideTransactions.run(context, side -> Optional.ofNullable(BuildPosition.read(side, index))).orElse(null)
+            ? SideTransactions.run(
+                    context, side -> Optional.ofNullable(BuildPosition.read(side, index)))
+                .orElse(null)
             : null;
     if (position == null) {
-      throw SqlException.unsupported("REINDEX CONCURRENTLY of anything but an interrupted concurrent build");
+      throw SqlException.unsupported(
+          "REINDEX CONCURRENTLY of anything but an interrupted concurrent build");
     }
     prepareStatement(context);
     buildFrom(context, store, (Index) target, position, "REINDEX CONCURRENTLY");
@@ -115,8 +127,14 @@ final class ConcurrentIndexBuild {
     context.getTransaction().revealId();
   }
 
-  private static void buildFrom(ExecutionContext context, CatalogStore store, Index index, BuildPosition position, String command) {
-    try (ProgressRegistry.Task task = ProgressRegistry.startTask(context, command, index.tableOid(), index.oid())) {
+  private static void buildFrom(
+      ExecutionContext context,
+      CatalogStore store,
+      Index index,
+      BuildPosition position,
+      String command) {
+    try (ProgressRegistry.Task task =
+        ProgressRegistry.startTask(context, command, index.tableOid(), index.oid())) {
       new ConcurrentIndexBuild(context, store, index, task).fillAndValidate(position);
     }
   }
@@ -156,7 +174,9 @@ final class ConcurrentIndexBuild {
   private void runPass(BuildPosition start) {
     boolean scansIndex = start.scansIndex();
     progressTask.startPhase(
-        scansIndex ? ProgressRegistry.INDEX_VALIDATION_PHASE : ProgressRegistry.TABLE_VALIDATION_PHASE,
+        scansIndex
+            ? ProgressRegistry.INDEX_VALIDATION_PHASE
+            : ProgressRegistry.TABLE_VALIDATION_PHASE,
         SideTransactions.run(context, side -> new Batch(side).estimateKeyCount(start)));
     byte[] nextSuffix = start.keySuffix();
     while (nextSuffix != null) {

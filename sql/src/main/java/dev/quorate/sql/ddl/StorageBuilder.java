@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
@@ -11,8 +9,10 @@ import dev.quorate.sql.dml.Violations;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import java.util.BitSet;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The schema changes that read every row of a table, whose lock keeps writers out meanwhile. */
 final class StorageBuilder {
@@ -31,16 +31,19 @@ final class StorageBuilder {
     context.runActionAsOwner(
         table,
         () -> {
-try (ProgressRegistry.Task progress = startProgress(context, command, table, index)) { TableSweep.computeEntries(
-              context,
-              table,
-              columns,
-              EncodedPart.KEY,
-              output.hasParallelSafeIndexes(),
-              (threadContext, key, row, entries) ->
-                  output.computeIndexEntries(threadContext, key, row, 0, entries),
-              output::addBlock, progress);
- output.finishBuild(progress); }
+          try (ProgressRegistry.Task progress = startProgress(context, command, table, index)) {
+            TableSweep.computeEntries(
+                context,
+                table,
+                columns,
+                EncodedPart.KEY,
+                output.hasParallelSafeIndexes(),
+                (threadContext, key, row, entries) ->
+                    output.computeIndexEntries(threadContext, key, row, 0, entries),
+                output::addBlock,
+                progress);
+            output.finishBuild(progress);
+          }
         });
   }
 
@@ -50,7 +53,8 @@ try (ProgressRegistry.Task progress = startProgress(context, command, table, ind
     buildIndex(
         context,
         context.getTable(index.tableOid()),
-        index.withStorageId(context.editor.allocateId()), "REINDEX");
+        index.withStorageId(context.editor.allocateId()),
+        "REINDEX");
   }
 
   /**
@@ -95,28 +99,34 @@ try (ProgressRegistry.Task progress = startProgress(context, command, table, ind
     context.runActionAsOwner(
         newTable,
         () -> {
-try (ProgressRegistry.Task progress = startProgress(context, "CREATE INDEX", newTable, newTable.findPrimaryKey())) { TableSweep.computeEntries(
-              context,
-              oldTable,
-              columns,
-              EncodedPart.VALUE,
-              newTable.findPrimaryKey() != null && output.hasParallelSafeIndexes(),
-              (threadContext, value, row, entries) -> {
-                for (int position : positions) {
-                  checkNotNull(threadContext, newTable, position, row);
-                }
-                byte[] key = output.createRowKey(threadContext, row);
-                entries.add(key, value, 0);
-                output.computeIndexEntries(threadContext, key, row, 0, entries);
-              },
-              output::addBlock, progress);
- output.finishBuild(progress); }
+          try (ProgressRegistry.Task progress =
+              startProgress(context, "CREATE INDEX", newTable, newTable.findPrimaryKey())) {
+            TableSweep.computeEntries(
+                context,
+                oldTable,
+                columns,
+                EncodedPart.VALUE,
+                newTable.findPrimaryKey() != null && output.hasParallelSafeIndexes(),
+                (threadContext, value, row, entries) -> {
+                  for (int position : positions) {
+                    checkNotNull(threadContext, newTable, position, row);
+                  }
+                  byte[] key = output.createRowKey(threadContext, row);
+                  entries.add(key, value, 0);
+                  output.computeIndexEntries(threadContext, key, row, 0, entries);
+                },
+                output::addBlock,
+                progress);
+            output.finishBuild(progress);
+          }
         });
     context.discardStorage(oldTable);
   }
 
-  private static ProgressRegistry.Task startProgress(DdlContext context, String command, Table table, @Nullable Index index) {
-    return ProgressRegistry.startTask(context.createExecutionContext(), command, table.oid(), index == null ? 0 : index.oid());
+  private static ProgressRegistry.Task startProgress(
+      DdlContext context, String command, Table table, @Nullable Index index) {
+    return ProgressRegistry.startTask(
+        context.createExecutionContext(), command, table.oid(), index == null ? 0 : index.oid());
   }
 
   /** Returns {@code table} with new, empty storage for itself and its indexes. */

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Gather;
@@ -14,6 +13,7 @@ import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ProgressRegistry;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
@@ -111,7 +111,7 @@ final class TableSweep {
       boolean isParallelSafe,
       EntrySource source,
       Consumer<byte[]> output,
- ProgressRegistry.Task progress) {
+      ProgressRegistry.Task progress) {
     if (context.isKnownEmpty(table)) {
       return;
     }
@@ -135,7 +135,12 @@ final class TableSweep {
   }
 
   /** Reduces the rows of {@code scan} to blocks of entries. */
-  private record BlockScan(TableScan scan, int columnCount, int partSlot, EntrySource source, ProgressRegistry.Task progress)
+  private record BlockScan(
+      TableScan scan,
+      int columnCount,
+      int partSlot,
+      EntrySource source,
+      ProgressRegistry.Task progress)
       implements Operator {
     int getBlockSlot() {
       return columnCount + 3;

@@ -76,8 +76,17 @@ public final class ProgressRegistry {
     private Report createReport() {
       long doneCount = doneRowCount.get();
       return new Report(
-          processId, roleOid, databaseOid, command, tableOid, indexOid, phase,
-          Math.max(totalRowCount, doneCount), doneCount, excludedRowCount.get(), byteCount.get());
+          processId,
+          roleOid,
+          databaseOid,
+          command,
+          tableOid,
+          indexOid,
+          phase,
+          Math.max(totalRowCount, doneCount),
+          doneCount,
+          excludedRowCount.get(),
+          byteCount.get());
     }
 
     @Override
@@ -89,7 +98,8 @@ public final class ProgressRegistry {
   private final Set<Task> tasks = ConcurrentHashMap.newKeySet();
 
   /** Lists a task of the statement that runs in {@code context}. */
-  public static Task startTask(ExecutionContext context, String command, int tableOid, int indexOid) {
+  public static Task startTask(
+      ExecutionContext context, String command, int tableOid, int indexOid) {
     ProgressRegistry registry = context.getEnvironment().progress();
     Task task = registry.new Task(context, command, tableOid, indexOid);
     registry.tasks.add(task);

@@ -2,13 +2,13 @@ package dev.quorate.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.codec.KeySpace;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,9 +30,11 @@ class ConcurrentIndexTest extends DatabaseTest {
 
   @Test
   void reindexResumesAFailedBuildAtItsPosition() {
-    session.execute("INSERT INTO parcel SELECT n, n FROM generate_series(4, 20000) n UNION ALL SELECT 19500000, '4'");
+    session.execute(
+        "INSERT INTO parcel SELECT n, n FROM generate_series(4, 20000) n UNION ALL SELECT 19500000, '4'");
     assertThat(session.getSqlState(CREATE_INDEX)).isEqualTo("23505");
-    session.execute("DELETE FROM parcel WHERE id = 19500000; UPDATE parcel SET code = 'moved' WHERE id = 7");
+    session.execute(
+        "DELETE FROM parcel WHERE id = 19500000; UPDATE parcel SET code = 'moved' WHERE id = 7");
     database.failOver();
     AtomicInteger transactionCount = new AtomicInteger();
     database.setSideTransactionListener(transactionCount::incrementAndGet);
@@ -40,8 +42,12 @@ class ConcurrentIndexTest extends DatabaseTest {
     session.execute("REINDEX INDEX CONCURRENTLY by_code");
 
     assertThat(transactionCount).hasValueLessThan(10);
-    assertThat(session.query("SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_code'::regclass")).containsExactly("t");
-    assertThat(session.query("SELECT id FROM parcel WHERE code IN ('4', '7', 'moved', '20000') ORDER BY 1"))
+    assertThat(
+            session.query("SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_code'::regclass"))
+        .containsExactly("t");
+    assertThat(
+            session.query(
+                "SELECT id FROM parcel WHERE code IN ('4', '7', 'moved', '20000') ORDER BY 1"))
         .containsExactly("4", "7", "20000");
     assertThat(countKeys(KeySpace.DATA, 0, Integer.MAX_VALUE)).isEqualTo(40_000);
     assertThat(session.getSqlState("REINDEX INDEX CONCURRENTLY by_code")).isEqualTo("0A000");

@@ -12,4 +12,7 @@ SELECT policyname, roles, cmd, obj_description(oid, 'pg_policy')
 FROM pg_policies JOIN pg_policy ON polname = policyname ORDER BY 1;
 ALTER POLICY own ON stock USING (site = 1);
 \d stock
-\dp stock
+SELECT column_name, privilege_type FROM information_schema.column_privileges
+WHERE table_name = 'stock' AND grantee = 'PUBLIC' ORDER BY 1, 2;
+DROP OWNED BY warehouse;
+DROP ROLE warehouse;

@@ -73,6 +73,9 @@ final class AlterParser {
       if (tokens.isAt("set") || tokens.isAt("reset") || tokens.isAt("in", "database")) {
         return SettingParser.parseRoleSettings(tokens, name.name());
       }
+      if (tokens.isAt("add", "user") || tokens.isAt("drop", "user")) {
+        return RoleParser.parseGroupMembers(tokens, name.name());
+      }
       return new DdlStatement.AlterRole(name.name(), RoleParser.parseOptions(tokens, false));
     }
     if (kind == ObjectKind.DATABASE

@@ -108,6 +108,13 @@ final class RoleParser {
     return namesRoutines ? new RoutineStatement.Grant(grant, routines) : grant;
   }
 
+  /** Parses what follows {@code ALTER GROUP groupName}. */
+  static DdlStatement parseGroupMembers(TokenStream tokens, String groupName) {
+    boolean revoke = tokens.expectEither("drop", "add");
+    tokens.expect("user");
+    return new DdlStatement.GrantRole(revoke, List.of(groupName), parseRoles(tokens), false);
+  }
+
   /** Parses what follows {@code ALTER DEFAULT PRIVILEGES}. */
   static DdlStatement parseDefaultPrivileges(TokenStream tokens) {
     List<String> roles = List.of(DdlStatement.CURRENT_USER);

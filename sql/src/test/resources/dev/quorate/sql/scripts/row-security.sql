@@ -108,6 +108,16 @@ SELECT * FROM stock ORDER BY id
   4|2|hidden|4
 -- Commands, roles and restrictive policies
 CREATE POLICY audit ON stock FOR SELECT TO staff USING (true)
+ALTER GROUP staff ADD USER alice
+SET ROLE alice
+SELECT count(*) FROM stock
+  4
+RESET ROLE
+ALTER GROUP staff DROP USER alice
+SET ROLE alice
+SELECT count(*) FROM stock
+  2
+RESET ROLE
 CREATE POLICY small ON stock AS RESTRICTIVE FOR INSERT WITH CHECK (amount < 100)
 SET ROLE bob
 SELECT count(*) FROM stock

@@ -101,6 +101,15 @@ final class DifferentialIT {
   }
 
   @Test
+  void routinesTriggersAndPoliciesMatchPostgres() throws Exception {
+    assertNoDifferences(ScriptWorkloads::compareRoutines);
+    assertNoDifferences((databases, seed) -> {
+      databases.enableLocalExecution(4);
+      ScriptWorkloads.compareRoutines(databases, seed);
+    });
+  }
+
+  @Test
   void customSettingsOutliveTheirValues() throws Exception {
     for (int nodeId : cluster.getNodeIds()) {
       try (DatabasePair databases =

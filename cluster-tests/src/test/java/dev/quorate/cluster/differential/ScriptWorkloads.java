@@ -3,9 +3,14 @@ package dev.quorate.cluster.differential;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /** Workloads whose grammar has a {@code setup} and a {@code step}, each a list of statements. */
 final class ScriptWorkloads {
+  /** The text up to a semicolon that is not between {@code $$}. */
+  private static final Pattern STATEMENT = Pattern.compile("(?:\\$\\$.*?\\$\\$|[^;$]++|\\$)++");
+
   private ScriptWorkloads() {}
 
   /** Writes several rows under random foreign keys, whose actions depend on their order. */
@@ -30,11 +35,16 @@ final class ScriptWorkloads {
     compareSteps(databases, new Grammar("partitions.grammar"), 40, seed);
   }
 
+  /** Writes through functions, triggers and views, as the owner and under row-level security. */
+  static void compareRoutines(DatabasePair databases, long seed) throws IOException {
+    compareSteps(databases, new Grammar("routines.grammar"), 60, seed);
+  }
+
   private static void compareSteps(
       DatabasePair databases, Grammar grammar, int stepCount, long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     String script = grammar.generate("<setup>" + ";<step>".repeat(stepCount), 0, random);
-    for (String sql : script.split(";", -1)) {
+    for (String sql : STATEMENT.matcher(script).results().map(MatchResult::group).toList()) {
       if (!databases.compare(sql)) {
         return;
       }

@@ -83,6 +83,11 @@ class RandomSchemaChangeTest {
       GRANT r# TO r#
       GRANT SELECT ON t# TO r#
       DROP ROLE r#
+      CREATE POLICY y# ON t# TO r# USING (c# > f#(id))
+      CREATE POLICY y# ON t# USING (id IN (SELECT c# FROM t#))
+      ALTER POLICY y# ON t# USING (c# > 0)
+      ALTER POLICY y# ON t# RENAME TO y#
+      DROP POLICY y# ON t#
       """
           .lines()
           .toList();

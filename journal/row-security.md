@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: A policy's conditions are hidden views, bound behind a barrier; one `WriteTarget` resolves views, privileges and policies for every write
-- Measured: Not yet timed
+- Measured: A policy on every ledger table costs 7% more CPU on the session's node; throughput runs on a busy host lost 6% and 12%
 
 ## Problem
 
@@ -37,3 +37,24 @@ COPY FROM is refused as in PostgreSQL, and a subscription runs as a superuser, s
 - A view's default writes a column without a privilege check, and any role can create a view.
 - A prepared statement kept its policies after `ALTER ROLE ... BYPASSRLS` in another session. Here every change of a role invalidates plans.
 - Adding a foreign key to a table with `FORCE ROW LEVEL SECURITY` validated only the rows that its owner could see.
+
+## Cost
+
+Each of six tables got `tenant_id = current_setting('app.tenant')::integer`, and the control role has `BYPASSRLS`. All plans keep their
+index scans. Both roles commit 99.7% of their statements from the access log, so the coordinator evaluates almost no policy.
+Nodes and pgbench shared four cores of a host with a load average of 30, where identical runs differed by up to 30%.
+
+| Method | With policies | Without |
+|---|---|---|
+| Five nodes, four pairs of 20 s just after the start: writes a second | 637, 747, 742, 865 | 760, 880, 901, 858 |
+| Three warm nodes, ten pairs of 6 s: writes a second | 1,869 (1,488 to 2,210) | 1,986 (1,667 to 2,259) |
+| Both roles at once on two followers, swapped six times: transactions a second | 1,001 | 1,007 |
+| The same: the follower's CPU for a transaction | 1,087 µs | 1,013 µs |
+
+Only the last method exposes both roles to the same noise. In a profile, the policies were about 5% of a follower's Java samples:
+reading and casting the setting in each statement, and a separate `LockRows` step, because a filtered row must not be locked.
+
+## Random tests
+
+`routines.grammar` found no difference in 160 seeds, after one change. A statement trigger that replaces a row trigger of a partitioned table
+leaves that trigger's copies on the partitions in PostgreSQL, where they keep firing. Here they are dropped.

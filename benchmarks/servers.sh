@@ -54,6 +54,14 @@ select_client_hosts() {
     client_hosts=127.0.0.1:${client_ports//,/,127.0.0.1:}
 }
 
+# print_duration NAME COMMAND...: prints the name and the milliseconds, separated by a tab.
+print_duration() {
+    local start_millis
+    start_millis=$(date +%s%3N)
+    "${@:2}" >"$work_directory/output" 2>&1 || { cat "$work_directory/output" >&2; return 1; }
+    printf '%s\t%d\n' "$1" $(($(date +%s%3N) - start_millis))
+}
+
 # Summarizes the file of results, whose lines are a system, a name and a figure, separated by tabs.
 print_results() {
     awk -F'\t' '!($2 in seen) { seen[$2]; names[count++] = $2 } { figures[$1, $2] = figures[$1, $2] " " $3 }

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.time.Duration;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +37,11 @@ public final class RowStore extends ReferenceCounted {
   /** Ingesting less of a load at a time would leave many small files. */
   private static final long MIN_GROUP_BYTES = 48 << 20;
 
+  /** A smaller deleted range is left to the ordinary compactions. */
+  private static final long MIN_RECLAIMED_BYTES = 64 << 20;
+
+  private static final Duration RECLAMATION_DELAY = Duration.ofSeconds(5);
+
   /** An iterator keeps open a file of each level, and every file of level 0. */
   private static final int FILES_PER_ITERATOR = 16;
 
@@ -64,6 +70,7 @@ public final class RowStore extends ReferenceCounted {
   private final RocksDB rocksDb;
   private final RowCache cache;
   private final CompactionMonitor compactionMonitor;
+  private final RangeReclaimer reclaimer;
   private final Runnable onFreed;
   private final Path temporaryDirectory;
   private final AtomicLong lastTemporaryNumber = new AtomicLong();
@@ -94,6 +101,7 @@ public final class RowStore extends ReferenceCounted {
     maxIteratorCount = options.get().maxOpenFiles() / FILES_PER_ITERATOR;
     fileResidency = new FileResidency(directory);
     compactionMonitor = new CompactionMonitor(rocksDb, options);
+    reclaimer = new RangeReclaimer(rocksDb, RECLAMATION_DELAY, MIN_RECLAIMED_BYTES);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;
@@ -166,6 +174,9 @@ public final class RowStore extends ReferenceCounted {
     maxKeyCache.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
     emptyRanges.update(batch, lastBatchNumber);
+    if (batch.hasRangeDeletion()) {
+      reclaimer.addDeletedRanges(batch.deletedRanges);
+    }
   }
 
   /**
@@ -321,6 +332,7 @@ public final class RowStore extends ReferenceCounted {
     compactionMonitor.close();
     pipeline.close();
     fileRemover.close();
+    reclaimer.close();
     rocksDb.close();
     cache.close();
     options.close();

@@ -29,7 +29,7 @@ wait_for_free_space() { while (($(get_row_mebibytes) > $1)); do sleep 0.5; done;
 
 nodes=(1)
 start_servers quorate
-print_duration 'Load' "$quorate" bench load --shipments "$shipment_count"
+print_duration 'Load' "$quorate" bench load --jobs 1 --shipments "$shipment_count"
 kill_node 1
 print_duration 'Start after a kill' restart_node
 print_duration 'Backup' "$quorate" backup "$work_directory/backup"

@@ -43,8 +43,12 @@ final class RangeReclaimer implements AutoCloseable {
   private void compactIfLarge(RowBatch.KeyRange range) {
     try (Slice start = new Slice(range.from());
         Slice limit = new Slice(range.to());
-        CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
-      if (rocksDb.getApproximateSizes(List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0] >= minRangeBytes) {
+        CompactRangeOptions options =
+            new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+      if (rocksDb
+              .getApproximateSizes(
+                  List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0]
+          >= minRangeBytes) {
         rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), range.from(), range.to(), options);
       }
     } catch (RocksDBException _) {

@@ -1,9 +1,9 @@
 package dev.quorate.storage.rows;
 
-import java.time.Duration;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -222,6 +222,8 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
       session.close();
     }
     holder.query("COMMIT");
+    // The close and the commit reach the coordinator in either order.
+    cluster.loop.runFor(REQUEST_MICROS);
     cluster.assertIdle();
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.PublishedTable;
@@ -58,6 +59,32 @@ final class RowPublisher {
         : new RowPublisher(catalog, table, action, changedColumns, publications);
   }
 
+  /**
+   * Returns a publisher that refuses the old rows of one of {@code kinds} of write to {@code
+   * table}, or null. If some partition accepts them, only a row of another one is refused.
+   */
+  static @Nullable RowPublisher findRefusing(Catalog catalog, Table table, List<Event> kinds) {
+    for (Event kind : kinds) {
+      if (kind == Event.INSERT || catalog.list(Publication.class).isEmpty()) {
+        continue;
+      }
+      RowPublisher refusing = null;
+      for (Table leaf : catalog.listSubtree(table)) {
+        if (!leaf.isPartitioned()) {
+          refusing = create(catalog, leaf, Publication.Action.valueOf(kind.name()), new BitSet());
+          if (refusing == null || refusing.hasIdentity()) {
+            refusing = null;
+            break;
+          }
+        }
+      }
+      if (refusing != null) {
+        return refusing;
+      }
+    }
+    return null;
+  }
+
   private static List<PublishedTable> listPublications(
       Catalog catalog, Table table, Publication.Action action) {
     // A view's writer has a transient table.
@@ -114,8 +141,12 @@ final class RowPublisher {
     return codec.encode(row);
   }
 
-  private void requireIdentity() {
-    if (restriction == null && (hasFullIdentity || identityPositions.length > 0)) {
+  private boolean hasIdentity() {
+    return restriction == null && (hasFullIdentity || identityPositions.length > 0);
+  }
+
+  void requireIdentity() {
+    if (hasIdentity()) {
       return;
     }
     boolean isUpdate = action == Publication.Action.UPDATE;

@@ -25,16 +25,25 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The statement triggers of one relation for the kinds of write that one statement makes. */
 public final class StatementTriggers {
   private record OfEvent(Event event, List<CompiledTrigger> before, List<CompiledTrigger> after) {}
 
-  /** Fires the triggers around the rows of {@code input}. */
-  private record Wrapper(StatementTriggers triggers, Operator input) implements Operator {
+  /**
+   * Fires the triggers around the rows of {@code input}. As in PostgreSQL, {@code refusing} throws
+   * first, even if no row matches.
+   */
+  private record Wrapper(
+      StatementTriggers triggers, @Nullable RowPublisher refusing, Operator input)
+      implements Operator {
     @Override
     public Cursor open(Object[] frame, QueryContext queryContext) {
       ExecutionContext context = ExecutionContext.from(queryContext);
+      if (refusing != null) {
+        refusing.requireIdentity();
+      }
       triggers.fireBefore(context);
       return new PipelineCursor(input.open(frame, context)) {
         @Override
@@ -109,10 +118,14 @@ public final class StatementTriggers {
     PlanEffects effects = findEffects(context.getCatalog(), table, kinds);
     binder.getEffectCollector().addIndirect(() -> effects);
     StatementTriggers triggers = new StatementTriggers(context, table, kinds, assignedColumns);
-    return triggers.isEmpty()
+    RowPublisher refusing = RowPublisher.findRefusing(context.getCatalog(), table, kinds);
+    return triggers.isEmpty() && refusing == null
         ? plan
         : new QueryPlan(
-            plan.columns(), plan.outputs(), new Wrapper(triggers, plan.root()), plan.frameSize());
+            plan.columns(),
+            plan.outputs(),
+            new Wrapper(triggers, refusing, plan.root()),
+            plan.frameSize());
   }
 
   public boolean isEmpty() {

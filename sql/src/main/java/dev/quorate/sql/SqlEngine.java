@@ -24,6 +24,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.AccessStatistics;
 import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -111,6 +112,11 @@ public final class SqlEngine {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(ProgressRegistry::new),
+            extensions.stream()
+                .map(Extension::findAccessStatistics)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(AccessStatistics::new),
             extensions.stream()
                 .map(Extension::findSubscriptionHost)
                 .filter(Objects::nonNull)

@@ -73,6 +73,7 @@ class ClusterVersionTest {
         "SET DateStyle = 'ISO, DMY'",
         "SELECT set_config('client_encoding', 'LATIN1', false)",
         "ALTER ROLE quorate SET DateStyle = German",
+        "CREATE ROLE exporter IN ROLE pg_monitor",
         "CREATE EXTENSION pgcrypto"
       })
   void newKindOfObjectNeedsVersion4(String statement, @TempDir Path directory) {

@@ -1,9 +1,9 @@
 package dev.quorate.cluster.subscription;
 
-import static dev.quorate.cluster.subscription.Queries.execute;
-import static dev.quorate.cluster.subscription.Queries.queryRows;
-import static dev.quorate.cluster.subscription.Queries.queryValue;
-import static dev.quorate.cluster.subscription.Queries.waitForRows;
+import static dev.quorate.cluster.Queries.execute;
+import static dev.quorate.cluster.Queries.queryRows;
+import static dev.quorate.cluster.Queries.queryValue;
+import static dev.quorate.cluster.Queries.waitForRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 

@@ -23,6 +23,7 @@ import dev.quorate.sql.type.Types;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.TableVerifier;
 import dev.quorate.transaction.TableLockMode;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +44,15 @@ final class AdminFunctions implements Extension {
   private final AdminRouter router;
   private final Verifier verifier;
   private final BackupFunctions backups;
+  private final Path logDirectory;
 
   AdminFunctions(
-      LocalReplica replica, AdminRouter router, Verifier verifier, BackupFunctions backups) {
+      LocalReplica replica,
+      AdminRouter router,
+      Verifier verifier,
+      BackupFunctions backups,
+      Path logDirectory) {
+    this.logDirectory = logDirectory;
     this.replica = replica;
     this.router = router;
     this.verifier = verifier;
@@ -54,6 +61,7 @@ final class AdminFunctions implements Extension {
 
   @Override
   public void defineFunctions(FunctionRegistry.Builder builder) {
+    LogSegmentList.defineFunction(builder, logDirectory);
     define(
         builder,
         "quorate_status() text",
@@ -141,6 +149,7 @@ final class AdminFunctions implements Extension {
             "quorate_locks",
             LockView.COLUMNS,
             context -> LockView.listRows(context, router)),
+        PostgresLockView.createRelation(router),
         createView(STORAGE_OID, "quorate_storage", StorageView.COLUMNS, StorageView::listRows));
   }
 

@@ -18,6 +18,7 @@ import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -29,6 +30,7 @@ public final class Administration implements AutoCloseable {
   private static final Duration CHECKSUM_STALL_TIMEOUT = Duration.ofSeconds(30);
 
   private final int nodeId;
+  private final Path logDirectory;
   private final LocalReplica replica;
   private final AdminRouter router;
   private final DiagnosticRouter diagnostics;
@@ -42,6 +44,7 @@ public final class Administration implements AutoCloseable {
   public Administration(
       int nodeId, DataDirectory directory, LocalReplica replica, MeterRegistry registry) {
     this.nodeId = nodeId;
+    logDirectory = directory.getLogDirectory();
     this.replica = replica;
     backupRegistry = new BackupRegistry(replica, registry);
     router = new AdminRouter(nodeId, replica, this::handleRequest);
@@ -60,7 +63,11 @@ public final class Administration implements AutoCloseable {
   /** Returns the SQL functions and views of administration. */
   public Extension createExtension() {
     return new AdminFunctions(
-        replica, router, verifier, new BackupFunctions(replica, router, backups, backupRegistry));
+        replica,
+        router,
+        verifier,
+        new BackupFunctions(replica, router, backups, backupRegistry),
+        logDirectory);
   }
 
   public LogicalReplication getLogicalReplication() {

@@ -212,7 +212,8 @@ final class ActivityExtension implements Extension {
             ? inspector.queryNode(
                 context,
                 nodeId,
-                new DiagnosticRequest.SignalSession(processId, terminates, Viewer.of(context)),
+                new DiagnosticRequest.SignalSession(
+                    processId, terminates, Viewer.forSignals(context)),
                 ClusterInspector.SignalResult.class)
             : ClusterInspector.SignalResult.NOT_FOUND;
     if (result == ClusterInspector.SignalResult.DENIED) {

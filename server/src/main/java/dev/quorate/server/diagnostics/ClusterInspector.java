@@ -5,6 +5,7 @@ import dev.quorate.server.execution.BackendActivity;
 import dev.quorate.server.execution.BackendRegistry;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.AccessStatistics;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.ProgressRegistry;
@@ -33,6 +34,7 @@ final class ClusterInspector {
   }
 
   final ProgressRegistry progress = new ProgressRegistry();
+  final AccessStatistics counters = new AccessStatistics();
   private final DiagnosticContext node;
   private final StatementTable statements;
   private final SessionDirectory sessions;
@@ -65,6 +67,11 @@ final class ClusterInspector {
         yield coordinator == null
             ? new BackendActivity[0]
             : backends.listActivities(coordinator).toArray(BackendActivity[]::new);
+      }
+      case DiagnosticRequest.GetCounters(int oid) -> counters.createReport(oid);
+      case DiagnosticRequest.ResetCounters(int oid) -> {
+        counters.reset(oid);
+        yield true;
       }
       case DiagnosticRequest.ListProgress() ->
           progress.listReports().toArray(ProgressRegistry.Report[]::new);

@@ -12,6 +12,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(DiagnosticRequest.ListDatabaseSessions.class),
   @JsonSubTypes.Type(DiagnosticRequest.ListBackends.class),
   @JsonSubTypes.Type(DiagnosticRequest.ListProgress.class),
+  @JsonSubTypes.Type(DiagnosticRequest.GetCounters.class),
+  @JsonSubTypes.Type(DiagnosticRequest.ResetCounters.class),
   @JsonSubTypes.Type(DiagnosticRequest.SignalSession.class)
 })
 public sealed interface DiagnosticRequest {
@@ -28,6 +30,12 @@ public sealed interface DiagnosticRequest {
 
   /** Needs cluster version 4. */
   record ListProgress() implements DiagnosticRequest {}
+
+  /** Needs cluster version 4. */
+  record GetCounters(int databaseOid) implements DiagnosticRequest {}
+
+  /** Needs cluster version 4. */
+  record ResetCounters(int databaseOid) implements DiagnosticRequest {}
 
   /** Cancels a session's statement, or with {@code terminates} ends the session. */
   record SignalSession(int processId, boolean terminates, Viewer sender)

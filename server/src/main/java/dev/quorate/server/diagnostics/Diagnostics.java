@@ -1,7 +1,10 @@
 package dev.quorate.server.diagnostics;
 
 import dev.quorate.server.execution.BackendRegistry;
+import dev.quorate.sql.executor.Counters;
+import dev.quorate.sql.executor.DatabaseCounter;
 import dev.quorate.sql.runtime.Extension;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -30,6 +33,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
   private final SlowStatementLog slowStatementLog = new SlowStatementLog(LOGGER::info);
   private final BackendRegistry backends;
   private final ClusterInspector inspector;
+  private final MeterRegistry meters;
   private final RequestWaits requestWaits;
   private final BlockingSessions blockingSessions;
 
@@ -49,6 +53,7 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
     backends = new BackendRegistry(nanos -> lockWaits.record(nanos, TimeUnit.NANOSECONDS));
     inspector = new ClusterInspector(node, statements, sessions, backends);
     blockingSessions = new BlockingSessions(inspector);
+    meters = node.getMeterRegistry();
     requestWaits = new RequestWaits(node.getMeterRegistry());
     node.getDiagnosticTransport().setHandler(inspector::handleRequest);
   }
@@ -57,7 +62,12 @@ public final class Diagnostics implements MultiCollector, AutoCloseable {
     return List.of(
         new ActivityExtension(inspector),
         new StatisticsExtension(inspector),
-        new ProgressExtension(inspector));
+        new ProgressExtension(inspector),
+        new CountersExtension(inspector, meters));
+  }
+
+  public Counters<DatabaseCounter> getDatabaseCounters(int databaseOid) {
+    return inspector.counters.getDatabaseCounters(databaseOid);
   }
 
   public BackendRegistry getBackends() {

@@ -1,15 +1,11 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.pgwire.PgOutput;
-import dev.quorate.sql.catalog.Acl;
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.VirtualTable;
@@ -78,14 +74,10 @@ final class SlotViews implements Extension {
       String name,
       String columns,
       BiFunction<ExecutionContext, Entry, Object @Nullable []> describer) {
-    return new VirtualTable(
+    return VirtualTable.createPublic(
         oid,
-        Catalog.PG_CATALOG_OID,
         name,
-        Acl.PUBLIC_READ,
-        Signature.parse(name + "() (" + columns + ")").resultType().getFields().stream()
-            .map(field -> Column.of(field.name(), field.type()))
-            .toList(),
+        columns,
         context -> {
           context.requireBlocking();
           context.forbidReplay();

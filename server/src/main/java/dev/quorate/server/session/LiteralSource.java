@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.DateStyle;
 import dev.quorate.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableDigest see {@link dev.quorate.sql.SqlEngine#digestTables}
  * @param verifiedState the state in which the values were last known to hold
+ * @param fieldOrder that in which {@code sql} was read
  * @param inputSettings those in which {@code sql} gives the same values again, or null if they came
  *     from the clock
  */
 record LiteralSource(
-    String sql, long tableDigest, SchemaState verifiedState, @Nullable Settings inputSettings) {
+    String sql,
+    long tableDigest,
+    SchemaState verifiedState,
+    DateStyle.FieldOrder fieldOrder,
+    @Nullable Settings inputSettings) {
   /** What this node knows, with no request, of whether a statement's tables may have changed. */
   record SchemaState(String searchPath, @Nullable Long appliedVersion, int ownChangeCount) {
     static SchemaState read(Session session, String searchPath, int ownChangeCount) {

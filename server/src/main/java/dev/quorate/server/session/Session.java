@@ -9,6 +9,8 @@ import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Counters;
+import dev.quorate.sql.executor.DatabaseCounter;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.transaction.TransactionException;
@@ -126,8 +128,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     transaction.setRequestAge(
         () -> TimeUnit.MILLISECONDS.toNanos(RequestWaits.readMillisSinceArrival(channel)));
     portals = new Portals(services.memory(), transaction);
-    block = new TransactionBlock(state, transaction, portals, output);
-    meter = new StatementMeter(this);
+    Counters<DatabaseCounter> counters =
+        services.diagnostics().getDatabaseCounters(state.getDatabaseOid());
+    counters.increment(DatabaseCounter.SESSIONS);
+    block = new TransactionBlock(state, transaction, portals, output, counters);
+    meter = new StatementMeter(this, counters);
     replication = isReplication ? new ReplicationSession(this, channel) : null;
     messages = new MessageHandler(this, isSuperuser);
     storageCheck = new TemporaryStorageCheck(this, router);

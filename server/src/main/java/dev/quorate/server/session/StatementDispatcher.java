@@ -130,24 +130,31 @@ final class StatementDispatcher {
   private CompletableFuture<PreparedStatement> refreshLiterals(
       PreparedStatement prepared, LiteralSource source, SchemaState state) {
     Description description = Objects.requireNonNull(prepared.getDescription());
-    return parseStatement(source.sql(), description.parameterTypeOids())
-        .thenCompose(parsed -> {
-          SqlStatement original = Objects.requireNonNull(parsed.getStatement());
-          return analyzeStatement(original)
-              .thenCompose(analysis ->
-                  source.isOutdated(analysis.tableDigest(), state)
-                      ? applyAnalysis(original, analysis, description, session.state.getSettings())
-                      : completedFuture(
-                          new PreparedStatement(
-                              prepared.getStatement(),
-                              description,
-                              analysis.isPureQuery(),
-                              new LiteralSource(
-                                  source.sql(),
-                                  analysis.tableDigest(),
-                                  state,
-                                  source.inputSettings()))));
-        });
+    CompletableFuture<SqlStatement> original =
+        parseStatement(source.sql(), description.parameterTypeOids())
+            .thenApply(parsed -> Objects.requireNonNull(parsed.getStatement()));
+    // With another field order, the client's text can be invalid while its values still hold.
+    boolean probesOriginal = source.fieldOrder() == session.state.getDateStyle().order();
+    return original.thenCompose(statement ->
+        analyzeStatement(
+                probesOriginal ? statement : Objects.requireNonNull(prepared.getStatement()))
+            .thenCompose(probe ->
+                source.isOutdated(probe.tableDigest(), state)
+                    ? (probesOriginal ? completedFuture(probe) : analyzeStatement(statement))
+                        .thenCompose(analysis ->
+                            applyAnalysis(
+                                statement, analysis, description, session.state.getSettings()))
+                    : completedFuture(
+                        new PreparedStatement(
+                            prepared.getStatement(),
+                            description,
+                            probe.isPureQuery(),
+                            new LiteralSource(
+                                source.sql(),
+                                probe.tableDigest(),
+                                state,
+                                source.fieldOrder(),
+                                source.inputSettings())))));
   }
 
   private SchemaState readSchemaState() {
@@ -221,6 +228,7 @@ final class StatementDispatcher {
                       padding + statement.getText(),
                       analysis.tableDigest(),
                       state,
+                      settings.getDateStyle().order(),
                       statement.hasClockLiteral(sql) ? null : settings);
           return new PreparedStatement(
               engine.prepare(sql, description.parameterTypeOids()),

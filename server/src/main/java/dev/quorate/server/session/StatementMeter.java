@@ -10,6 +10,9 @@ import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Counters;
+import dev.quorate.sql.executor.DatabaseCounter;
 import dev.quorate.sql.parser.StatementNormalizer;
 import dev.quorate.sql.settings.Settings;
 import java.util.Objects;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementMeter {
   private final Session session;
   private final StatementRecorder recorder;
+  private final Counters<DatabaseCounter> counters;
 
   /** The running statement, or null. */
   private @Nullable Portal portal;
@@ -45,7 +49,8 @@ final class StatementMeter {
   private long logThresholdNanos;
   private String loggedKinds = "none";
 
-  StatementMeter(Session session) {
+  StatementMeter(Session session, Counters<DatabaseCounter> counters) {
+    this.counters = counters;
     this.session = session;
     recorder = session.services.diagnostics().getRecorder(session.eventLoop);
   }
@@ -90,7 +95,11 @@ final class StatementMeter {
     }
     portal = null;
     long nanos = Math.max(1, System.nanoTime() - startNanos);
+    counters.add(DatabaseCounter.ACTIVE_NANOS, nanos);
     if (error != null) {
+      if (error.getState() == SqlState.DEADLOCK_DETECTED) {
+        counters.increment(DatabaseCounter.DEADLOCKS);
+      }
       recorder.recordFailure(
           session.state.getDatabaseOid(), roleOid, lastQueryId, getText(finished), nanos);
     } else {

@@ -13,6 +13,8 @@ import dev.quorate.sql.ast.TransactionStatement.Modes;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Counters;
+import dev.quorate.sql.executor.DatabaseCounter;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
@@ -47,6 +49,7 @@ final class TransactionBlock {
   private final RoutedTransaction transaction;
   private final Portals portals;
   private final ClientOutput output;
+  private final Counters<DatabaseCounter> counters;
   private final DeferredErrorPolicy errors;
   private final SavepointStack savepoints = new SavepointStack();
   private final SettingsMemory memory = new SettingsMemory();
@@ -63,7 +66,12 @@ final class TransactionBlock {
   private boolean areTemporaryObjectsInDoubt;
 
   TransactionBlock(
-      SessionState session, RoutedTransaction transaction, Portals portals, ClientOutput output) {
+      SessionState session,
+      RoutedTransaction transaction,
+      Portals portals,
+      ClientOutput output,
+      Counters<DatabaseCounter> counters) {
+    this.counters = counters;
     this.session = session;
     this.transaction = transaction;
     this.portals = portals;
@@ -564,6 +572,7 @@ final class TransactionBlock {
   private void close(boolean isCommitted) {
     boolean keepsSettings = transaction.takeCommittedSettingsFlag() || isCommitted;
     if (state != State.NONE) {
+      counters.increment(isCommitted ? DatabaseCounter.COMMITS : DatabaseCounter.ROLLBACKS);
       SessionSettings settings = session.getSessionSettings();
       session.setSessionSettings(
           keepsSettings ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));

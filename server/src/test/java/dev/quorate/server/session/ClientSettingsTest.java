@@ -31,6 +31,13 @@ class ClientSettingsTest extends WireSessionTest {
   }
 
   @Test
+  void preparedStatementKeepsADateThatIsInvalidInTheNewOrder() throws IOException {
+    client.query("SET DateStyle = DMY; PREPARE q AS SELECT '13/02/2020'::date");
+    client.query("SET DateStyle = MDY");
+    assertThat(client.query("EXECUTE q")).contains("D(2020-02-13)");
+  }
+
+  @Test
   void suspendedPortalUsesTheStyleOfEachExecute() throws IOException {
     client.query("BEGIN");
     client

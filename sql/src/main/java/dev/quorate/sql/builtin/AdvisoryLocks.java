@@ -40,7 +40,17 @@ public final class AdvisoryLocks implements SessionState.Resource {
   private static final long TRANSACTION_KEY_BYTES = 128;
 
   /** The one-argument and two-argument functions have separate keys. */
-  record Key(int databaseOid, long value, int argumentCount) {
+  public record Key(int databaseOid, long value, int argumentCount) {
+    public static Key decode(byte[] key) {
+      ByteBuffer input = ByteBuffer.wrap(key).position(KeySpace.PREFIX_LENGTH);
+      long value = input.getLong();
+      int databaseOid =
+          input.hasRemaining()
+              ? input.getInt(key.length - Integer.BYTES)
+              : DatabaseDefinition.DEFAULT_OID;
+      return new Key(databaseOid, value, KeySpace.getId(key));
+    }
+
     byte[] encode() {
       byte[] key =
           ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Long.BYTES)
@@ -64,8 +74,9 @@ public final class AdvisoryLocks implements SessionState.Resource {
 
   /** Returns the arguments of the function that locked {@code encodedKey}. */
   public static String formatKey(byte[] encodedKey) {
-    long value = ByteBuffer.wrap(encodedKey).getLong(KeySpace.PREFIX_LENGTH);
-    return KeySpace.getId(encodedKey) == 1
+    Key key = Key.decode(encodedKey);
+    long value = key.value();
+    return key.argumentCount() == 1
         ? Long.toString(value)
         : (int) (value >> Integer.SIZE) + ", " + (int) value;
   }

@@ -31,6 +31,11 @@ public final class Catalog {
   public static final int INFORMATION_SCHEMA_OID = 13000;
   public static final int TEMPORARY_SCHEMA_OID = 13001;
 
+  // The next three need cluster version 4.
+  public static final int MONITOR_ROLE_OID = 3373;
+  public static final int READ_ALL_SETTINGS_ROLE_OID = 3374;
+  public static final int READ_ALL_STATS_ROLE_OID = 3375;
+
   public static final int READ_ALL_DATA_ROLE_OID = 6181;
   public static final int WRITE_ALL_DATA_ROLE_OID = 6182;
 
@@ -77,6 +82,13 @@ public final class Catalog {
                 null,
                 List.of(),
                 List.of()),
+            Role.createGroup(
+                MONITOR_ROLE_OID,
+                "pg_monitor",
+                READ_ALL_SETTINGS_ROLE_OID,
+                READ_ALL_STATS_ROLE_OID),
+            Role.createGroup(READ_ALL_SETTINGS_ROLE_OID, "pg_read_all_settings"),
+            Role.createGroup(READ_ALL_STATS_ROLE_OID, "pg_read_all_stats"),
             Role.createGroup(READ_ALL_DATA_ROLE_OID, "pg_read_all_data"),
             Role.createGroup(WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data"),
             new DatabaseDefinition(

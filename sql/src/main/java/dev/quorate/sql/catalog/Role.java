@@ -32,9 +32,9 @@ public record Role(
     BYPASSRLS
   }
 
-  /** Returns a role with no attribute, password or membership. */
-  public static Role createGroup(int oid, String name) {
-    return new Role(oid, name, false, false, false, null, List.of(), List.of());
+  /** Returns a role with no attribute or password. */
+  public static Role createGroup(int oid, String name, Integer... memberOf) {
+    return new Role(oid, name, false, false, false, null, List.of(memberOf), List.of());
   }
 
   /**

@@ -4,6 +4,8 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.executor.Counters;
+import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class BulkLoad {
   private final DdlContext ddl;
   private final BulkWriter output;
+  private final Counters<RelationCounter> counters;
 
   /** Starts with the rows that {@code planned} has, those of the running statement included. */
   public BulkLoad(ExecutionContext context, CatalogStore store, Table planned) {
@@ -27,6 +30,7 @@ public final class BulkLoad {
     ddl = new DdlContext(context, transaction, store, planned.isTemporary());
     Table table = ddl.getTable(planned.oid());
     ddl.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+    counters = context.getCounters(table, null);
     transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
     TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0));
@@ -71,6 +75,7 @@ public final class BulkLoad {
 
   /** Adds a {@code row} that meets the table's NOT NULL and CHECK constraints. */
   public void addRow(Object[] row, byte @Nullable [] encodedRow, long lineNumber) {
+    counters.increment(RelationCounter.INSERTED_ROWS);
     if (encodedRow == null) {
       output.addRow(row, lineNumber);
     } else {

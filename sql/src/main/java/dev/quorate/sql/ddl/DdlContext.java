@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CatalogStore;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
@@ -159,6 +160,9 @@ final class DdlContext {
         };
     if (role == null) {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+    }
+    if (role.oid() >= Catalog.MONITOR_ROLE_OID && role.oid() <= Catalog.READ_ALL_STATS_ROLE_OID) {
+      getCatalog().requireClusterVersion(ClusterVersion.V4, "the role " + name);
     }
     return role;
   }

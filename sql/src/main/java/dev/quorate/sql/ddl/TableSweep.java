@@ -1,12 +1,14 @@
 package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.executor.Counters;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Gather;
 import dev.quorate.sql.executor.KeyBounds;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.executor.RowLayout;
 import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.executor.TableScan;
@@ -236,6 +238,8 @@ final class TableSweep {
             ColumnMasks.ALL,
             part == EncodedPart.KEY,
             true),
+        // The scans of schema changes are not reported.
+        new Counters<>(RelationCounter.class),
         List.of(new KeyBounds(layout.getKeyCodec(), new Scalar[0], -1, false, null, List.of())),
         null,
         false,

@@ -123,7 +123,7 @@ final class ChildFinder {
       isSnapshotCurrent = true;
     }
     transaction.exposeWrites();
-    if (mapping.tryScanChildIndex(transaction, reference, visitor)) {
+    if (mapping.tryScanChildIndex(context, reference, visitor)) {
       return;
     }
     resetCache();

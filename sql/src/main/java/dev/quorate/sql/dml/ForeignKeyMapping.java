@@ -12,6 +12,8 @@ import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Counters;
+import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.function.Cast;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
@@ -306,15 +308,19 @@ public final class ForeignKeyMapping {
    * commit. Returns false, and reads nothing, if the child has no suitable index.
    */
   boolean tryScanChildIndex(
-      Transaction transaction, Reference reference, Consumer<byte[]> visitor) {
+      ExecutionContext context, Reference reference, Consumer<byte[]> visitor) {
     if (childIndex == null) {
       return false;
     }
+    Transaction transaction = context.getTransaction();
+    Counters<RelationCounter> counters = context.getCounters(child, childIndex);
+    counters.increment(RelationCounter.SCANS);
     byte[] prefix =
         TableLayout.createKeyCodec(childIndex)
             .encode(reorder(reference.values(), childIndex), childPositions.length);
     try (KeyCursor cursor = transaction.scanForConstraint(prefix, KeyCodec.getSuccessor(prefix))) {
       while (cursor.next()) {
+        counters.increment(RelationCounter.READ_ROWS);
         visitor.accept(
             childIndex.isPrimary() ? cursor.getKey() : childLayout.toRowKey(cursor.getValue()));
       }
@@ -326,9 +332,12 @@ public final class ForeignKeyMapping {
   /** Passes {@code visitor} the reference and the key of each child row at the newest commit. */
   void scanChildTable(ExecutionContext context, BiConsumer<Reference, byte[]> visitor) {
     Transaction transaction = context.getTransaction();
+    Counters<RelationCounter> counters = context.getCounters(child, null);
+    counters.increment(RelationCounter.SCANS);
     try (KeyCursor cursor =
         transaction.scanForConstraint(childLayout.getStartKey(), childLayout.getEndKey())) {
       while (cursor.next()) {
+        counters.increment(RelationCounter.READ_ROWS);
         Reference reference = fromStoredChild(context, cursor.getValue());
         if (reference != null) {
           visitor.accept(reference, cursor.getKey());

@@ -5,7 +5,9 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
+import dev.quorate.sql.executor.Counters;
 import dev.quorate.sql.executor.LockRows;
+import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -46,6 +48,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   final @Nullable RowGuard guard;
 
   private final Table table;
+  private final Counters<RelationCounter> counters;
   private final int columnCount;
   private final RowKeys keys;
   final int[] changedPositions;
@@ -66,6 +69,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     this.triggers = triggers;
     guard = RowGuard.create(expressions);
     table = expressions.getTable();
+    counters = expressions.getContext().getCounters(table, null);
     TableLayout layout = new TableLayout(expressions.getTable());
     codec = layout.getRowCodec();
     this.footprint = footprint;
@@ -258,6 +262,10 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       after =
           before == null ? storeNewRow(context, newRow) : storeUpdatedRow(context, before, newRow);
     }
+    counters.increment(
+        newRow == null
+            ? RelationCounter.DELETED_ROWS
+            : before == null ? RelationCounter.INSERTED_ROWS : RelationCounter.UPDATED_ROWS);
     if (publisher != null) {
       publisher.publishRow(
           context.getTransaction(),
@@ -291,6 +299,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     requireCurrent(context.getTransaction(), before);
     context.getTransaction().deleteForMove(before.key());
     StoredRow after = target.storeNewRow(context, targetRow);
+    counters.increment(RelationCounter.DELETED_ROWS);
+    target.counters.increment(RelationCounter.INSERTED_ROWS);
     if (movePublisher != null) {
       movePublisher.publishRow(context.getTransaction(), before.value(), null);
     }

@@ -77,6 +77,7 @@ public record InvertedIndexScan(
     if (probes.isEmpty()) {
       return fullScan.open(frame, context);
     }
+    indexScan.counters().increment(RelationCounter.SCANS);
     Probe best = probes.size() == 1 ? probes.getFirst() : selectProbe(probes, context.getReader());
     return new UnionCursor(this, best, frame, context);
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PointLookup(
     TableReader reader,
+    Counters<RelationCounter> counters,
     KeyBounds bounds,
     @Nullable Scalar filter,
     LockRows.@Nullable Lock lock,
@@ -21,7 +22,12 @@ public record PointLookup(
   /** Returns a lookup that locks the key, and decodes the columns of {@code lockedReader}. */
   public PointLookup withLock(LockRows.Lock newLock, TableReader lockedReader) {
     return new PointLookup(
-        lockedReader, bounds, filter, newLock, () -> describe().withDetail("Lock", newLock.mode()));
+        lockedReader,
+        counters,
+        bounds,
+        filter,
+        newLock,
+        () -> describe().withDetail("Lock", newLock.mode()));
   }
 
   @Override
@@ -42,6 +48,7 @@ public record PointLookup(
 
   private boolean readRow(Object[] frame, QueryContext context) {
 
+    counters.increment(RelationCounter.SCANS);
     byte[] key = bounds.computeKey(frame, context);
     if (key == null) {
       return false;
@@ -60,6 +67,7 @@ public record PointLookup(
     if (value == null) {
       return false;
     }
+    counters.increment(RelationCounter.READ_ROWS);
     reader.loadRow(key, value, frame);
     return filter == null || filter.test(frame, context);
   }

@@ -1,5 +1,7 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.transaction.KeyReader;
@@ -20,6 +22,9 @@ public interface QueryContext extends EvaluationContext {
   Object @Nullable [] getLeaderFrame();
 
   Workspace getWorkspace();
+
+  /** Returns the counters of {@code index}, or those of {@code table} if that is null. */
+  Counters<RelationCounter> getCounters(Table table, @Nullable Index index);
 
   /**
    * Returns the bytes that keeping {@code condition} and the parameters past the statement adds to

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableScan(
     TableReader reader,
+    Counters<RelationCounter> counters,
     List<KeyBounds> bounds,
     @Nullable SecondaryIndex secondaryIndex,
     boolean isReverse,
@@ -72,6 +73,7 @@ public record TableScan(
   }
 
   private List<KeyBounds.Span> computeSpans(Object[] frame, QueryContext context) {
+    counters.increment(RelationCounter.SCANS);
     List<KeyBounds.Span> spans = KeyBounds.computeSpans(bounds, frame, context);
     return isReverse ? spans.reversed() : spans;
   }
@@ -134,6 +136,7 @@ public record TableScan(
     private final long spanMask;
     private final boolean recordsRanges;
     private int nextSpanIndex;
+    private long uncountedRowCount;
     private @Nullable KeyCursor keys;
     private @Nullable RowPredicate predicate;
 
@@ -157,6 +160,7 @@ public record TableScan(
     public boolean next() {
       while (true) {
         while (keys != null && keys.next()) {
+          uncountedRowCount++;
           if (loadCurrentEntry(keys) && passesFilter()) {
             return true;
           }
@@ -168,6 +172,7 @@ public record TableScan(
         KeyBounds.Span span = spans.get(nextSpanIndex++);
         if (span.isPoint()) {
           byte[] value = readValue(span.from(), spanMask);
+          uncountedRowCount += value == null ? 0 : 1;
           if (value != null && loadEntry(span.from(), value) && passesFilter()) {
             return true;
           }
@@ -242,6 +247,13 @@ public record TableScan(
 
     @Override
     public void close() {
+      if (uncountedRowCount > 0) {
+        scan.counters.add(RelationCounter.READ_ROWS, uncountedRowCount);
+        if (scan.secondaryIndex != null && scan.secondaryIndex.isCovering) {
+          scan.counters.add(RelationCounter.COVERED_ROWS, uncountedRowCount);
+        }
+        uncountedRowCount = 0;
+      }
       if (keys != null) {
         keys.close();
         keys = null;

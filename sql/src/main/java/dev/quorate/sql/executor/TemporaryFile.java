@@ -29,6 +29,7 @@ public final class TemporaryFile implements AutoCloseable {
   private static final int MAX_TRANSFER_BYTES = 64 << 10;
 
   private final Path directory;
+  private final Counters<DatabaseCounter> counters;
   private final FileChannel channel;
   private long checkedSizeBytes;
   private long sizeBytes;
@@ -37,6 +38,11 @@ public final class TemporaryFile implements AutoCloseable {
 
   /** Creates the file, or throws 53000 if the process has too many. */
   public TemporaryFile(Path directory) {
+    this(directory, new Counters<>(DatabaseCounter.class));
+  }
+
+  TemporaryFile(Path directory, Counters<DatabaseCounter> counters) {
+    this.counters = counters;
     this.directory = directory;
     if (!FILE_PERMITS.tryAcquire()) {
       throw new SqlException(
@@ -63,6 +69,7 @@ public final class TemporaryFile implements AutoCloseable {
       releasePermits();
       throw toSqlException(e);
     }
+    counters.increment(DatabaseCounter.TEMPORARY_FILES);
   }
 
   public long getSizeBytes() {
@@ -79,6 +86,7 @@ public final class TemporaryFile implements AutoCloseable {
         int writtenBytes = channel.write(sliceTransfer(bytes), sizeBytes);
         bytes.position(bytes.position() + writtenBytes);
         sizeBytes += writtenBytes;
+        counters.add(DatabaseCounter.TEMPORARY_BYTES, writtenBytes);
       }
     } catch (IOException e) {
       throw toSqlException(e);

@@ -7,6 +7,7 @@ import dev.quorate.transaction.StatementMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The memory and the temporary files of one execution. Closing it frees both. It is thread-safe,
@@ -27,6 +28,8 @@ public final class Workspace implements AutoCloseable {
   private final MemoryReservation requiredMemory;
   private final Path temporaryDirectory;
   private final List<TemporaryFile> files = new ArrayList<>();
+  private Supplier<Counters<DatabaseCounter>> counters =
+      () -> new Counters<>(DatabaseCounter.class);
   private long totalRequiredBytes;
   private boolean isClosed;
 
@@ -36,6 +39,12 @@ public final class Workspace implements AutoCloseable {
     this.temporaryDirectory = temporaryDirectory;
     spillableMemory = budget.createReservation(MemoryUse.SPILLABLE, StatementMemory.getConsumer());
     requiredMemory = budget.createReservation(MemoryUse.STATEMENTS, StatementMemory.getConsumer());
+  }
+
+  /** Counts the temporary files in what {@code supplier} returns. */
+  public synchronized Workspace countFiles(Supplier<Counters<DatabaseCounter>> supplier) {
+    counters = supplier;
+    return this;
   }
 
   public Reservation createReservation() {
@@ -49,7 +58,7 @@ public final class Workspace implements AutoCloseable {
 
   public synchronized TemporaryFile createFile() {
     files.removeIf(TemporaryFile::isClosed);
-    files.add(new TemporaryFile(temporaryDirectory));
+    files.add(new TemporaryFile(temporaryDirectory, counters.get()));
     return files.getLast();
   }
 

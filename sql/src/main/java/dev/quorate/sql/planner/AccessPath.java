@@ -3,10 +3,12 @@ package dev.quorate.sql.planner;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.codec.KeyCodec;
 import dev.quorate.sql.executor.Append;
+import dev.quorate.sql.executor.Counters;
 import dev.quorate.sql.executor.KeyBounds;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.PointLookup;
+import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.executor.TableReader;
 import dev.quorate.sql.executor.TableScan;
 import dev.quorate.sql.expression.Compare;
@@ -113,13 +115,17 @@ final class AccessPath {
         ranges.stream().map(range -> range.toBounds(compiler::compileSimplified)).toList();
     Scalar filter = residual.isEmpty() ? null : compiler.compileConjuncts(residual);
     Supplier<OperatorDescription> description = createDescription(filter);
+    Counters<RelationCounter> counters =
+        planner.context.getCounters(table.getTable(), isSequential() ? null : index.definition());
     if (index.isTable() && isSingleRow() && isValidated) {
-      return createPlan(new PointLookup(reader, bounds.getFirst(), filter, null, description));
+      return createPlan(
+          new PointLookup(reader, counters, bounds.getFirst(), filter, null, description));
     }
     List<Scalar> immutable = residual.stream().filter(Scalars::isImmutable).toList();
     return createPlan(
         new TableScan(
             reader,
+            counters,
             bounds,
             index.isTable() ? null : describeSecondaryIndex(),
             direction == Direction.BACKWARD,
@@ -233,18 +239,21 @@ final class AccessPath {
                 || (conjunct instanceof Compare && conjunct.getChildren().contains(value)));
   }
 
+  private boolean isSequential() {
+    return index.isTable()
+        && ranges.getFirst().usedConjuncts.isEmpty()
+        && (request.order().isEmpty() || direction == Direction.UNORDERED);
+  }
+
   /** The supplier holds only what it prints, so that a cached plan does not retain the planner. */
   private Supplier<OperatorDescription> createDescription(@Nullable Scalar filter) {
     String tableName = table.getTable().name();
     String target =
         " on " + tableName + (table.getName().equals(tableName) ? "" : " " + table.getName());
     Index definition = index.definition();
-    boolean isSequential =
-        index.isTable()
-            && ranges.getFirst().usedConjuncts.isEmpty()
-            && (request.order().isEmpty() || direction == Direction.UNORDERED);
+
     String title =
-        definition == null || isSequential
+        definition == null || isSequential()
             ? "Seq Scan" + target
             : (isCovering ? "Index Only Scan" : "Index Scan")
                 + (direction == Direction.BACKWARD ? " Backward" : "")

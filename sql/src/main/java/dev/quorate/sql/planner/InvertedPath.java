@@ -64,6 +64,7 @@ final class InvertedPath {
     TableScan indexScan =
         new TableScan(
             fullScan.reader(),
+            planner.context.getCounters(table.getTable(), index.definition()),
             List.of(),
             new TableScan.SecondaryIndex(index.codec(), false, new int[0], new int[0]),
             false,

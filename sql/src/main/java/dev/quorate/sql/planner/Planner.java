@@ -80,7 +80,7 @@ public final class Planner {
   final ParallelPlanner parallel = new ParallelPlanner(this);
   final Set<Integer> lockedTableOids = new LinkedHashSet<>();
   final FunctionRegistry functions;
-  private final QueryContext context;
+  final QueryContext context;
   private final Map<CommonTable, SharedBody> sharedBodies = new HashMap<>();
   private final List<Slot> pendingRunCounters = new ArrayList<>();
   private @Nullable CustomPlanOptions customOptions;

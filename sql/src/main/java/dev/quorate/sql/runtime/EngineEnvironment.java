@@ -30,6 +30,7 @@ public record EngineEnvironment(
     NestedStatements statements,
     RoutineCache routines,
     ProgressRegistry progress,
+    AccessStatistics statistics,
     @Nullable SubscriptionHost subscriptionHost,
     List<Extension> extensions) {
 

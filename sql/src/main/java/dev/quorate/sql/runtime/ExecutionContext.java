@@ -2,12 +2,16 @@ package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.executor.Counters;
 import dev.quorate.sql.executor.QueryContext;
+import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -438,9 +442,10 @@ public final class ExecutionContext implements QueryContext {
   /** Returns a workspace that the caller must close. */
   public Workspace createWorkspace() {
     return new Workspace(
-        session.getSettings().getWorkMemoryBytes(),
-        MemoryBudget.PROCESS,
-        environment.temporaryDirectory());
+            session.getSettings().getWorkMemoryBytes(),
+            MemoryBudget.PROCESS,
+            environment.temporaryDirectory())
+        .countFiles(() -> environment.statistics().getDatabaseCounters(catalog.getDatabaseOid()));
   }
 
   /** Deletes the statement's temporary files. */
@@ -645,6 +650,13 @@ public final class ExecutionContext implements QueryContext {
   @Override
   public void forbidReplay() {
     session.getVolatileValues().forbidReplay();
+  }
+
+  @Override
+  public Counters<RelationCounter> getCounters(Table table, @Nullable Index index) {
+    return environment
+        .statistics()
+        .getRelationCounters(catalog, table, index == null ? table.oid() : index.oid());
   }
 
   @Override

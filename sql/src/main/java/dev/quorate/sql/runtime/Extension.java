@@ -35,4 +35,14 @@ public interface Extension {
 
   /** Throws if this extension has state that would outlive {@code database}. */
   default void checkDatabaseDrop(ExecutionContext context, DatabaseDefinition database) {}
+
+  /** Returns null unless this extension shows the counters. */
+  default @Nullable AccessStatistics findAccessStatistics() {
+    return null;
+  }
+
+  /** Returns the counters of each node for the database of {@code context}, if it knows them. */
+  default @Nullable List<AccessStatistics.Report> collectCounters(ExecutionContext context) {
+    return null;
+  }
 }

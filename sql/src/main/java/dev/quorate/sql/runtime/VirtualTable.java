@@ -1,8 +1,10 @@
 package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Acl;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.function.Signature;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,20 @@ import org.jspecify.annotations.Nullable;
 public record VirtualTable(
     int oid, int schemaOid, String name, Acl acl, List<Column> columns, RowSource rowSource)
     implements Relation {
+
+  /** Returns a table of pg_catalog that every role can read. {@code columns} is their SQL list. */
+  public static VirtualTable createPublic(
+      int oid, String name, String columns, RowSource rowSource) {
+    return new VirtualTable(
+        oid,
+        Catalog.PG_CATALOG_OID,
+        name,
+        Acl.PUBLIC_READ,
+        Signature.parse(name + "() (" + columns + ")").resultType().getFields().stream()
+            .map(field -> Column.of(field.name(), field.type()))
+            .toList(),
+        rowSource);
+  }
 
   /** Computes the rows, each with one value for each column. */
   @FunctionalInterface

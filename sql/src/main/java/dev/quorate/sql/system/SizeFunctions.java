@@ -97,7 +97,8 @@ final class SizeFunctions {
           "database with OID " + call.arguments()[0] + " does not exist");
     }
     Catalog catalog = call.getCatalog().inDatabase(database.oid());
-    if (database.oid() != call.getCatalog().getDatabaseOid()) {
+    if (database.oid() != call.getCatalog().getDatabaseOid()
+        && !catalog.isMember(call.context().getCurrentRole(), Catalog.READ_ALL_STATS_ROLE_OID)) {
       catalog.requireDatabasePrivilege(call.context().getCurrentRole(), Privilege.CONNECT);
     }
     return estimateStorage(

@@ -69,6 +69,8 @@ public final class SystemCatalogs implements Extension {
           RelationRows::writeMaterializedViews,
           "pg_publication_tables",
           PublicationRows::writePublishedTables,
+          "quorate_relation_counters",
+          CounterRows::writeCounters,
           "pg_settings",
           DatabaseRows::writeSettings,
           "pg_timezone_names",

@@ -173,7 +173,7 @@ CREATE TABLE pg_auth_members (
 ) WITH (oid = 1261);
 
 CREATE TABLE pg_settings (
-  name text, setting text, unit text, category text, short_desc text, extra_desc text, context text,
+  name text, setting text, unit text, category text, short_desc text DEFAULT '', extra_desc text, context text,
   vartype text, source text, min_val text, max_val text, enumvals text[], boot_val text,
   reset_val text, sourcefile text, sourceline int4, pending_restart bool DEFAULT false
 ) WITH (oid = 12104);
@@ -248,3 +248,8 @@ CREATE TABLE pg_policy (
   oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],
   polqual pg_node_tree, polwithcheck pg_node_tree
 ) WITH (oid = 3256);
+
+CREATE TABLE quorate_relation_counters (
+  oid oid, seq_scan int8, seq_tup_read int8, idx_scan int8, idx_tup_read int8, idx_tup_fetch int8,
+  n_tup_ins int8, n_tup_upd int8, n_tup_del int8
+) WITH (oid = 12260);

@@ -50,26 +50,35 @@ FROM pg_sequence s
 
 -- Activity is not counted for each table, so the counters are null.
 CREATE VIEW pg_stat_all_tables AS
-SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, NULL::int8 AS seq_scan,
-  NULL::int8 AS seq_tup_read, NULL::int8 AS idx_scan, NULL::int8 AS idx_tup_fetch,
-  NULL::int8 AS n_tup_ins, NULL::int8 AS n_tup_upd, NULL::int8 AS n_tup_del,
-  NULL::int8 AS n_tup_hot_upd, nullif(c.reltuples, -1)::int8 AS n_live_tup, NULL::int8 AS n_dead_tup
+SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, s.seq_scan, s.seq_tup_read, s.idx_scan,
+  s.idx_tup_fetch, s.n_tup_ins, s.n_tup_upd, s.n_tup_del, NULL::int8 AS n_tup_hot_upd,
+  nullif(c.reltuples, -1)::int8 AS n_live_tup, NULL::int8 AS n_dead_tup,
+  NULL::int8 AS n_mod_since_analyze, NULL::int8 AS n_ins_since_vacuum,
+  NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
+  NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze,
+  NULL::int8 AS vacuum_count, NULL::int8 AS autovacuum_count, NULL::int8 AS analyze_count,
+  NULL::int8 AS autoanalyze_count
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind IN ('r', 'p');
+  LEFT JOIN quorate_relation_counters s ON s.oid = c.oid
+WHERE c.relkind IN ('r', 'p', 'm');
 
 CREATE VIEW pg_stat_user_tables AS
 SELECT relid, schemaname, relname, seq_scan, seq_tup_read, idx_scan, idx_tup_fetch, n_tup_ins,
-  n_tup_upd, n_tup_del, n_tup_hot_upd, n_live_tup, n_dead_tup
+  n_tup_upd, n_tup_del, n_tup_hot_upd, n_live_tup, n_dead_tup, n_mod_since_analyze,
+  n_ins_since_vacuum, last_vacuum, last_autovacuum, last_analyze, last_autoanalyze, vacuum_count,
+  autovacuum_count, analyze_count, autoanalyze_count
 FROM pg_stat_all_tables
 WHERE schemaname NOT IN ('pg_catalog', 'information_schema');
 
 CREATE VIEW pg_statio_all_tables AS
 SELECT relid, schemaname, relname, NULL::int8 AS heap_blks_read, NULL::int8 AS heap_blks_hit,
-  NULL::int8 AS idx_blks_read, NULL::int8 AS idx_blks_hit
+  NULL::int8 AS idx_blks_read, NULL::int8 AS idx_blks_hit, NULL::int8 AS toast_blks_read,
+  NULL::int8 AS toast_blks_hit, NULL::int8 AS tidx_blks_read, NULL::int8 AS tidx_blks_hit
 FROM pg_stat_all_tables;
 
 CREATE VIEW pg_statio_user_tables AS
-SELECT relid, schemaname, relname, heap_blks_read, heap_blks_hit, idx_blks_read, idx_blks_hit
+SELECT relid, schemaname, relname, heap_blks_read, heap_blks_hit, idx_blks_read, idx_blks_hit,
+  toast_blks_read, toast_blks_hit, tidx_blks_read, tidx_blks_hit
 FROM pg_statio_all_tables
 WHERE schemaname NOT IN ('pg_catalog', 'information_schema');
 

@@ -1,4 +1,4 @@
-package dev.quorate.cluster.subscription;
+package dev.quorate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,13 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 
-/** Runs the statements of the tests in this package. */
-final class Queries {
+/** Runs the statements of tests. */
+public final class Queries {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private Queries() {}
 
-  static void execute(Connection connection, String... statements) throws SQLException {
+  public static void execute(Connection connection, String... statements) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       for (String sql : statements) {
         statement.execute(sql);
@@ -26,7 +26,7 @@ final class Queries {
   }
 
   /** Returns the rows in sorted order, each with | between its values. */
-  static List<String> queryRows(Connection connection, String sql) throws SQLException {
+  public static List<String> queryRows(Connection connection, String sql) throws SQLException {
     List<String> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
@@ -41,11 +41,12 @@ final class Queries {
     return rows.stream().sorted().toList();
   }
 
-  static String queryValue(Connection connection, String sql) throws SQLException {
+  public static String queryValue(Connection connection, String sql) throws SQLException {
     return queryRows(connection, sql).getFirst();
   }
 
-  static void waitForRows(Connection connection, String sql, String... expected) throws Exception {
+  public static void waitForRows(Connection connection, String sql, String... expected)
+      throws Exception {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!queryRows(connection, sql).equals(List.of(expected))
         && System.nanoTime() < deadlineNanos) {

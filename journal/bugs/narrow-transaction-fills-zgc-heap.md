@@ -1,6 +1,6 @@
 # Under ZGC, the largest transaction of narrow rows can get 53200
 
-Status: open
+Status: fixed
 
 **Found by** the developers (models), in measuring [the restored limit](transaction-limit-below-documented.md).
 
@@ -10,11 +10,11 @@ before [the change for KE9](ke9-heavy-load-causes-election.md), and both after i
 **Cause.** Without compressed references, the rows take about 70% of the heap. Logging them takes it to 90% for longer than the heap
 monitor allows, while a major cycle takes 8 to 34 s.
 
-**Fix.** None. It needs fewer objects for each key. A row takes about 350 bytes, and 407 once its transaction scans, where the limit allows 322:
+**Fix.** A transaction [spills](../spilled-transactions.md) at an eighth of the heap, long before that. The estimate is unchanged: a row takes about 350 bytes, and 407 once its transaction scans, where the limit allows 322:
 88 for its version, 64 for its lock, 76 for the lock table and 75 for its bytes and their copies. A laxer monitor would risk the stalls of KE9, and one that
 waited for a major cycle would hold every long statement for that time. Neither was tried.
 
 **Cost.** None.
 
-**Test.** `TransactionHeapIT.narrowRowsFitTheirShareOfTheLimitUnderZgc`, expected to fail, measures the size of a row. The refusal depends on timing,
-and two further runs committed. On a node of `6g`: `INSERT INTO t SELECT g, g FROM generate_series(1, 5400000) g`.
+**Test.** `SpillTest.commitsMoreThanItsMemoryLimit`. The test that measured the size of a row was removed, since no promise depends on it now.
+On a node of `6g`: `INSERT INTO t SELECT g, g FROM generate_series(1, 5400000) g`.

@@ -1,5 +1,7 @@
 package dev.quorate.cluster.admin;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.TimeUnit;
 import static dev.quorate.cluster.admin.AdminCommands.listFollowerIds;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
@@ -26,7 +28,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
 /**
- * Faults during transactions that do not fit in memory. For the full size, pass {@code
+ * Faults during transactions that do not fit in memory. To run the kills at the full size, pass {@code
  * -Dspill.rowCount=20000000 -Dspill.noteLength=10 -Dspill.memory=2g -Dspill.nodeCount=5}.
  */
 class SpilledTransactionIT {
@@ -47,6 +49,7 @@ class SpilledTransactionIT {
   @TempDir Path directory;
 
   @Test
+  @Timeout(value = 30, unit = TimeUnit.MINUTES) // For the full size.
   void killOfTheCoordinatorLeavesAllRowsOrNone() throws Exception {
     try (LocalCluster cluster =
         AdminCommands.createBuilder(directory)

@@ -35,7 +35,23 @@ Only the last was built, so the others have no numbers.
 
 ## Results
 
-@RESULTS@
+Five nodes of `2g` and the clients shared four cores of a busy host, with the ledger at 100 transactions a second. Each figure is one run of 20 million
+rows (`bigint`, `int` and 13 bytes of text), so only large differences mean anything.
+
+| | `COPY` | `UPDATE` | `DELETE` |
+|---|---|---|---|
+| Statement, s, in the two runs | 60, 86 | 84, 96 | 99, 84 |
+| Backlog in compressed bytes: `COMMIT`, s | 21 | 20 | 15 |
+| The ledger's longest delay, ms | 2,509 | 1,734 | 1,592 |
+| Backlog in decoded bytes and keys: `COMMIT`, s | 31 | 26 | 16 |
+| The ledger's longest delay, ms | 609 | 362 | 349 |
+
+The weights and the slowdown for a minority were not measured apart. The coordinator's peak resident size was 1,786 MiB in both runs.
+Four kills of the coordinator, before, during and after such commits, stopped writes for 65 to 125 ms, and `quorate verify` then passed.
+
+A SERIALIZABLE `DELETE` of a million parents, cascading to as many children, took 51 s while 100 transactions a second inserted into both tables and
+updated other parents. None of those failed or took a second. On one node of `6g`, 3 million rows of 200 bytes with an index in random order took 60 s,
+two thirds of the statement in the spills' sorting and their walks over locks and versions.
 
 ## What went wrong
 
@@ -49,8 +65,9 @@ Only the last was built, so the others have no numbers.
 - **A scan leaked its iterator** when its first spilled write had to be read from an event loop. It showed only as a test's directory that could not be deleted.
 
 Running the SQL tests with `-Dquorate.test.spillBytes=3000` makes nearly every transaction spill. That found the fault of `commit()`. The tests that still fail expect the memory limit, or no false 40001.
+With the threshold of real nodes set to 2,500 bytes, the fault suite found no lost or wrong result. Three outages took 3.06 to 3.37 s, at a load average of about 40.
 
 ## Left
 
-- The coordinator looks up each key of an `UPDATE` or `DELETE` in the row store again after its scan, and encodes it for the scratch store on the same thread.
+- A key costs 3 to 10 µs on one thread, most of it to create, sort and remove its lock and version. Spilling on a second thread is untried.
 - Every snapshot waits for the ingestion, even one that reads other tables.

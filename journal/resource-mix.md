@@ -68,3 +68,19 @@ came with no pause over 211 ms, and did not recur at that rate.
 
 Three nodes of 1 GiB took 56 s on two cores. With 512 MiB and no optimizing compiler they take 35 s. Short writes still waited up to 2.1 s
 there, with three nodes and the clients on two cores, so `MixIT` allows 5 s. It checks outcomes, exits, elections and resident size, and not the one second.
+
+## With spilled transactions
+
+Runs of ten minutes, on whichever cores of a shared host were idle at their start. None had an exit, an election or a wrong result.
+
+| Seed | Cores | Load average | Longest short write, s | Longest ledger write, s | Late refusals | Peak resident MiB |
+|---|---|---|---|---|---|---|
+| 1 | 12 | 16 to 89 | 1.7 | 2.5 | 1 | 1,896 |
+| 1 | 15 | 33 to 84 | 1.8 | 1.9 | 0 | 1,912 |
+| 2 | 27 | 13 to 40 | 0.44 | 0.60 | 3 | 1,876 |
+| 3 | 19 | 23 to 43 | under 1 | 0.77 | 0 | 1,864 |
+
+Seed 1 fails where `OPEN_TRANSACTIONS` first starts. In a profile of that load alone, the coordinator's two event loops spent half of the stall
+planning hundreds of different `INSERT` statements, with a cold compiler, and a quarter or less on rows. `TransactionPacer` queues the short writes
+behind them. Ordering that queue by a session's earlier cost is untried. The late refusals of seed 2 came beside `LOCKS`, while all three loads took about 30 s;
+that the heap's pacing held them is a guess.

@@ -1,7 +1,5 @@
 package dev.quorate.cluster.admin;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.TimeUnit;
 import static dev.quorate.cluster.admin.AdminCommands.listFollowerIds;
 import static dev.quorate.cluster.admin.AdminCommands.runCommand;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
@@ -20,16 +18,18 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
 /**
- * Faults during transactions that do not fit in memory. To run the kills at the full size, pass {@code
- * -Dspill.rowCount=20000000 -Dspill.noteLength=10 -Dspill.memory=2g -Dspill.nodeCount=5}.
+ * Faults during transactions that do not fit in memory. To run the kills at the full size, pass
+ * {@code -Dspill.rowCount=20000000 -Dspill.noteLength=10 -Dspill.memory=2g -Dspill.nodeCount=5}.
  */
 class SpilledTransactionIT {
   private static final int ROW_COUNT = Integer.getInteger("spill.rowCount", 35_000);

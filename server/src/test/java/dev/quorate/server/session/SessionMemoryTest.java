@@ -71,7 +71,8 @@ class SessionMemoryTest {
         transcript = client.sync();
       }
 
-      assertThat(transcript).isEqualTo("E(53200) Z(E)");
+      // The nodes of this process share one budget, which can also run out as the portal starts.
+      assertThat(transcript).isIn("E(53200) Z(E)", "2 E(53200) Z(E)");
       client.query("ROLLBACK; DEALLOCATE s");
       assertThat(getUsedBytes()).isZero();
     }

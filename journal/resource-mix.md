@@ -71,12 +71,14 @@ there, with three nodes and the clients on two cores, so `MixIT` allows 5 s. It 
 
 ## With spilled transactions
 
-Runs of ten minutes, on whichever cores of a shared host were idle at their start. None had an exit, an election or a wrong result.
+Runs of ten minutes, on whichever cores of a shared host were idle at their start. None had an exit or a wrong result. The run on 17 cores had one election,
+after 500 ms of silence from its coordinator. It kept no log of collections, so the cause is unknown.
 
 | Seed | Cores | Load average | Longest short write, s | Longest ledger write, s | Late refusals | Peak resident MiB |
 |---|---|---|---|---|---|---|
 | 1 | 12 | 16 to 89 | 1.7 | 2.5 | 1 | 1,896 |
 | 1 | 15 | 33 to 84 | 1.8 | 1.9 | 0 | 1,912 |
+| 1 | 17 | 17 to 74 | 1.7 | 2.0 | 0 | 1,903 |
 | 2 | 27 | 13 to 40 | 0.44 | 0.60 | 3 | 1,876 |
 | 3 | 19 | 23 to 43 | under 1 | 0.77 | 0 | 1,864 |
 

@@ -1,5 +1,8 @@
 package dev.quorate.sql.ddl;
 
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import dev.quorate.sql.executor.HelperThreads;
 import dev.quorate.sql.executor.TemporaryFile;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -29,12 +32,16 @@ final class EntrySorter implements AutoCloseable {
   /** The runs of one length share a file, and are merged together. */
   private record Level(TemporaryFile file, List<Run> runs) {}
 
+  /** {@code block} is null if no helper was free to sort {@code entries}. */
+  private record BlockSort(EntryBlock.Builder entries, CompletableFuture<byte @Nullable []> block) {}
+
   private final ExecutionContext context;
   private final Workspace.Reservation memory;
   private final Workspace.Reservation mergeMemory;
-  private final EntryBlock.Builder unsorted = new EntryBlock.Builder();
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<Level> levels = new ArrayList<>();
+  private EntryBlock.Builder unsorted = new EntryBlock.Builder();
+  private @Nullable BlockSort runningSort;
   private long blockBytes;
   private @Nullable Merge finalMerge;
 
@@ -49,7 +56,17 @@ final class EntrySorter implements AutoCloseable {
   void add(byte[] key, byte[] value, long lineNumber) {
     unsorted.add(key, value, lineNumber);
     if (unsorted.isFull()) {
-      addBlock(unsorted.takeBlock());
+      finishRunningSort();
+      runningSort = new BlockSort(unsorted, HelperThreads.trySupply(unsorted::takeBlock));
+      unsorted = new EntryBlock.Builder();
+    }
+  }
+
+  private void finishRunningSort() {
+    BlockSort sort = runningSort;
+    runningSort = null;
+    if (sort != null) {
+      addBlock(Objects.requireNonNullElseGet(sort.block.join(), sort.entries::takeBlock));
     }
   }
 
@@ -79,6 +96,7 @@ final class EntrySorter implements AutoCloseable {
    */
   EntryBlock.@Nullable Reader takeEntry() {
     if (finalMerge == null) {
+      finishRunningSort();
       addBlock(unsorted.takeBlock());
       finalMerge =
           new Merge(blocks, levels.stream().flatMap(level -> level.runs.stream()).toList());

@@ -1,5 +1,7 @@
 package dev.quorate.transaction.engine;
 
+import java.util.concurrent.CompletableFuture;
+import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
@@ -23,12 +25,16 @@ final class BatchingLoader implements StorageLoader {
   /** Keeps the applier busy, and bounds how far the load delays other transactions' commits. */
   private static final int MAX_UNAPPLIED_BATCH_COUNT = 16;
 
+  /** Encoding and compression are a quarter of a load's work, so other threads do them. */
+  private static final int MAX_ENCODING_BATCH_COUNT = 2;
+
   private final Coordinator coordinator;
   private final StatementControl control;
   private final Snapshot snapshot;
   private final Commit publishingCommit;
-  private final List<Change> batch = new ArrayList<>();
+  private final ArrayDeque<CompletableFuture<byte[]>> payloads = new ArrayDeque<>();
   private final ArrayDeque<Commit> unappliedBatches = new ArrayDeque<>();
+  private List<Change> batch = new ArrayList<>();
   private int batchBytes;
 
   BatchingLoader(
@@ -48,7 +54,10 @@ final class BatchingLoader implements StorageLoader {
     batch.add(Change.put(key, value));
     batchBytes += key.length + value.length;
     if (batchBytes >= BATCH_BYTES || batch.size() == BATCH_KEY_COUNT) {
-      commitBatch();
+      // No memory budget covers further copies of a wide row.
+      int maxPendingCount = batchBytes > 2 * BATCH_BYTES ? 0 : MAX_ENCODING_BATCH_COUNT;
+      encodeBatch();
+      commitPayloads(maxPendingCount);
     }
   }
 
@@ -56,8 +65,9 @@ final class BatchingLoader implements StorageLoader {
   public void flush() {
     snapshot.forgetReadsIfReadCommitted();
     if (!batch.isEmpty()) {
-      commitBatch();
+      encodeBatch();
     }
+    commitPayloads(0);
     if (!unappliedBatches.isEmpty()) {
       publishingCommit.minViewSequence = unappliedBatches.getLast().sequence;
       awaitApplied(unappliedBatches.getLast());
@@ -68,13 +78,26 @@ final class BatchingLoader implements StorageLoader {
     snapshot.requireView(publishingCommit.minViewSequence);
   }
 
-  private void commitBatch() {
+  private void encodeBatch() {
     control.countWork(batch.size());
+    List<Change> changes = batch;
+    batch = new ArrayList<>(changes.size());
+    batchBytes = 0;
+    payloads.addLast(
+        CompletableFuture.supplyAsync(() -> coordinator.encodeInternalCommit(Payload.COMMIT, changes), Cleanup.EXECUTOR));
+  }
+
+  /** Only the statement's thread commits, so that no batch follows the end of a failed load. */
+  private void commitPayloads(int maxPendingCount) {
+    while (payloads.size() > maxPendingCount) {
+      commitPayload(payloads.removeFirst().join());
+    }
+  }
+
+  private void commitPayload(byte[] payload) {
     coordinator.awaitStoreCapacity(control);
     coordinator.awaitLogCapacity(control, true);
-    unappliedBatches.addLast(coordinator.commitInternal(Payload.COMMIT, batch));
-    batch.clear();
-    batchBytes = 0;
+    unappliedBatches.addLast(coordinator.commitEncoded(payload));
     if (unappliedBatches.size() > MAX_UNAPPLIED_BATCH_COUNT) {
       awaitApplied(unappliedBatches.removeFirst());
     }

@@ -450,12 +450,19 @@ public final class Coordinator implements AutoCloseable {
 
   /** Commits changes that no transaction reads or locks. */
   Commit commitInternal(byte payloadType, List<Change> changes) {
+    return commitEncoded(encodeInternalCommit(payloadType, changes));
+  }
+
+  /** Any thread may call it. */
+  byte[] encodeInternalCommit(byte payloadType, List<Change> changes) {
+    return compressPayload(
+        Payload.encodeCommit(payloadType, new LoggedChanges(), changes, commitClock.readMicros()),
+        changes.size());
+  }
+
+  /** Commits a result of {@link #encodeInternalCommit}, with the present time. */
+  Commit commitEncoded(byte[] payload) {
     Commit commit = new Commit(reserveTransactionIds(1));
-    byte[] payload =
-        compressPayload(
-            Payload.encodeCommit(
-                payloadType, new LoggedChanges(), changes, commitClock.readMicros()),
-            changes.size());
     synchronized (commitMutex) {
       append(commit, false, payload, 0);
     }

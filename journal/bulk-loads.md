@@ -2,13 +2,51 @@
 
 - Area: Storage
 - Decision: Parse and sort on helper threads, compress the log, and ingest groups of write buffers
-- Measured: See [the figures](../docs/performance.md)
+- Measured: 110 million shipments load in 650 s on one node with four cores; index builds still take twice as long as PostgreSQL's
 
 ## Problem
 
 After [the first round](bulk-writes.md), a load or an index build still took three times as long as PostgreSQL's.
 One thread parsed, encoded and sorted every row, each row went uncompressed to five logs, and on each replica one thread put it into a memtable
 that another flushed into a file that overlapped every table.
+
+## Loads
+
+The changes were not timed one by one. The shares are of a profile of the thread concerned.
+
+| Change | Removes |
+|---|---|
+| A large log payload is one LZ4 block | Most bytes of five logs, for 9% of the statement's thread |
+| Groups of write buffers are ingested as files, with Zstandard once the store has outgrown its base level | The memtable and its flush |
+| Helpers parse and encode the lines of a `COPY`, and compute and sort index entries in blocks | Parsing and sorting from the statement's thread |
+| `INSERT ... SELECT` into a new or truncated table is a bulk load | Row locks and versions: over half of the statement's thread, and the `cleanup` thread |
+| Other threads encode the batches, and sort the entries of a load | 20% and 9% of the statement's thread |
+| A transaction with schema edits logs its small writes late | A `TRUNCATE` before a load no longer holds all of the load's log |
+
+| Ledger load | Machine | Time |
+|---|---|---|
+| 25 million shipments, in eight streams of 50,000-row transactions | Five nodes, 32 cores | 209 s |
+| The same, with one bulk `INSERT` for each table, all at once | The same | Stopped at 115 s, when only the shipments were unfinished. It wrote 58 GB |
+| 110 million, all tables at once | One node, four cores | Stopped after 300 s, with about a quarter of the shipments and all events, and waiting for compaction |
+| 110 million, one table at a time | The same | 650 s, with almost no compaction |
+
+**Wrong guess:** ordered rows were expected to reach the last level without a compaction. That holds only for the table with the highest ID. A flushed memtable spans all
+tables, its compaction sends the files that are ingested meanwhile to level 0, and its output has a file from the end of one table to the start of the next, which every later row of the first overlaps.
+Ending compaction files at each table turned those rewrites into moves, and took the compaction of 8 million shipments to 12 s of CPU, against 25 s for 6 million without it.
+It was not kept, since each of thousands of tables would have a file in every level.
+
+## Dropped tables
+
+Three dropped tables still had all their 844 MiB after two minutes: a range tombstone moves down only with other writes. `RangeReclaimer` now compacts a range of over 64 MiB.
+That reads every dropped key. Deleting the covered files would not, but can lose the tombstone itself, or rows that a snapshot needs. A restart forgets the ranges, which then wait for ordinary compactions.
+
+## Remaining bottlenecks
+
+1. One thread evaluates and encodes the rows of an `INSERT`, and merges the entries of an index.
+2. The helpers' scan and that thread's writing alternate instead of overlapping.
+3. `ADD PRIMARY KEY` writes every row again, which is about a third of `pgbench -i` and of a restore.
+4. Concurrent loads are compacted, as above.
+5. The applier copies loaded rows into the row cache, which is 44% of its time.
 
 ## Copies of a busy table
 
@@ -22,3 +60,5 @@ Commit order is log order, so `CREATE TABLE AS` failed whenever a source row cha
 
 The first version validated the waived reads only when a later statement started. By then their history was pruned, so every such block failed.
 They are now validated at each move of the snapshot, and a change only sets a flag.
+
+A long `INSERT ... SELECT` from a busy table still needs `READ COMMITTED`. It could be serialized at its snapshot too, if a catalog change first made the readers of its target wait.

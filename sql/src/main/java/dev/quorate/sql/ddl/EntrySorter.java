@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import dev.quorate.sql.executor.HelperThreads;
 import dev.quorate.sql.executor.TemporaryFile;
 import dev.quorate.sql.executor.Workspace;
@@ -11,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ final class EntrySorter implements AutoCloseable {
   private record Level(TemporaryFile file, List<Run> runs) {}
 
   /** {@code block} is null if no helper was free to sort {@code entries}. */
-  private record BlockSort(EntryBlock.Builder entries, CompletableFuture<byte @Nullable []> block) {}
+  private record BlockSort(
+      EntryBlock.Builder entries, CompletableFuture<byte @Nullable []> block) {}
 
   private final ExecutionContext context;
   private final Workspace.Reservation memory;

@@ -1,10 +1,9 @@
 package dev.quorate.transaction.engine;
 
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
+import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.Snapshot;
@@ -12,6 +11,7 @@ import dev.quorate.transaction.versions.WriteSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Commits keys that take no lock and get no version. Since only the row store has them, every
@@ -84,7 +84,8 @@ final class BatchingLoader implements StorageLoader {
     batch = new ArrayList<>(changes.size());
     batchBytes = 0;
     payloads.addLast(
-        CompletableFuture.supplyAsync(() -> coordinator.encodeInternalCommit(Payload.COMMIT, changes), Cleanup.EXECUTOR));
+        CompletableFuture.supplyAsync(
+            () -> coordinator.encodeInternalCommit(Payload.COMMIT, changes), Cleanup.EXECUTOR));
   }
 
   /** Only the statement's thread commits, so that no batch follows the end of a failed load. */

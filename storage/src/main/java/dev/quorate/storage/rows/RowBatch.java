@@ -122,7 +122,13 @@ public final class RowBatch {
     bulkWriteCount += writeCount >= MIN_BULK_WRITE_COUNT ? writeCount : 0;
   }
 
-  /** Returns whether large transactions made most of the writes. */
+  /** Declares that more batches wait behind this one, so the store treats it like one large transaction. */
+  public void markAsBacklog() {
+    bulkWriteCount = 0;
+    endTransaction(0);
+  }
+
+  /** Returns whether large transactions made most of the writes, or it is part of a backlog. */
   boolean isBulk() {
     return hasStagedWrites() || bulkWriteCount > writes.size() / 2;
   }

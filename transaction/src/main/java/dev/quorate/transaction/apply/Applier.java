@@ -46,8 +46,11 @@ public final class Applier {
    */
   private static final int CACHED_STAGING_FACTOR = 6;
 
-  /** Keeps readers moving while a replica catches up. A commit is never split across batches. */
-  private static final int BATCH_TARGET_BYTES = 4 << 20;
+  /**
+   * Keeps a batch in the processor's cache, and readers moving, while a replica catches up. A commit
+   * is never split across batches.
+   */
+  private static final int BATCH_TARGET_BYTES = 128 << 10;
 
   private final RowStore store;
   private final long maxUnstagedCost;
@@ -197,6 +200,9 @@ public final class Applier {
             configuration);
     outcomes.drainTo(batch);
     batch.put(ReservedKeys.APPLIED_STATE, state.encode());
+    if (batch.getSizeBytes() >= BATCH_TARGET_BYTES) {
+      batch.markAsBacklog();
+    }
     store.write(batch);
     if (sortedFiles != null) {
       sortedFiles.discard();

@@ -1,4 +1,5 @@
 package dev.quorate.transaction.versions;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.apply.AppliedSnapshot;
@@ -27,8 +28,8 @@ public final class History {
 
   private static final int ALTERATION_SLOT_COUNT = 16_384;
 
-  /** Bounds the work under a row's lock while the applier lags. */
-  private static final int MAX_SEARCHED_COMMIT_COUNT = 4_096;
+  /** A sixth of a second at 100,000 commits a second. */
+  private static final int RECENT_COMMIT_COUNT = 16_384;
 
   private record ViewWaiter(long sequence, CompletableFuture<Void> published) {}
 
@@ -36,6 +37,9 @@ public final class History {
 
   /** By table ID modulo the length, the sequence of the last commit that altered such a table. */
   private final AtomicLongArray alterationSequences = new AtomicLongArray(ALTERATION_SLOT_COUNT);
+
+  /** By sequence number modulo the length, the last commits that are not pruned. */
+  private final AtomicReferenceArray<@Nullable Commit> recentCommits = new AtomicReferenceArray<>(RECENT_COMMIT_COUNT);
 
   final PrunedWrites prunedWrites = new PrunedWrites();
 
@@ -84,14 +88,16 @@ public final class History {
 
   /** Returns the commit {@code sequence} or a later one, or the last if it has not been linked. */
   public Commit findCommitAtOrAfter(long sequence) {
-    Commit commit = currentView.base;
-    if (sequence - commit.sequence > MAX_SEARCHED_COMMIT_COUNT) {
-      return last;
+    Commit applied = currentView.base;
+    if (sequence <= applied.sequence) {
+      return applied;
     }
-    while (commit != null && commit.sequence < sequence) {
-      commit = commit.next;
-    }
-    return commit == null ? last : commit;
+    Commit commit = recentCommits.get(getRecentIndex(sequence));
+    return commit != null && commit.sequence == sequence ? commit : last;
+  }
+
+  private static int getRecentIndex(long sequence) {
+    return (int) (sequence % RECENT_COMMIT_COUNT);
   }
 
   /** Returns whether every version after {@code snapshot} has been in its chain until now. */
@@ -205,7 +211,8 @@ public final class History {
       }
     }
     previous.next = commit;
-    last = commit;
+ recentCommits.lazySet(getRecentIndex(commit.sequence), commit);
+ last = commit;
   }
 
   public int getOldViewCount() {
@@ -316,7 +323,8 @@ public final class History {
         }
       }
       commit.releaseChanges(commit.cumulativeBytes - previous.cumulativeBytes);
-      lastPruned = commit;
+      recentCommits.compareAndSet(getRecentIndex(commit.sequence), commit, null);
+ lastPruned = commit;
       // Last, for findRetainedSuccessor.
       previous.unlink();
     }

@@ -22,6 +22,8 @@ final class ForwardingClient extends FrameChannel implements Route {
   private final TransactionIdPool transactionIds =
       new TransactionIdPool(
           count -> endFrame(beginFrame(FrameType.RESERVE_IDS, 0).writeInt(count)));
+  final FlushSpacing flushSpacing = new FlushSpacing();
+
   private long term;
   private int nextStreamId;
   private boolean isClosed;

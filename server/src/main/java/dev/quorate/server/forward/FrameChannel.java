@@ -57,6 +57,9 @@ abstract class FrameChannel extends ByteToMessageDecoder {
   private final Runnable flushTask = this::flushFrames;
   private final Future<?> ticker;
   private @Nullable ByteBuf pendingFrames;
+  private boolean isFlushQueued;
+  private @Nullable Future<?> flushTimer;
+  private long lastFlushNanos;
   private int frameStart;
   private int silentTickCount;
   private boolean isAbandoned;
@@ -64,6 +67,7 @@ abstract class FrameChannel extends ByteToMessageDecoder {
   FrameChannel(Channel channel, int peerId, long silenceTimeoutMillis) {
     this.channel = channel;
     this.peerId = peerId;
+ lastFlushNanos = readNanos();
     silentTickLimit = silenceTimeoutMillis / TICK_MILLIS;
     ticker =
         channel
@@ -79,10 +83,16 @@ abstract class FrameChannel extends ByteToMessageDecoder {
 
   /** Starts a frame and returns the buffer for its body; {@link #endFrame} must follow. */
   final ByteBuf beginFrame(FrameType type, int streamId) {
+    return beginFrame(type, streamId, 0);
+  }
+
+  /** Starts a frame whose write may wait until {@code intervalNanos} after the last one. */
+  final ByteBuf beginFrame(FrameType type, int streamId, long intervalNanos) {
+    if (!isFlushQueued) {
+      scheduleFlush(intervalNanos == 0 ? 0 : lastFlushNanos + intervalNanos - readNanos());
+    }
     if (pendingFrames == null) {
       pendingFrames = channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
-      // Tasks run after the loop has handled every ready socket, so their frames share one write.
-      channel.eventLoop().execute(flushTask);
     }
     frameStart = pendingFrames.writerIndex();
     return pendingFrames.writeInt(0).writeByte(type.ordinal()).writeInt(streamId);
@@ -150,10 +160,32 @@ abstract class FrameChannel extends ByteToMessageDecoder {
     channel.close();
   }
 
+  final long readNanos() {
+    return channel.eventLoop().ticker().nanoTime();
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    if (delayNanos <= 0) {
+      isFlushQueued = true;
+      // Tasks run after the loop has handled every ready socket, so their frames share one write.
+      channel.eventLoop().execute(flushTask);
+    } else if (flushTimer == null) {
+      flushTimer = channel.eventLoop().schedule(flushTask, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
   private void flushFrames() {
+    isFlushQueued = false;
+    if (flushTimer != null) {
+      flushTimer.cancel(false);
+      flushTimer = null;
+    }
     ByteBuf frames = pendingFrames;
-    pendingFrames = null;
-    channel.writeAndFlush(frames, channel.voidPromise());
+    if (frames != null) {
+      pendingFrames = null;
+      lastFlushNanos = readNanos();
+      channel.writeAndFlush(frames, channel.voidPromise());
+    }
   }
 
   /** Silence is counted in ticks, so a pause of this process is not mistaken for the peer's. */

@@ -68,6 +68,7 @@ final class RemoteBackend implements Backend {
 
   private int nextRequestFlags = OPENS_SESSION;
   private long waitedNanos;
+  private long lastSendNanos;
   private @Nullable Request lastSentRequest;
   private @Nullable CommitPrediction prediction;
   private @Nullable PredictedPipeline predictedPipeline;
@@ -192,6 +193,7 @@ final class RemoteBackend implements Backend {
   }
 
   void handleReply(ByteBuf body) {
+ channel.flushSpacing.recordLatency(channel.readNanos() - lastSendNanos);
     boolean reportsSessionLocks = body.readBoolean();
     reservedId = body.readLong();
     pendingReplies.element().changes = state.readChanges(body);
@@ -287,7 +289,10 @@ final class RemoteBackend implements Backend {
         isFirst && reservedId != 0 && request.hasFlag(Request.Execute.COMMIT_FOLLOWS)
             ? CommitPrediction.predict(request, reservedId)
             : null;
-    ByteBuf frames = channel.beginFrame(FrameType.REQUEST, streamId);
+    // Any other request may be that of a lock's holder, whose delay its waiters would share.
+    boolean mayWait = !holdsSessionLocks && (isFirst || request instanceof Request.AllocateSequenceValues);
+    ByteBuf frames = channel.beginFrame(FrameType.REQUEST, streamId, mayWait ? channel.flushSpacing.getIntervalNanos() : 0);
+    lastSendNanos = channel.readNanos();
     frames.writeByte(nextRequestFlags | (prediction == null ? 0 : PREDICTS_COMMIT));
     if ((nextRequestFlags & OPENS_SESSION) != 0) {
       state.writeIdentity(frames);

@@ -1,4 +1,5 @@
 package dev.quorate.server.peer;
+import dev.quorate.sql.catalog.ClusterVersion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -46,6 +47,10 @@ public final class PeerLinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLinks.class);
   private static final List<ChannelKind> KINDS = List.of(ChannelKind.CONTROL, ChannelKind.LOG);
   private static final int RECONNECT_MILLIS = 100;
+
+  /** For fewer, the compression costs about as much CPU as the smaller messages save. */
+  static final int MIN_PEERS_TO_COMPRESS = 7;
+
   private static final WriteBufferWaterMark CONTROL_BUFFER_BYTES =
       new WriteBufferWaterMark(512 << 10, 1 << 20);
   private static final WriteBufferWaterMark LOG_BUFFER_BYTES =
@@ -82,6 +87,7 @@ public final class PeerLinks {
   private final Listener listener;
   private final Map<Integer, Link> links = new HashMap<>();
   private final List<Channel> unflushedChannels = new ArrayList<>();
+  private final AppendCompressor compressor = new AppendCompressor();
   private final boolean signalsExit = ExitSignal.isSupported();
   private Set<Integer> memberIds = Set.of();
 
@@ -119,10 +125,16 @@ public final class PeerLinks {
       return;
     }
     Channel channel = connection.channel();
-    channel.write(encodeFrame(channel, message));
+    ByteBuf frame = compressesAppends() ? compressor.tryEncodeFrame(message, channel.alloc()) : null;
+    channel.write(frame != null ? frame : encodeFrame(channel, message));
     if (!unflushedChannels.contains(channel)) {
       unflushedChannels.add(channel);
     }
+  }
+
+  private boolean compressesAppends() {
+    return memberIds.size() >= MIN_PEERS_TO_COMPRESS
+        && endpoint.getVersions().getClusterVersion().isAtLeast(ClusterVersion.V4);
   }
 
   private static ByteBuf encodeFrame(Channel channel, PeerMessage message) {
@@ -142,6 +154,7 @@ public final class PeerLinks {
       unflushedChannels.get(index).flush();
     }
     unflushedChannels.clear();
+ compressor.discardBlocks();
   }
 
   /** Closes the channels of peers of another cluster, after this node has joined one. */
@@ -297,7 +310,7 @@ public final class PeerLinks {
       if (!message.isReadable()) {
         return;
       }
-      PeerMessage decoded = MessageCodec.decode(message.nioBuffer());
+      PeerMessage decoded = AppendCompressor.isCompressed(message) ? AppendCompressor.decodeFrame(message) : MessageCodec.decode(message.nioBuffer());
       if (decoded.senderId() != peerId) {
         throw new MalformedDataException("a message names node " + decoded.senderId());
       }

@@ -1,4 +1,7 @@
 package dev.quorate.server.peer;
+import static java.util.stream.Collectors.toSet;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.quorate.sql.catalog.ClusterVersion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -120,18 +123,19 @@ class PeerLinksTest implements PeerLinks.Listener {
   }
 
   @ParameterizedTest
-  @NullSource
-  @ValueSource(strings = "a cluster secret of sufficient length")
-  void deliversLargeAndSmallMessagesInOrder(String secret) throws Exception {
+  @CsvSource({",1", "a cluster secret of sufficient length,1", "," + PeerLinks.MIN_PEERS_TO_COMPRESS})
+  void deliversLargeAndSmallMessagesInOrder(String secret, int peerCount) throws Exception {
     TestEndpoints endpoints = TestEndpoints.createOnFreePort();
     PeerEndpoint receiver = endpoints.createEndpoint(1, 7, secret);
     eventLoops.submit(new PeerLinks(receiver, eventLoops.next(), 60_000, this)::start).sync();
     receiver.startListening(eventLoops);
-    PeerLinks links =
-        new PeerLinks(endpoints.createEndpoint(2, 7, secret), eventLoops.next(), 60_000, this);
+    PeerEndpoint sender = endpoints.createEndpoint(2, 7, secret);
+    sender.getVersions().setClusterVersion(ClusterVersion.V4);
+    PeerLinks links = new PeerLinks(sender, eventLoops.next(), 60_000, this);
     eventLoops.execute(() -> {
       links.start();
-      links.setPeers(Set.of(1));
+      // The IDs other than 1 have no address.
+      links.setPeers(Stream.iterate(1, id -> id + 100).limit(peerCount).collect(toSet()));
     });
     PeerMessage probe = createAppend(0);
     do {
@@ -139,7 +143,7 @@ class PeerLinksTest implements PeerLinks.Listener {
     } while (messages.poll(50, MILLISECONDS) == null);
 
     List<PeerMessage> sent =
-        Stream.of(1, 5 << 20, 2, SlicingWriter.SLICE_BYTES + 1, 3 << 20, 3)
+        Stream.of(1, 5 << 20, 2, 10_000, 10_001, SlicingWriter.SLICE_BYTES + 1, 3 << 20, 3)
             .map(PeerLinksTest::createAppend)
             .toList();
     sendMessages(links, sent);

@@ -162,11 +162,6 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
-  public int getLearnerCount() {
-    return replica.getLearnerCount();
-  }
-
-  @Override
   public boolean isIsolated() {
     return replica.isIsolated();
   }

@@ -1,5 +1,4 @@
 package dev.quorate.server.execution;
-import java.util.function.IntSupplier;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -70,24 +69,11 @@ public final class AdmissionGate {
     }
   }
 
-  private static final class ResizableSemaphore extends Semaphore {
-    private static final long serialVersionUID = 1;
-
-    ResizableSemaphore(int permitCount) {
-      super(permitCount);
-    }
-
-    void addPermits(int delta) {
-      release(Math.max(delta, 0));
-      reducePermits(Math.max(-delta, 0));
-    }
-  }
-
   private record Waiter(CompletableFuture<Permit> admission, long deadlineTick) {}
 
-  private final IntSupplier limitSupplier;
+  private final int limit;
   private final Executor tickScheduler;
-  private final ResizableSemaphore freePermits;
+  private final Semaphore freePermits;
   private final Set<Permit> heldPermits;
 
   /** The size of {@link #waiters}, for the paths that take no monitor. */
@@ -98,18 +84,18 @@ public final class AdmissionGate {
 
   // Guarded by this monitor.
   private final Queue<Waiter> waiters = new ArrayDeque<>();
-  private int limit;
   private long currentTick;
   private boolean isTickScheduled;
 
-  /** {@code limitSupplier} is read at each tick while transactions wait. */
-  public AdmissionGate(IntSupplier limitSupplier) { this(limitSupplier, CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS));
+  public AdmissionGate(int limit) {
+    this(limit, CompletableFuture.delayedExecutor(TICK_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   /** {@code tickScheduler} runs a task one tick later. */
-  AdmissionGate(IntSupplier limitSupplier, Executor tickScheduler) { this.limitSupplier = limitSupplier; limit = limitSupplier.getAsInt();
+  AdmissionGate(int limit, Executor tickScheduler) {
+    this.limit = limit;
     this.tickScheduler = tickScheduler;
-    freePermits = new ResizableSemaphore(limit);
+    freePermits = new Semaphore(limit);
     heldPermits = ConcurrentHashMap.newKeySet(limit);
   }
 
@@ -169,16 +155,7 @@ public final class AdmissionGate {
     }
   }
 
-  
-  private synchronized void updateLimit() {
-    int target = limitSupplier.getAsInt();
-    freePermits.addPermits(target - limit);
-    limit = target;
-    admitWaiters();
-  }
-
   private void handleTick() {
-    updateLimit();
     int maxTicks = hasTransactionEnded ? STATEMENT_LEASE_TICKS : IDLE_LEASE_TICKS;
     hasTransactionEnded = false;
     for (Permit permit : List.copyOf(heldPermits)) {

@@ -274,10 +274,6 @@ public final class LocalReplica {
     return driver.coordinatesReadyNodes();
   }
 
-  public int getLearnerCount() {
-    return driver.getLearnerCount();
-  }
-
   /** Sets the source of {@link Replica#onAvoidingSessionCount}. It must not block. */
   public void setAvoidingSessionCounter(IntSupplier counter) {
     avoidingSessionCounter = counter;

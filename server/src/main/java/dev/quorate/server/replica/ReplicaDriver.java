@@ -80,7 +80,6 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private long recoveredLsn;
   private volatile boolean isolated;
   private volatile boolean coordinatesReadyNodes;
-  private volatile int learnerCount;
   private volatile @Nullable String slowReason;
   private volatile ObjIntConsumer<SwitchoverReason> switchoverHandler = (_, _) -> {};
 
@@ -153,10 +152,6 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   boolean coordinatesReadyNodes() {
     return coordinatesReadyNodes;
-  }
-
-  int getLearnerCount() {
-    return learnerCount;
   }
 
   @Nullable String findSlowReason() {
@@ -438,7 +433,6 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     peerIds.remove(nodeId);
     peerDirectory.setLoggedAddresses(addresses);
     links.setPeers(peerIds);
- learnerCount = configuration.members().size() - configuration.listVoterIds().size();
   }
 
   @Override

@@ -27,11 +27,6 @@ public interface NodeContext extends DiagnosticContext {
   /** Returns whether this node coordinates, and another voter is current enough for sessions. */
   boolean coordinatesReadyNodes();
 
-  /** Returns the number of members that do not vote. */
-  default int getLearnerCount() {
-    return 0;
-  }
-
   /** Calls {@code listener} after each change of the view, in order. It must not block. */
   void addCoordinatorListener(Consumer<CoordinatorView> listener);
 

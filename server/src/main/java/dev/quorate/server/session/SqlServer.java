@@ -46,10 +46,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
 public final class SqlServer implements AutoCloseable {
-  private static final int MIN_ACTIVE_TRANSACTION_LIMIT = 4_096;
-
-  /** A transaction is active during its client's round trips, so more nodes need a higher limit. */
-  private static final int ACTIVE_TRANSACTIONS_PER_LEARNER = 2_048;
+  private static final int MAX_ACTIVE_TRANSACTIONS = 4_096;
 
   private static final int NOTIFICATION_HEAP_DIVISOR = 32;
 
@@ -185,7 +182,7 @@ public final class SqlServer implements AutoCloseable {
             engine,
             node.getDatabase(),
             workers,
-            new AdmissionGate(() -> MIN_ACTIVE_TRANSACTION_LIMIT + ACTIVE_TRANSACTIONS_PER_LEARNER * node.getLearnerCount()),
+            new AdmissionGate(MAX_ACTIVE_TRANSACTIONS),
             new FailoverBacklog(),
             new OverloadDetector(),
             new PlanningMemory(MemoryBudget.PROCESS),

@@ -132,7 +132,7 @@ public final class WriteWarmUp {
                 List.of()),
             database,
             new WorkerPool(),
-            new AdmissionGate(() -> SESSION_COUNT),
+            new AdmissionGate(SESSION_COUNT),
             new FailoverBacklog(),
             new OverloadDetector(),
             new PlanningMemory(MemoryBudget.PROCESS),

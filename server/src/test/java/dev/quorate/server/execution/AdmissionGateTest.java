@@ -11,8 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionGateTest {
   private final Queue<Runnable> scheduledTicks = new ArrayDeque<>();
-  private int limit = 1;
-  private final AdmissionGate gate = new AdmissionGate(() -> limit, scheduledTicks::add);
+  private final AdmissionGate gate = new AdmissionGate(1, scheduledTicks::add);
   private final Permit holder = gate.acquire(0).resultNow();
 
   private void runTicks(int tickCount) {
@@ -33,23 +32,6 @@ class AdmissionGateTest {
     second.resultNow().release();
     assertThat(third).isCompleted();
     assertThat(gate.getQueueLength()).isZero();
-  }
-
-  @Test
-  void followsAChangedLimit() {
-    CompletableFuture<Permit> second = gate.acquire(0);
-    CompletableFuture<Permit> third = gate.acquire(0);
-    limit = 2;
-    runTicks(1);
-    assertThat(second).isCompleted();
-    assertThat(third).isNotDone();
-
-    limit = 1;
-    runTicks(1);
-    holder.release();
-    assertThat(third).isNotDone();
-    second.resultNow().release();
-    assertThat(third).isCompleted();
   }
 
   @Test

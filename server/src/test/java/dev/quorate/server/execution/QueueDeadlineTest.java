@@ -50,7 +50,7 @@ class QueueDeadlineTest {
 
   private void waitForTimeoutOfGate() {
     Queue<Runnable> ticks = new ArrayDeque<>();
-    AdmissionGate gate = new AdmissionGate(() -> 1, ticks::add);
+    AdmissionGate gate = new AdmissionGate(1, ticks::add);
     Permit holder = gate.acquire(0).resultNow();
     CompletableFuture<Permit> waiter = gate.acquire(waitedNanos);
     while (!waiter.isCompletedExceptionally()) {

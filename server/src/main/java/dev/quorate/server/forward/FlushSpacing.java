@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 final class FlushSpacing {
   static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** A shorter interval would save less than its timer costs. */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** A coordinator that answers sooner than this implies has CPU to spare, so nothing waits. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final int LATENCY_DIVISOR = 4;
 

@@ -20,14 +20,14 @@ class FlushSpacingTest {
 
   @Test
   void followsTheMedianLatencyAndIgnoresOutliers() {
-    recordLatencies(MILLISECONDS.toNanos(8));
+    recordLatencies(MILLISECONDS.toNanos(12));
     assertThat(spacing.getIntervalNanos())
-        .isBetween(MICROSECONDS.toNanos(1_800), MICROSECONDS.toNanos(2_200));
+        .isBetween(MICROSECONDS.toNanos(2_700), MICROSECONDS.toNanos(3_300));
 
     recordLatencies(SECONDS.toNanos(10));
     assertThat(spacing.getIntervalNanos()).isEqualTo(FlushSpacing.MAX_INTERVAL_NANOS);
 
-    recordLatencies(MILLISECONDS.toNanos(1));
+    recordLatencies(MILLISECONDS.toNanos(6));
     assertThat(spacing.getIntervalNanos()).isZero();
   }
 

@@ -67,7 +67,7 @@ abstract class FrameChannel extends ByteToMessageDecoder {
   FrameChannel(Channel channel, int peerId, long silenceTimeoutMillis) {
     this.channel = channel;
     this.peerId = peerId;
- lastFlushNanos = readNanos();
+    lastFlushNanos = readNanos();
     silentTickLimit = silenceTimeoutMillis / TICK_MILLIS;
     ticker =
         channel

@@ -193,7 +193,7 @@ final class RemoteBackend implements Backend {
   }
 
   void handleReply(ByteBuf body) {
- channel.flushSpacing.recordLatency(channel.readNanos() - lastSendNanos);
+    channel.flushSpacing.recordLatency(channel.readNanos() - lastSendNanos);
     boolean reportsSessionLocks = body.readBoolean();
     reservedId = body.readLong();
     pendingReplies.element().changes = state.readChanges(body);
@@ -290,8 +290,11 @@ final class RemoteBackend implements Backend {
             ? CommitPrediction.predict(request, reservedId)
             : null;
     // Any other request may be that of a lock's holder, whose delay its waiters would share.
-    boolean mayWait = !holdsSessionLocks && (isFirst || request instanceof Request.AllocateSequenceValues);
-    ByteBuf frames = channel.beginFrame(FrameType.REQUEST, streamId, mayWait ? channel.flushSpacing.getIntervalNanos() : 0);
+    boolean mayWait =
+        !holdsSessionLocks && (isFirst || request instanceof Request.AllocateSequenceValues);
+    ByteBuf frames =
+        channel.beginFrame(
+            FrameType.REQUEST, streamId, mayWait ? channel.flushSpacing.getIntervalNanos() : 0);
     lastSendNanos = channel.readNanos();
     frames.writeByte(nextRequestFlags | (prediction == null ? 0 : PREDICTS_COMMIT));
     if ((nextRequestFlags & OPENS_SESSION) != 0) {

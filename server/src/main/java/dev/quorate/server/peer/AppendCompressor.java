@@ -78,7 +78,8 @@ final class AppendCompressor {
       throw new MalformedDataException(
           "a compressed frame has stream ID " + streamId + " and size " + messageBytes);
     }
-    PeerMessage message = MessageCodec.decode(decompress(ByteBufUtil.getBytes(frame), messageBytes));
+    PeerMessage message =
+        MessageCodec.decode(decompress(ByteBufUtil.getBytes(frame), messageBytes));
     if (!(message.body() instanceof Append append)) {
       throw new MalformedDataException("a compressed frame holds " + message.body());
     }
@@ -89,7 +90,9 @@ final class AppendCompressor {
     byte[] output = new byte[maxBytes];
     try {
       return ByteBuffer.wrap(
-          output, 0, new Lz4JavaDecompressor().decompress(block, 0, block.length, output, 0, maxBytes));
+          output,
+          0,
+          new Lz4JavaDecompressor().decompress(block, 0, block.length, output, 0, maxBytes));
     } catch (MalformedInputException e) {
       throw new MalformedDataException("a compressed frame is damaged: " + e.getMessage());
     }

@@ -1,11 +1,11 @@
 package dev.quorate.server.peer;
-import dev.quorate.sql.catalog.ClusterVersion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.replication.MalformedDataException;
 import dev.quorate.replication.MessageCodec;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -125,7 +125,8 @@ public final class PeerLinks {
       return;
     }
     Channel channel = connection.channel();
-    ByteBuf frame = compressesAppends() ? compressor.tryEncodeFrame(message, channel.alloc()) : null;
+    ByteBuf frame =
+        compressesAppends() ? compressor.tryEncodeFrame(message, channel.alloc()) : null;
     channel.write(frame != null ? frame : encodeFrame(channel, message));
     if (!unflushedChannels.contains(channel)) {
       unflushedChannels.add(channel);
@@ -154,7 +155,7 @@ public final class PeerLinks {
       unflushedChannels.get(index).flush();
     }
     unflushedChannels.clear();
- compressor.discardBlocks();
+    compressor.discardBlocks();
   }
 
   /** Closes the channels of peers of another cluster, after this node has joined one. */
@@ -310,7 +311,10 @@ public final class PeerLinks {
       if (!message.isReadable()) {
         return;
       }
-      PeerMessage decoded = AppendCompressor.isCompressed(message) ? AppendCompressor.decodeFrame(message) : MessageCodec.decode(message.nioBuffer());
+      PeerMessage decoded =
+          AppendCompressor.isCompressed(message)
+              ? AppendCompressor.decodeFrame(message)
+              : MessageCodec.decode(message.nioBuffer());
       if (decoded.senderId() != peerId) {
         throw new MalformedDataException("a message names node " + decoded.senderId());
       }

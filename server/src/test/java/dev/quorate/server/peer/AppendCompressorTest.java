@@ -40,7 +40,8 @@ class AppendCompressorTest {
   @Test
   void skipsSmallAndLargeMessages() {
     for (int payloadBytes : new int[] {0, AppendCompressor.MAX_MESSAGE_BYTES}) {
-      assertThat(compressor.tryEncodeFrame(createAppend(1, 1, payloadBytes), ByteBufAllocator.DEFAULT))
+      assertThat(
+              compressor.tryEncodeFrame(createAppend(1, 1, payloadBytes), ByteBufAllocator.DEFAULT))
           .isNull();
     }
   }

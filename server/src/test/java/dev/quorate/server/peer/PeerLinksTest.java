@@ -1,10 +1,8 @@
 package dev.quorate.server.peer;
-import static java.util.stream.Collectors.toSet;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.quorate.sql.catalog.ClusterVersion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -14,6 +12,7 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -123,7 +123,11 @@ class PeerLinksTest implements PeerLinks.Listener {
   }
 
   @ParameterizedTest
-  @CsvSource({",1", "a cluster secret of sufficient length,1", "," + PeerLinks.MIN_PEERS_TO_COMPRESS})
+  @CsvSource({
+    ",1",
+    "a cluster secret of sufficient length,1",
+    "," + PeerLinks.MIN_PEERS_TO_COMPRESS
+  })
   void deliversLargeAndSmallMessagesInOrder(String secret, int peerCount) throws Exception {
     TestEndpoints endpoints = TestEndpoints.createOnFreePort();
     PeerEndpoint receiver = endpoints.createEndpoint(1, 7, secret);

@@ -122,7 +122,10 @@ public final class RowBatch {
     bulkWriteCount += writeCount >= MIN_BULK_WRITE_COUNT ? writeCount : 0;
   }
 
-  /** Declares that more batches wait behind this one, so the store treats it like one large transaction. */
+  /**
+   * Declares that more batches wait behind this one, so the store treats it like one large
+   * transaction.
+   */
   public void markAsBacklog() {
     bulkWriteCount = 0;
     endTransaction(0);

@@ -47,8 +47,8 @@ public final class Applier {
   private static final int CACHED_STAGING_FACTOR = 6;
 
   /**
-   * Keeps a batch in the processor's cache, and readers moving, while a replica catches up. A commit
-   * is never split across batches.
+   * Keeps a batch in the processor's cache, and readers moving, while a replica catches up. A
+   * commit is never split across batches.
    */
   private static final int BATCH_TARGET_BYTES = 128 << 10;
 

@@ -1,5 +1,4 @@
 package dev.quorate.transaction.versions;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.apply.AppliedSnapshot;
@@ -14,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,8 @@ public final class History {
   private final AtomicLongArray alterationSequences = new AtomicLongArray(ALTERATION_SLOT_COUNT);
 
   /** By sequence number modulo the length, the last commits that are not pruned. */
-  private final AtomicReferenceArray<@Nullable Commit> recentCommits = new AtomicReferenceArray<>(RECENT_COMMIT_COUNT);
+  private final AtomicReferenceArray<@Nullable Commit> recentCommits =
+      new AtomicReferenceArray<>(RECENT_COMMIT_COUNT);
 
   final PrunedWrites prunedWrites = new PrunedWrites();
 
@@ -211,8 +212,8 @@ public final class History {
       }
     }
     previous.next = commit;
- recentCommits.lazySet(getRecentIndex(commit.sequence), commit);
- last = commit;
+    recentCommits.lazySet(getRecentIndex(commit.sequence), commit);
+    last = commit;
   }
 
   public int getOldViewCount() {
@@ -324,7 +325,7 @@ public final class History {
       }
       commit.releaseChanges(commit.cumulativeBytes - previous.cumulativeBytes);
       recentCommits.compareAndSet(getRecentIndex(commit.sequence), commit, null);
- lastPruned = commit;
+      lastPruned = commit;
       // Last, for findRetainedSuccessor.
       previous.unlink();
     }

@@ -53,9 +53,11 @@ class PointInTimeRecoveryIT {
     Set<Long> earlierPairIds;
     long firstLaterPairId;
     int deletedCount;
+    String loadEndTime;
     try (LocalCluster cluster =
         AdminCommands.createBuilder(directory.resolve("original")).memory("1g").start()) {
       runCommand(cluster, "bench", "load", "--shipments=10000").assertSuccess();
+      loadEndTime = runSql(cluster, 1, "SELECT clock_timestamp()");
       try (BackgroundCommand archiver = startArchiver(cluster);
           BackgroundCommand ledger =
               new BackgroundCommand(
@@ -97,7 +99,9 @@ class PointInTimeRecoveryIT {
       }
     }
 
-    String[] mistake = listTransaction("--largest", "--table=ledger_entry");
+    // The load replaces the storage of the table, which ranks above any deletion.
+    String[] mistake =
+        listTransaction("--largest", "--table=ledger_entry", "--since=" + loadEndTime);
     assertThat(mistake[3]).isEqualTo("ledger_entry: " + deletedCount + " deleted");
     String target = "--before-transaction=" + mistake[1];
     runRestore("restored", "--members=1,2,3", target).assertSuccess();

@@ -14,6 +14,8 @@ A dump was the only way in, and stops writers for its whole duration.
 | How many commits? | One for up to 1,000 changes, with 32 in flight | One synchronous commit for each transaction is bounded by the quorum's round trip |
 | What if a group fails? | It runs again, and ends before the failing transaction | `SKIP` must lose only that transaction |
 | How does a copied table catch up? | The one slot restarts from before the copies | A lasting slot for each table, as in PostgreSQL, would be left behind by a failover |
+| What if the slot is ahead of the position? | An error, which `SKIP` accepts | The publisher starts at the slot's position without notice, so a restored cluster silently lacked changes |
+| May a restored cluster use the slot? | Not until it is enabled; the state has the consumer's cluster ID | A trial restore took changes from the original whenever that one reconnected |
 | When are tables compared? | In snapshots, after the cutover | A comparison before it stops writers for as long as it takes to read everything |
 
 ## Speed

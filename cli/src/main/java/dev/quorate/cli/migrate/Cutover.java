@@ -3,7 +3,9 @@ package dev.quorate.cli.migrate;
 import dev.quorate.server.subscription.ConnectionString;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The steps of the cutover that change one of the databases. */
@@ -71,6 +73,15 @@ record Cutover(SqlSession source, SqlSession target) {
       source.execute("ALTER SUBSCRIPTION \"" + name + "\" ENABLE");
     }
     return exists;
+  }
+
+  /** Returns a line for each source relation of {@code condition} that the target lacks. */
+  List<String> findMissingRelations(String kind, String condition) throws SQLException {
+    Set<String> commonNames = new HashSet<>(listCommonRelations(condition));
+    return SourceDatabase.listRelations(source, condition).stream()
+        .filter(name -> !commonNames.contains(name))
+        .map(name -> kind + " " + name + " is not in the cluster")
+        .toList();
   }
 
   /** Returns the source's relations for which {@code condition} holds, if the target has them. */

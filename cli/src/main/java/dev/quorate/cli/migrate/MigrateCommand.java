@@ -154,6 +154,7 @@ public final class MigrateCommand implements Callable<Integer> {
       return;
     }
     Cutover cutover = new Cutover(source, target);
+    requireNoOmissions(cutover);
     List<SourceDatabase.Table> tables = listTables(cutover);
     if (stage == Stage.NOT_STARTED || stage == Stage.FOLLOWING) {
       requireNone(
@@ -210,21 +211,25 @@ public final class MigrateCommand implements Callable<Integer> {
   }
 
   /** Returns the tables to migrate. One that was created since the start can be missing here. */
-  private List<SourceDatabase.Table> listTables(Cutover cutover)
-      throws SQLException, MigrationException {
+  private static List<SourceDatabase.Table> listTables(Cutover cutover) throws SQLException {
     Set<String> commonNames = new HashSet<>(cutover.listCommonRelations("relkind = 'r'"));
-    List<SourceDatabase.Table> tables = SourceDatabase.listTables(cutover.source());
-    List<String> missing =
-        tables.stream()
-            .filter(table -> !commonNames.contains(table.name()))
-            .map(table -> "table " + table.name() + " is not in the cluster")
-            .toList();
+    return SourceDatabase.listTables(cutover.source()).stream()
+        .filter(table -> commonNames.contains(table.name()))
+        .toList();
+  }
+
+  /** The source can have gained data that is not migrated since its definitions were copied. */
+  private void requireNoOmissions(Cutover cutover) throws SQLException, MigrationException {
+    List<String> omissions = new ArrayList<>(SourceDatabase.findUnpublishedData(cutover.source()));
+    omissions.addAll(cutover.findMissingRelations("table", "relkind = 'r'"));
+    omissions.addAll(cutover.findMissingRelations("sequence", "relkind = 'S'"));
     if (skipsRefused) {
-      missing.forEach(System.out::println);
+      omissions.forEach(System.out::println);
     } else {
-      requireNone(missing, "create those tables in the cluster, or pass --skip-refused");
+      requireNone(
+          omissions,
+          "create the missing relations in the cluster, change the source, or pass --skip-refused");
     }
-    return tables.stream().filter(table -> commonNames.contains(table.name())).toList();
   }
 
   private void cutOver(

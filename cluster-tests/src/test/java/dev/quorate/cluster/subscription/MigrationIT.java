@@ -74,6 +74,7 @@ final class MigrationIT {
         } finally {
           load.destroyForcibly().waitFor();
         }
+        assertLateObjectsStopTheCutover(source);
         cutOver(target, cluster.getConnectionString(coordinatorId % 3 + 1));
         checkTarget(source, target);
         goBack(source, target, cluster.getSqlPort(coordinatorId % 3 + 1));
@@ -94,6 +95,19 @@ final class MigrationIT {
     cluster.kill(coordinatorId);
     assertThat(CommandResult.run(createMigrateCommand()).assertSuccess())
         .contains("The cluster follows 9 tables");
+  }
+
+  private void assertLateObjectsStopTheCutover(Connection source) throws Exception {
+    execute(
+        source,
+        "CREATE UNLOGGED TABLE draft AS SELECT 1 AS id; CREATE SEQUENCE ticket",
+        "SELECT lo_from_bytea(70000, 'scan')");
+    CommandResult result = CommandResult.run(createMigrateCommand("--cutover"));
+    assertThat(result.output())
+        .contains("unlogged table public.draft", "large objects", "sequence public.ticket")
+        .doesNotContain("Writers can start");
+    assertThat(result.exitCode()).isOne();
+    execute(source, "DROP TABLE draft; DROP SEQUENCE ticket", "SELECT lo_unlink(70000)");
   }
 
   private void cutOver(Connection target, String targetConnection) throws Exception {

@@ -192,6 +192,127 @@ final class SubscriptionIT {
   }
 
   @Test
+  void copiesATableThatForcesRowSecurity() throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY)");
+    execute(
+        target,
+        """
+        CREATE ROLE landlord; GRANT USAGE ON SCHEMA public TO landlord;
+        ALTER TABLE item OWNER TO landlord, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY
+        """);
+    execute(source, "INSERT INTO item VALUES (1), (2)");
+    subscribe("FOR ALL TABLES", "");
+    execute(source, "INSERT INTO item VALUES (3); DELETE FROM item WHERE id = 1");
+    waitUntilCaughtUp();
+    assertEqualTables("item");
+  }
+
+  @Test
+  void truncatesConnectedTablesOfDifferentOwners() throws Exception {
+    executeOnBoth(
+        """
+        CREATE TABLE parent (id serial PRIMARY KEY);
+        CREATE TABLE child (id int PRIMARY KEY REFERENCES parent);
+        INSERT INTO parent DEFAULT VALUES; INSERT INTO child VALUES (1)
+        """);
+    execute(
+        target,
+        """
+        CREATE ROLE guardian; GRANT USAGE ON SCHEMA public TO guardian;
+        ALTER TABLE parent OWNER TO guardian, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER keep BEFORE DELETE ON child FOR EACH ROW EXECUTE FUNCTION keep_row();
+        ALTER TABLE child ENABLE ALWAYS TRIGGER keep
+        """);
+    subscribe("FOR ALL TABLES", "WITH (copy_data = false)");
+    execute(source, "TRUNCATE parent, child RESTART IDENTITY");
+    waitUntilCaughtUp();
+    assertEqualTables("parent", "child");
+    assertThat(queryValue(target, "SELECT nextval('parent_id_seq')")).isEqualTo("1");
+  }
+
+  @Test
+  void stopsAtChangesThatTheSlotHasDiscardedUntilTheyAreSkipped() throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY)");
+    subscribe("FOR ALL TABLES", "");
+    waitUntilCaughtUp();
+    execute(target, "ALTER SUBSCRIPTION sub DISABLE");
+    waitForRows(source, "SELECT active FROM pg_replication_slots", "f");
+    execute(source, "INSERT INTO item VALUES (1)");
+    String slotLsn =
+        queryValue(
+            source,
+            "SELECT end_lsn FROM pg_replication_slot_advance('sub', pg_current_wal_flush_lsn())");
+    execute(source, "INSERT INTO item VALUES (2)");
+    execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+    waitForRows(
+        target, "SELECT last_error ~ '" + slotLsn + "' FROM pg_stat_subscription_stats", "t");
+    assertThat(queryRows(target, "TABLE item")).isEmpty();
+
+    execute(target, "ALTER SUBSCRIPTION sub SKIP (lsn = '" + slotLsn + "')");
+    waitUntilCaughtUp();
+    assertThat(queryRows(target, "TABLE item")).containsExactly("2");
+  }
+
+  @Test
+  void restoredClusterLeavesTheSlotToTheOriginalUntilItIsEnabled(@TempDir Path directory)
+      throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY)");
+    subscribe("FOR ALL TABLES", "");
+    waitUntilCaughtUp();
+    String backup = directory.resolve("backup").toString();
+    CommandResult.runQuorate(
+            "backup", backup, "--hosts=" + String.join(",", cluster.getSqlAddresses()))
+        .assertSuccess();
+    execute(target, "ALTER SUBSCRIPTION sub DISABLE");
+    execute(source, "INSERT INTO item VALUES (1)");
+
+    Path restoredDirectory = directory.resolve("restored");
+    CommandResult.runQuorate("restore", backup, "--members=1", "--data-dir=" + restoredDirectory)
+        .assertSuccess();
+    try (LocalCluster restored =
+            LocalCluster.builder(restoredDirectory).nodeCount(1).memory("512m").start();
+        Connection copy = restored.connect(1)) {
+      waitForRows(copy, "SELECT subenabled FROM pg_subscription", "f");
+      assertThat(queryRows(copy, "TABLE item")).isEmpty();
+      execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+      waitUntilCaughtUp();
+      assertEqualTables("item");
+
+      String lsn = queryValue(target, "SELECT latest_end_lsn FROM pg_stat_subscription");
+      waitForRows(
+          source, "SELECT confirmed_flush_lsn >= '" + lsn + "' FROM pg_replication_slots", "t");
+      execute(copy, "ALTER SUBSCRIPTION sub ENABLE");
+      waitForRows(copy, "SELECT last_error ~ 'has discarded' FROM pg_stat_subscription_stats", "t");
+    }
+  }
+
+  @Test
+  void followsAnotherClusterThroughRestartsOfTheStream(@TempDir Path directory) throws Exception {
+    try (LocalCluster other = LocalCluster.builder(directory).nodeCount(1).memory("512m").start();
+        Connection publisher = other.connect(1)) {
+      execute(target, "CREATE TABLE item (id int PRIMARY KEY)");
+      execute(
+          publisher,
+          "CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE unpublished (id int)",
+          "CREATE PUBLICATION pub FOR TABLE item");
+      execute(
+          target,
+          "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub"
+              .formatted(other.getConnectionString(1)));
+      for (int id = 1; id <= 3; id++) {
+        execute(publisher, "INSERT INTO item VALUES (" + id + ")");
+        waitForRows(target, "SELECT count(*) FROM item", Integer.toString(id));
+        execute(publisher, "INSERT INTO unpublished VALUES (1)");
+        execute(target, "ALTER SUBSCRIPTION sub DISABLE");
+        execute(publisher, "INSERT INTO unpublished VALUES (2)");
+        execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+      }
+      execute(target, "DROP SUBSCRIPTION sub");
+    }
+  }
+
+  @Test
   void stopsExactlyBeforeAConflictUntilItIsSkipped() throws Exception {
     executeOnBoth("CREATE TABLE item (id int PRIMARY KEY, name text)");
     execute(source, "INSERT INTO item VALUES (0, 'not copied')");

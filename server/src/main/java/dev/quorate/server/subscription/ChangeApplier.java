@@ -93,29 +93,33 @@ final class ChangeApplier {
                 .map(id -> getTarget(context, id))
                 .filter(target -> needsChanges.test(target.table.oid()))
                 .toList());
-    boolean hasOneRole =
+    Map<Integer, List<Target>> targetsByRole =
         targets.stream()
-                .map(target -> target.isTrusted ? 0 : target.table.acl().ownerOid())
-                .distinct()
-                .count()
-            == 1;
-    if (hasOneRole && targets.size() == truncate.relationIds().size()) {
+            .collect(
+                Collectors.groupingBy(
+                    target -> target.isTrusted ? 0 : target.table.acl().ownerOid()));
+    for (List<Target> group : targetsByRole.values()) {
       executeAsOwner(
-          targets.getFirst(),
-          targets.stream()
+          group.getFirst(),
+          group.stream()
               .map(ChangeApplier::quoteName)
               .collect(
                   Collectors.joining(
-                      ", ", "TRUNCATE ", truncate.restartsIdentity() ? " RESTART IDENTITY" : "")));
-    } else {
-      // TRUNCATE would refuse to separate tables that a foreign key connects.
-      targets.forEach(target -> executeAsOwner(target, "DELETE FROM " + quoteName(target)));
+                      ", ", "TRUNCATE ", truncate.restartsIdentity() ? " RESTART IDENTITY" : "")),
+          group.size() < truncate.relationIds().size());
     }
   }
 
-  /** A restricted operation cannot run TRUNCATE, so this discards the owner's settings itself. */
-  private void executeAsOwner(Target target, String sql) {
+  /**
+   * A restricted operation cannot run TRUNCATE, so this discards the owner's settings itself.
+   *
+   * @param isPartial whether {@code sql} omits tables, which a foreign key can connect to its own
+   */
+  private void executeAsOwner(Target target, String sql, boolean isPartial) {
     session.runStatement(context -> {
+      if (isPartial) {
+        context.getSecurity().markAsReplicatedStatement();
+      }
       Role role =
           target.isTrusted
               ? context.getCurrentRole()

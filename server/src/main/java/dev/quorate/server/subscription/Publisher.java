@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.type.LsnFormat;
 import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -107,6 +108,17 @@ final class Publisher implements AutoCloseable {
             "SELECT slot_name FROM pg_catalog.pg_replication_slots WHERE active AND slot_name = "
                 + Identifiers.quoteLiteral(getSlotName()))
         .isEmpty();
+  }
+
+  /** Returns the LSN before which the slot sends nothing, or 0 if there is no such slot. */
+  long readSlotLsn() throws SQLException {
+    return queryColumn(
+            "SELECT confirmed_flush_lsn FROM pg_catalog.pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL AND slot_name = "
+                + Identifiers.quoteLiteral(getSlotName()))
+        .stream()
+        .mapToLong(LsnFormat::parseLsn)
+        .findFirst()
+        .orElse(0);
   }
 
   /**

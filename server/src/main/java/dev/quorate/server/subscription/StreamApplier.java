@@ -5,6 +5,8 @@ import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
 import dev.quorate.sql.catalog.SubscriptionState.Progress;
 import dev.quorate.sql.catalog.SubscriptionState.TableState;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.transaction.Transaction;
@@ -102,6 +104,9 @@ final class StreamApplier {
    * catching up. After an exception, the caller must roll the session back.
    */
   void run(Cancellation cancellation, BooleanSupplier shouldStop) throws SQLException {
+    try (Publisher publisher = Publisher.connect(subscription, cancellation)) {
+      requireNoGap(publisher.readSlotLsn());
+    }
     long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
     try (StreamReceiver receiver = StreamReceiver.start(subscription, startLsn, cancellation)) {
       while (session.isInTransaction() || !laggingTables.isEmpty() || !shouldStop.getAsBoolean()) {
@@ -118,6 +123,31 @@ final class StreamApplier {
         }
       }
     }
+  }
+
+  /**
+   * A publisher silently starts at {@code slotLsn} if the requested position is earlier, as after a
+   * restore of this cluster, or if the slot has had another consumer or been created again.
+   */
+  private void requireNoGap(long slotLsn) {
+    if (slotLsn <= resumeLsn) {
+      return;
+    }
+    long requiredLsn =
+        resumeLsn != 0
+            ? resumeLsn
+            : laggingTables.values().stream().min(Long::compare).orElse(appliedLsn);
+    if (slotLsn == skipLsn) {
+      // The next transaction's commit can start at this very position.
+      skipLsn = 0;
+    } else if (requiredLsn != 0 && slotLsn > requiredLsn) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          ("the publisher's slot has discarded the changes from %s to %s; create the subscription"
+                  + " again on empty tables, or accept their loss with SKIP (lsn = '%2$s')")
+              .formatted(LsnFormat.formatLsn(requiredLsn), LsnFormat.formatLsn(slotLsn)));
+    }
+    advancePosition(slotLsn);
   }
 
   /** Returns the commit LSN of the publisher's transaction that has failed, or 0. */

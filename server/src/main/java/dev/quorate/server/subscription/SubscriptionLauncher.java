@@ -93,6 +93,7 @@ public final class SubscriptionLauncher implements AutoCloseable {
             new SubscriptionWorker(
                 engine,
                 coordinator,
+                replica.requestReplicaStatus().join().clusterId(),
                 catalog.getDatabaseOid(),
                 subscription,
                 errorCounter::increment);

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
 import dev.quorate.sql.catalog.SubscriptionState.Progress;
 import dev.quorate.sql.catalog.SubscriptionState.TableState;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.DateTimes;
@@ -47,6 +48,7 @@ final class SubscriptionWorker {
     }
   }
 
+  private final long clusterId;
   private final Subscription definition;
   private final SubscriptionState state;
   private final WorkerSession.Scope scope;
@@ -65,9 +67,11 @@ final class SubscriptionWorker {
   SubscriptionWorker(
       SqlEngine engine,
       Coordinator coordinator,
+      long clusterId,
       int databaseOid,
       Subscription definition,
       Runnable errorCounter) {
+    this.clusterId = clusterId;
     this.definition = definition;
     this.errorCounter = errorCounter;
     state = new SubscriptionState(definition.oid());
@@ -164,20 +168,42 @@ final class SubscriptionWorker {
     return System.nanoTime() - nextCopyNanos >= 0;
   }
 
-  /** Returns null if the subscription no longer has this worker's definition. */
+  /** Returns null if the subscription no longer has this worker's definition, or must not run. */
   private @Nullable StoredState readState() {
     try (WorkerSession session = WorkerSession.createInternal(scope)) {
       Subscription subscription = session.lockSubscription(definition.oid());
       if (subscription == null || !definition.hasSameDefinition(subscription)) {
         return null;
       }
-      return session.evaluateStatement(context ->
-          new StoredState(
-              subscription,
-              WorkerSession.requireSuperuserOwner(context.getCatalog(), subscription).name(),
-              state.readProgress(context.getTransaction()),
-              state.readTables(context.getTransaction(), context.getCatalog())));
+      if (!session.evaluateStatement(
+          context -> state.tryClaimSlot(context.getTransaction(), clusterId))) {
+        session.rollback();
+        disableAfterRestore();
+        return null;
+      }
+      StoredState stored =
+          session.evaluateStatement(context ->
+              new StoredState(
+                  subscription,
+                  WorkerSession.requireSuperuserOwner(context.getCatalog(), subscription).name(),
+                  state.readProgress(context.getTransaction()),
+                  state.readTables(context.getTransaction(), context.getCatalog())));
+      session.commit().join();
+      return stored;
     }
+  }
+
+  /**
+   * The original cluster may still be running, and would lose each change that this one confirms.
+   */
+  private void disableAfterRestore() {
+    handleFailure(
+        "starting",
+        new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the subscription was restored from another cluster; enable it only if that one no longer uses the slot"),
+        false);
+    needsDisabling = true;
   }
 
   private void applyStream(StoredState stored, BooleanSupplier shouldStop) {

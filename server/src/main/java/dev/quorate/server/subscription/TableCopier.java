@@ -153,6 +153,7 @@ final class TableCopier {
     String sql =
         "COPY %s %s FROM STDIN"
             .formatted(Identifiers.quote(name), columns.isEmpty() ? "" : "(" + columns + ")");
+    context.getSecurity().markAsReplicatedStatement();
     if (WorkerSession.isTrusted(context.getCatalog(), subscription, table)) {
       session.executeSql(context, sql, rows);
     } else {

@@ -23,6 +23,7 @@ public record SubscriptionState(int subscriptionOid) {
   // The IDs after the subscription's prefix. All higher ones are the OIDs of tables.
   private static final int PROGRESS_ID = 0;
   private static final int ERRORS_ID = 1;
+  private static final int CONSUMER_ID = 2;
 
   /**
    * The position in the publisher's log.
@@ -92,6 +93,22 @@ public record SubscriptionState(int subscriptionOid) {
             .put((byte) (progress.isStreaming() ? 1 : 0)));
   }
 
+  /**
+   * Makes {@code clusterId} the slot's consumer. Returns false if another cluster already is, which
+   * means that this one was restored from that one's data.
+   */
+  public boolean tryClaimSlot(Transaction transaction, long clusterId) {
+    byte[] value = lockValue(transaction, CONSUMER_ID);
+    if (value == null) {
+      writeValue(transaction, CONSUMER_ID, allocateValue(Long.BYTES).putLong(clusterId));
+    }
+    return value == null || openValue(value).getLong() == clusterId;
+  }
+
+  public void releaseSlot(Transaction transaction) {
+    transaction.delete(createKey(CONSUMER_ID));
+  }
+
   public Errors readErrors(KeyReader reader) {
     return decodeErrors(readValue(reader, ERRORS_ID));
   }
@@ -113,7 +130,7 @@ public record SubscriptionState(int subscriptionOid) {
   public SortedMap<Integer, TableState> readTables(KeyReader reader, Catalog catalog) {
     SortedMap<Integer, TableState> tables = new TreeMap<>();
     try (KeyCursor cursor =
-        reader.scanWithoutValidation(createKey(ERRORS_ID + 1), getEndKey(), false)) {
+        reader.scanWithoutValidation(createKey(CONSUMER_ID + 1), getEndKey(), false)) {
       while (cursor.next()) {
         int tableOid = ByteBuffer.wrap(cursor.getKey()).getInt(KeySpace.PREFIX_LENGTH);
         if (catalog.find(Table.class, tableOid) != null) {

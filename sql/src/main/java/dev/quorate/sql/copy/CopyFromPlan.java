@@ -82,7 +82,8 @@ public final class CopyFromPlan implements StatementPlan {
               SqlState.WRONG_OBJECT_TYPE, "cannot copy to view \"" + table.name() + "\"")
           .with(SqlException.Field.HINT, "Provide an INSTEAD OF INSERT trigger.");
     }
-    if (RowSecurity.isEnforced(context, resolver, table)) {
+    if (!context.getSecurity().isReplicatedStatement()
+        && RowSecurity.isEnforced(context, resolver, table)) {
       throw SqlException.unsupported("COPY FROM with row-level security")
           .with(SqlException.Field.HINT, "Use INSERT statements instead.");
     }

@@ -127,6 +127,10 @@ final class DdlContext {
     return new TableExpressions(createExecutionContext(), table);
   }
 
+  boolean isReplicatedStatement() {
+    return statementContext.getSecurity().isReplicatedStatement();
+  }
+
   Role getCurrentRole() {
     return statementContext.getCurrentRole();
   }

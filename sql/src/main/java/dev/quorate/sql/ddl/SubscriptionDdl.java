@@ -81,8 +81,12 @@ final class SubscriptionDdl {
       case SubscriptionStatement.ChangePublications change -> changePublications(old, change);
       case SubscriptionStatement.Refresh refresh ->
           refresh(old, new SubscriptionOptions(refresh.options(), Set.of(), "copy_data"));
-      case SubscriptionStatement.SetEnabled(_, boolean isEnabled) ->
-          store(old.withEnabled(isEnabled));
+      case SubscriptionStatement.SetEnabled(_, boolean isEnabled) -> {
+        if (isEnabled && !old.enabled()) {
+          new SubscriptionState(old.oid()).releaseSlot(context.transaction);
+        }
+        store(old.withEnabled(isEnabled));
+      }
       case SubscriptionStatement.SetOptions set ->
           store(
               old.withOptions(

@@ -28,9 +28,23 @@ public final class SecurityContext {
   /** Whether {@link #runRestricted} is running. */
   boolean isRestricted;
 
+  private boolean isReplicatedStatement;
+
   SecurityContext(ExecutionContext context) {
     this.context = context;
     session = context.getSession();
+  }
+
+  /**
+   * Declares that this statement repeats a publisher's, so no policy refuses its COPY, and no
+   * foreign key its TRUNCATE. Nested statements are not affected.
+   */
+  public void markAsReplicatedStatement() {
+    isReplicatedStatement = true;
+  }
+
+  public boolean isReplicatedStatement() {
+    return isReplicatedStatement;
   }
 
   /** Returns {@code session_user}. */

@@ -50,6 +50,13 @@ final class TriggerCreation {
     NameResolver resolver = context.createResolver();
     checkRelation();
     resolver.requirePrivilege(relation, Privilege.TRIGGER);
+    if (statement.isForEachRow() && relation instanceof Table table) {
+      // The copies in the partitions also fire for direct writes, as the writer's role.
+      context
+          .getCatalog()
+          .listSubtree(table)
+          .forEach(member -> resolver.requirePrivilege(member, Privilege.TRIGGER));
+    }
     checkClauses();
     checkTransitionNames();
     Relation referenced =

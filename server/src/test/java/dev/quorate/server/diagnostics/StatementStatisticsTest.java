@@ -124,6 +124,11 @@ class StatementStatisticsTest {
                   reader,
                   "SELECT DISTINCT concat(query, queryid) FROM pg_stat_statements WHERE userid = 10"))
           .containsExactly("<insufficient privilege>");
+      assertThat(
+              queryColumn(
+                  reader,
+                  "SELECT DISTINCT usename || ' ' || num_nonnulls(state, backend_start, query_start) FROM quorate_activity"))
+          .containsExactlyInAnyOrder("quorate 0", "reader 3");
       assertThat(queryColumn(reader, "SELECT query FROM pg_stat_statements")).contains("SELECT $1");
       assertSqlState("42501", () -> execute(reader, "SELECT pg_stat_statements_reset()"));
       assertSqlState("42501", () -> execute(reader, "CREATE EXTENSION pg_stat_statements"));

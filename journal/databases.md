@@ -35,11 +35,17 @@ PostgreSQL copies files, so a copy keeps its OIDs. Here OIDs key the records, th
 cluster; making all those keys pairs was too invasive. `IdTranslator` renumbers the records' JSON by field name, so a new kind of
 object needs no code if its fields end in `Oid`. `TemplateCopyTest` runs every script as a template to notice one that does not. Rows
 are copied as bytes. Enum labels keep their OIDs because rows store them. `regclass` values would point into the template, so
-they are refused.
+they are refused, also within the row type of a view. So are rows with an `oid` column, which `tableoid` or an audit trigger fills.
 
 Table locks alone did not make the copy consistent: an enum label could be added, and used, between reading the definitions and
 locking the table. Every change of a database takes KEY_SHARE on its definition, so the copy locks that. DROP DATABASE relies on
 the same lock, and so is safe even if the search for sessions misses a node.
+
+## Work across databases
+
+A context with another database's catalog is not enough to run its routines: their statements find the catalog through the session.
+`quorate verify` therefore ran a tenant's index functions in the operator's database, and now uses an internal session. An error of
+such a function also ended the verification and the migration of all later databases; it is now a problem of its table.
 
 ## Not done
 

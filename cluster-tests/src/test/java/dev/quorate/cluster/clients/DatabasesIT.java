@@ -129,6 +129,28 @@ class DatabasesIT {
   }
 
   @Test
+  void verificationRunsRoutinesInTheDatabaseOfTheirTable() throws Exception {
+    first.queryText("CREATE DATABASE tariffs");
+    try (Connection owner = connect(second, "tariffs", "quorate")) {
+      owner
+          .createStatement()
+          .execute(
+              """
+              CREATE FUNCTION get_rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
+              CREATE FUNCTION get_price(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN current_database() || (SELECT $1 * get_rate()); END';
+              CREATE TABLE parcel AS SELECT 1 AS weight;
+              CREATE INDEX ON parcel (get_price(weight))
+              """);
+      String tableOid = queryText(owner, "SELECT 'parcel'::regclass::oid");
+      try (Connection operator = second.connect()) {
+        assertThat(queryText(operator, "SELECT quorate_verify_table(" + tableOid + ")")).isEmpty();
+      }
+    }
+    first.queryText("DROP DATABASE tariffs");
+  }
+
+  @Test
   void pgDumpallRestoresInBothDirections(@TempDir Path directory) throws Exception {
     String report =
         "SELECT datdba::regrole, datconnlimit, ARRAY(SELECT unnest(datacl)::text ORDER BY 1), shobj_description(oid, 'pg_database'), current_setting('work_mem'), (SELECT string_agg(name, ',') FROM depot) FROM pg_database WHERE datname = current_database()";

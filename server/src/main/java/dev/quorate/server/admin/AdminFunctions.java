@@ -154,20 +154,23 @@ final class AdminFunctions implements Extension {
   }
 
   private static @Nullable String verifyTable(ExecutionContext context, Object[] arguments) {
+    int oid = ((Long) arguments[0]).intValue();
+    // Only the session's own catalog has its temporary tables.
+    if (context.getCatalog().find(Table.class, oid) != null) {
+      return describeProblems(context, oid);
+    }
     for (Catalog database : context.getCatalog().listDatabaseCatalogs()) {
-      // Only the session's own catalog has its temporary tables.
-      Catalog catalog =
-          database.getDatabaseOid() == context.getCatalog().getDatabaseOid()
-              ? context.getCatalog()
-              : database;
-      Table table = catalog.find(Table.class, ((Long) arguments[0]).intValue());
-      if (table != null) {
-        context.getTransaction().lockTable(table.oid(), TableLockMode.READ);
-        return String.join(
-            "\n", new TableVerifier(context.withCatalog(catalog), table).findProblems());
+      if (database.find(Table.class, oid) != null) {
+        return context.runInDatabase(database, other -> describeProblems(other, oid));
       }
     }
     return null;
+  }
+
+  private static String describeProblems(ExecutionContext context, int tableOid) {
+    context.getTransaction().lockTable(tableOid, TableLockMode.READ);
+    Table table = context.getCatalog().get(Table.class, tableOid);
+    return String.join("\n", new TableVerifier(context, table).findProblems());
   }
 
   private static int getNodeId(Object[] arguments) {

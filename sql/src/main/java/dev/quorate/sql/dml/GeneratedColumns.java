@@ -54,7 +54,7 @@ public final class GeneratedColumns {
       valuesByPosition.forEach((position, expression) ->
           expected[position] = expression.evaluate(stored, context.forStoredExpressions()));
     } catch (SqlException e) {
-      if (!e.getState().isCausedByValue()) {
+      if (e.getState().describesAttempt()) {
         throw e;
       }
       return true;

@@ -147,6 +147,17 @@ public enum SqlState {
     return code.startsWith("22") || code.startsWith("54") || this == FEATURE_NOT_SUPPORTED;
   }
 
+  /**
+   * Returns whether this describes the node or the attempt. Any other state can be the result of a
+   * user's routine, which a retry would give again.
+   */
+  public boolean describesAttempt() {
+    return switch (code.substring(0, 2)) {
+      case "08", "40", "53", "57", "58", "XX" -> true;
+      default -> this == LOCK_NOT_AVAILABLE;
+    };
+  }
+
   /** Returns whether this describes a stored definition, and not the attempt to bind it. */
   public boolean describesDefinition() {
     return switch (getCode().substring(0, 2)) {

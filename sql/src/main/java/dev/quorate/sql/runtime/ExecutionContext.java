@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import java.util.function.Function;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Index;
@@ -121,8 +122,27 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns a context for a side transaction of the same statement. */
   public ExecutionContext withTransaction(Transaction newTransaction, Catalog newCatalog) {
+    return deriveContext(session, newTransaction, newCatalog);
+  }
+
+  /**
+   * Runs {@code task} in an internal session of the database of {@code otherCatalog}. {@link
+   * #withCatalog} does not suffice for routines, whose statements use their session's database.
+   */
+  public <T> T runInDatabase(Catalog otherCatalog, Function<ExecutionContext, T> task) {
+    SessionState internal =
+        SessionState.createInternal(otherCatalog.getDatabaseOid(), session.getProcessId());
+    try {
+      return task.apply(deriveContext(internal, transaction, otherCatalog));
+    } finally {
+      internal.releaseResources();
+    }
+  }
+
+  private ExecutionContext deriveContext(
+      SessionState newSession, Transaction newTransaction, Catalog newCatalog) {
     ExecutionContext derived =
-        new ExecutionContext(environment, newCatalog, session, newTransaction, parameters);
+        new ExecutionContext(environment, newCatalog, newSession, newTransaction, parameters);
     derived.parent = this;
     derived.caller = this;
     derived.routineDepth = routineDepth;

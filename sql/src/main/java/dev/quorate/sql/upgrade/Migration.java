@@ -227,7 +227,7 @@ public final class Migration {
         return current == null ? null : check.apply(snapshot, current);
       });
     } catch (SqlException e) {
-      if (!e.getState().isCausedByValue() && !e.getState().getCode().startsWith("42")) {
+      if (e.getState().describesAttempt()) {
         throw e;
       }
       return "its expressions are no longer valid: " + e.getMessage() + ". Replace the index";

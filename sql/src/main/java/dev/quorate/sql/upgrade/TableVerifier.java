@@ -154,7 +154,7 @@ public final class TableVerifier {
     try {
       return condition.evaluate(row, context) instanceof Boolean holds && !holds;
     } catch (SqlException e) {
-      if (!e.getState().isCausedByValue()) {
+      if (e.getState().describesAttempt()) {
         throw e;
       }
       return true;
@@ -193,7 +193,7 @@ public final class TableVerifier {
         }
       });
     } catch (SqlException e) {
-      if (!e.getState().isCausedByValue()) {
+      if (e.getState().describesAttempt()) {
         throw e;
       }
       return "an entry cannot be computed: " + e.getMessage();

@@ -185,6 +185,44 @@ class TimeZoneDataTest {
     session.execute("INSERT INTO event VALUES (-1, '2024-01-01 00:00Z')");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE INDEX failing ON event (%s)                            | P0001
+          CREATE INDEX failing ON event (%s)                            | 23514
+          CREATE INDEX failing ON event (%s)                            | U0001
+          CREATE INDEX failing ON event (id) WHERE %s IS NOT NULL | 42883
+          ALTER TABLE event ADD t timestamp GENERATED ALWAYS AS (%s) STORED | P0001
+          """)
+  void failingFunctionStopsNeitherVerificationNorTheMigrationOfAnotherDatabase(
+      String definition, String sqlState) {
+    session.execute("CREATE DATABASE billing");
+    session.execute(
+        """
+        CREATE TABLE failure ();
+        CREATE FUNCTION check_time(t timestamp) RETURNS timestamp IMMUTABLE LANGUAGE plpgsql AS $$
+          BEGIN
+            IF EXISTS (SELECT FROM failure) THEN RAISE SQLSTATE '%s'; END IF;
+            RETURN t;
+          END $$
+        """
+            .formatted(sqlState));
+    session.execute(definition.formatted("check_time(happened AT TIME ZONE 'Asia/Tehran')"));
+    session.execute("INSERT INTO failure DEFAULT VALUES");
+    try (TestSession billing = database.connectTo("billing", "quorate")) {
+      billing.execute(
+          "CREATE TABLE event (t timestamptz); CREATE INDEX ON event ((t AT TIME ZONE 'Asia/Tehran'))");
+    }
+    assertThat(CatalogRecords.findProblems(database, "event")).hasSize(1);
+
+    storeOtherRulesForTehran();
+    database.migrate();
+
+    assertThat(Migration.countPendingObjects(CatalogRecords.readCatalog(database))).isZero();
+  }
+
   private void replaceTokyoWithTehran() {
     int tableOid = Integer.parseInt(session.query("SELECT 'event'::regclass::oid").getFirst());
     CatalogRecords.replaceText(database, tableOid, "Tokyo", "Tehran");

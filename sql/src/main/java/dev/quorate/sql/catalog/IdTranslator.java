@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -23,6 +24,10 @@ public final class IdTranslator {
 
   /** These hold a type as its OID, its modifier and possibly its collation. */
   private static final Set<String> TYPE_FIELDS = Set.of("type", "baseType", "subtype");
+
+  /** Matches a stored call, or else quoted text, so that no call is found within that. */
+  private static final Pattern CALL_OR_QUOTED_TEXT =
+      Pattern.compile("\\b" + RoutineCalls.STORED_CALL + "(?=\\.)|'[^']*+'|\"[^\"]*+\"");
 
   private final Map<Integer, Integer> newIdsByOld = new HashMap<>();
 
@@ -98,11 +103,12 @@ public final class IdTranslator {
   }
 
   private String translateCalls(String text) {
-    return RoutineCalls.STORED_CALL
+    return CALL_OR_QUOTED_TEXT
         .matcher(text)
-        .replaceAll(call ->
-            Optional.ofNullable(newIdsByOld.get((int) Long.parseLong(call.group(1))))
+        .replaceAll(match ->
+            Optional.ofNullable(match.group(1))
+                .map(digits -> newIdsByOld.get((int) Long.parseLong(digits)))
                 .map(oid -> RoutineDefinition.STORED_QUALIFIER_PREFIX + oid)
-                .orElse(call.group()));
+                .orElseGet(() -> Matcher.quoteReplacement(match.group())));
   }
 }

@@ -2,10 +2,12 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Comment;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.IdTranslator;
 import dev.quorate.sql.catalog.IndexState;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Subscription;
@@ -14,14 +16,18 @@ import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Fills a new database with the objects, rows and sequence positions of its template. */
 final class DatabaseCopy {
@@ -45,10 +51,10 @@ final class DatabaseCopy {
             .sorted(Comparator.comparing(RoutineDefinition.class::isInstance))
             .toList();
     for (CatalogObject object : objects) {
-      requireCopyable(source, object);
       if (object instanceof Table) {
         context.transaction.lockTable(object.oid(), TableLockMode.SHARE);
       }
+      requireCopyable(context.transaction, source, object);
     }
     DatabaseCopy copy = new DatabaseCopy(context, objects);
     objects.forEach(
@@ -58,12 +64,12 @@ final class DatabaseCopy {
     objects.forEach(copy::copyData);
   }
 
-  private static void requireCopyable(Catalog source, CatalogObject object) {
-    if (!(object instanceof ViewDefinition || object instanceof RoutineDefinition)
-        && object.listUsedTypes().stream().anyMatch(type -> Types.isOidAlias(type.stripArray()))) {
+  private static void requireCopyable(
+      Transaction transaction, Catalog source, CatalogObject object) {
+    if (storesOids(transaction, source, object)) {
       // The stored values would be the template's OIDs.
       throw SqlException.unsupported(
-              "a template in which \"" + object.name() + "\" stores a type such as regclass")
+              "a template in which \"" + object.name() + "\" stores a type such as oid or regclass")
           .with(SqlException.Field.HINT, "Copy the database with pg_dump.");
     }
     if (object instanceof Table table
@@ -78,6 +84,30 @@ final class DatabaseCopy {
                   + "\" of the template awaits migration, or has a defective index")
           .with(SqlException.Field.HINT, "See quorate status.");
     }
+  }
+
+  /** A definition can hold a value of an OID alias, as in a partition bound; rows hold any. */
+  private static boolean storesOids(Transaction transaction, Catalog source, CatalogObject object) {
+    if (object instanceof ViewDefinition || object instanceof RoutineDefinition) {
+      return false;
+    }
+    List<DataType> types = new ArrayList<>(object.listUsedTypes());
+    if (object instanceof Relation relation) {
+      relation.columns().stream().filter(Column::dropped).map(Column::type).forEach(types::remove);
+    }
+    Set<Integer> visitedOids = new HashSet<>();
+    for (int index = 0; index < types.size(); index++) {
+      CatalogObject definition = source.findTypeDefinition(types.get(index));
+      if (definition != null && visitedOids.add(definition.oid())) {
+        types.addAll(definition.listUsedTypes());
+      }
+    }
+    types.replaceAll(DataType::stripArray);
+    return types.stream().anyMatch(Types::isOidAlias)
+        || (types.stream().anyMatch(type -> type.getOid() == Types.OID.getOid())
+            && object instanceof Table table
+            && !table.isPartitioned()
+            && !BulkLoad.isTableEmpty(transaction, table));
   }
 
   private void copyComments(Catalog source) {

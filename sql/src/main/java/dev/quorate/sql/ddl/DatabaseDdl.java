@@ -158,13 +158,17 @@ final class DatabaseDdl {
     }
   }
 
-  /**
-   * As with PostgreSQL's {@code pg_database_owner}, {@code public} follows the database's owner.
-   */
+  /** Returns whether PostgreSQL's {@code pg_database_owner} would own {@code object}. */
+  static boolean followsOwner(CatalogObject object, DatabaseDefinition database) {
+    return object instanceof Schema schema
+        && schema.name().equals("public")
+        && schema.acl().ownerOid() == database.acl().ownerOid();
+  }
+
   private static void transferPublicSchema(
       DdlContext context, DatabaseDefinition previous, Role owner) {
     Schema schema = context.getCatalog().findSchema("public");
-    if (schema != null && schema.acl().ownerOid() == previous.acl().ownerOid()) {
+    if (schema != null && followsOwner(schema, previous)) {
       ObjectAlteration.changeAcl(context, schema, acl -> acl.withOwner(owner.oid()));
     }
   }

@@ -37,7 +37,11 @@ final class OwnedObjects {
               context, object, new AlterAction.SetOwner(newOwner.name()));
         }
         ObjectAlteration.lockObject(context, object, TableLockMode.EXCLUSIVE);
-        ObjectAlteration.setOwner(context, object, newOwner);
+        if (object instanceof DatabaseDefinition database) {
+          DatabaseDdl.setOwner(context, database, newOwner);
+        } else {
+          ObjectAlteration.setOwner(context, object, newOwner);
+        }
       }
     }
   }
@@ -54,7 +58,9 @@ final class OwnedObjects {
       if (acl == null || object instanceof Subscription) {
         continue;
       }
-      if (roleOids.contains(acl.ownerOid()) && !(object instanceof DatabaseDefinition)) {
+      if (roleOids.contains(acl.ownerOid())
+          && !(object instanceof DatabaseDefinition)
+          && !DatabaseDdl.followsOwner(object, context.getCatalog().getDatabase())) {
         targets.add(Item.of(object));
       } else if (!Collections.disjoint(roleOids, acl.listGranteeOids())) {
         replaceAcl(context, object, acl.withoutGrantees(roleOids));

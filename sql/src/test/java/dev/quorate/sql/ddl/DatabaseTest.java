@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DatabaseTest {
   private TestDatabase database;
@@ -181,6 +183,76 @@ class DatabaseTest {
     }
     billing.execute("CREATE TABLE pointer (target regclass[])");
     assertThat(admin.getSqlState("CREATE DATABASE second TEMPLATE billing")).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW source AS SELECT 'item'::regclass; CREATE TABLE pointer (target source[])",
+        "CREATE TABLE pointer AS SELECT 'item'::regclass::oid",
+        "CREATE DOMAIN id AS oid; CREATE TABLE pointer AS SELECT ARRAY['item'::regclass::oid::id]",
+        "CREATE MATERIALIZED VIEW pointer AS SELECT tableoid AS target FROM item",
+        "ALTER TABLE item ADD target oid GENERATED ALWAYS AS (tableoid) STORED"
+      })
+  void templateWithStoredOidsIsRefused(String definition) {
+    billing.execute("CREATE TABLE item AS SELECT 1 AS id; " + definition);
+    assertThat(admin.getSqlState("CREATE DATABASE second TEMPLATE billing")).isEqualTo("0A000");
+  }
+
+  @Test
+  void oidColumnWithoutValuesIsCopied() {
+    billing.execute("CREATE TABLE audit (target oid) PARTITION BY LIST (target)");
+    billing.execute("CREATE TABLE audit_rest PARTITION OF audit DEFAULT");
+    billing.execute("CREATE TABLE former AS SELECT 1 AS id, 1::oid; ALTER TABLE former DROP oid");
+    admin.execute("CREATE DATABASE second TEMPLATE billing");
+    try (TestSession copy = database.connectTo("second", "biller")) {
+      assertThat(copy.query("SELECT count(*) FROM audit")).containsExactly("0");
+    }
+  }
+
+  @Test
+  void copyKeepsTextThatResemblesAStoredCall() {
+    billing.execute("CREATE FUNCTION echo(text) RETURNS text RETURN $1");
+    String name = "pg_routine_" + billing.query("SELECT 'echo'::regproc::oid").getFirst();
+    billing.execute(
+        """
+        CREATE TYPE label AS ENUM ('%1$s');
+        CREATE VIEW item AS SELECT 1 AS "it's", echo('''%1$s.echo()') AS %1$s, echo('%1$s')::label
+        """
+            .formatted(name));
+    admin.execute("CREATE DATABASE second TEMPLATE billing");
+    try (TestSession copy = database.connectTo("second", "biller")) {
+      assertThat(copy.query("SELECT " + name + ", echo FROM item"))
+          .containsExactly("'" + name + ".echo()|" + name);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("All databases share the records of the system schemas")
+  void privilegesOfASystemSchemaBelongToOneDatabase() {
+    admin.execute("REVOKE USAGE ON SCHEMA information_schema FROM PUBLIC");
+    assertThat(billing.getSqlState("TABLE information_schema.tables")).isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"quorate", "billing"})
+  void reassignedDatabasePassesOnItsPublicSchema(String databaseName) {
+    try (TestSession operator = database.connectTo(databaseName, "quorate")) {
+      operator.execute("CREATE ROLE successor; REASSIGN OWNED BY biller TO successor");
+    }
+    assertThat(billing.query("SELECT nspowner::regrole FROM pg_namespace WHERE nspname = 'public'"))
+        .containsExactly("successor");
+  }
+
+  @Test
+  void dropOwnedKeepsThePublicSchemaOfTheDatabasesOwner() {
+    try (TestSession operator = database.connectTo("billing", "quorate")) {
+      operator.execute("CREATE TABLE foreign_item ()");
+    }
+    billing.execute("CREATE TABLE own_item (); DROP OWNED BY biller CASCADE");
+    assertThat(billing.query("SELECT relname FROM pg_class WHERE oid >= 16384"))
+        .containsExactly("foreign_item");
+    billing.execute("CREATE TABLE own_item ()");
   }
 
   @Test

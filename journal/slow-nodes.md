@@ -33,6 +33,8 @@ If slowness still follows the role, the switchovers back off: at most six in the
 - The policy first confirmed the verdict for 1 s, drained for 250 ms and waited 500 ms for the handover. Contended writers in the fault suite waited 3.8 s.
   With no confirmation, no wait for the drain and a timeout of 250 ms, the longest wait was 2.6 s.
 - Stalls first needed eight samples. With a coordinator that ran a tenth of the time, that took 3.1 s, and writers waited for up to 4.9 s on an overloaded host. From 80%, four samples now suffice.
+- A quarter was too little to excuse a severe stall. A coordinator that ran a tenth of the time reported 22% CPU, and took 4.9 s to be found; a writer waited 4.6 s. The samples were not logged, but
+  two things can lift it past 25% and reset the score: its bursts on many cores, and a stop within a collection pause, which counts as half of an interval. Stalls of 80% now need 60%.
 
 ## Results
 

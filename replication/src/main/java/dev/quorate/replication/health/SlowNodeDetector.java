@@ -21,6 +21,12 @@ public final class SlowNodeDetector {
   /** A process that stalls while its own work takes this much of the time is busy, not slow. */
   private static final int BUSY_PERCENT = 25;
 
+  /**
+   * The same for severe stalls. A throttled process can reach {@link #BUSY_PERCENT} in its bursts,
+   * or by being stopped within a collection pause.
+   */
+  private static final int SEVERE_BUSY_PERCENT = 60;
+
   private static final int RECOVERY_SAMPLE_COUNT = 20;
   private static final int MAX_RECOVERY_SAMPLE_COUNT = 8 * RECOVERY_SAMPLE_COUNT;
 
@@ -97,8 +103,9 @@ public final class SlowNodeDetector {
 
   private @Nullable Symptom findSymptom(HealthSample sample) {
     long stallPercent = sample.health().stallPercent();
+    int busyPercent = stallPercent >= SEVERE_STALL_PERCENT ? SEVERE_BUSY_PERCENT : BUSY_PERCENT;
     // Load excuses a symptom, but does not show that a slow node has recovered.
-    if (!isSlow() && Math.min(stallPercent, sample.cpuPercent()) >= BUSY_PERCENT) {
+    if (!isSlow() && Math.min(stallPercent, sample.cpuPercent()) >= busyPercent) {
       return null;
     }
     if (isOutlier(sample, stallPercent, MAX_STALL_PERCENT, NodeHealth::stallPercent)) {

@@ -94,8 +94,9 @@ class SlowNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 370", "10, 90", "50, 200"})
-  void throttledCoordinatorHandsOver(int runMillis, int pauseMillis) {
+  @CsvSource({"30, 370, 0", "10, 90, 0", "50, 200, 0", "30, 270, 50"})
+  void throttledCoordinatorHandsOver(int runMillis, int pauseMillis, int cpuPercent) {
+    scenario.getNode(1).submit(replica -> replica.onCpuUsage(cpuPercent));
     throttle(6_000, runMillis, pauseMillis, 1);
 
     assertThat(scenario.getStatus(2).coordinatorId())

@@ -16,6 +16,9 @@ the fix, its cost and its test.
 | [cost-of-version-3](cost-of-version-3.md) | The cost of the fixes in cluster version 3 is measured for all of them together |  |
 | [five-machines](five-machines.md) | A follower forwards a pipeline together with its COMMIT | On hot rows, from 1,942-2,467 writes a second to 4,137-5,244 |
 | [measurements-c58b583](measurements-c58b583.md) | The individual runs before local execution | 22,800 writes a second at a p99 under 25 ms, against PostgreSQL's 10,580 |
+| [measurements-version-3](measurements-version-3.md) | The figures of the builds up to c8213dc3, which docs/performance.md replaced | 17,800 to 19,900 ledger writes a second at a p99 of 50 to 54 ms, against PostgreSQL's 17,300 to 18,600 |
+| [measurements-version-4](measurements-version-4.md) | The runs behind docs/performance.md that the page itself omits | The CPU for a transaction of six other workloads is within the noise of c8213dc3's |
+| [scale-out](scale-out.md) | Keep one log; compress it once for all followers, space the packets to a busy coordinator, and ingest a backlog | Ten learners raise writes from 13,700 a second to 25,500 by medians, and to 40,700 at best. Apply from 150,000 to 246,000. The loss of a zone under 100,000 connections is not survived within 3 s |
 | [throughput](throughput.md) | Early lock release, fewer event loops, and ZGC on large heaps, against a roofline | CPU for each write transaction from about 1,700 µs to 670. With spread clients, from 23,200 writes a second to 34,000 |
 
 ## Catalog and schema changes
@@ -24,9 +27,17 @@ the fix, its cost and its test.
 |---|---|---|
 | [catalog-and-schema-changes](catalog-and-schema-changes.md) | The catalog is keys in the row store, held in persistent maps | Creating 1,000 tables from 14.6 s to 3.6-7.9 |
 | [catalog-load-race](catalog-load-race.md) | A load compares the stamp before it decodes, and the cache evicts by recency | Loads on a coordinator fell from 1,685 in four faults to none |
+| [concurrent-schema-changes](concurrent-schema-changes.md) | Locks are derived from the changed records, and only commits share one lock | An index build no longer blocks an unrelated TRUNCATE; 25 random histories equal their serial runs |
 | [online-schema-changes](online-schema-changes.md) | Validation reads a fixed snapshot, and raising a limit takes no conflicting lock | Under load, no failed transaction, and a longest outage of 93 ms |
 | [stored-definitions](stored-definitions.md) | A literal is stored as the text of its value, and a view keeps its old names | Differences from PostgreSQL: from 72 and 10 in one seed to none |
 | [system-catalogs](system-catalogs.md) | Rows are derived from the catalog when they are read | A lookup of one table costs two to three times PostgreSQL's |
+
+## Operations
+
+| Entry | Decision | Measured gain or cost |
+|---|---|---|
+| [monitoring](monitoring.md) | Each scan and writer gets its relation's counters when it is planned. The table views sum all nodes, and `pg_stat_database` shows one | postgres_exporter 0.11 scrapes with no error |
+| [subscriptions](subscriptions.md) | One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted | 20,700 ledger transactions a second on one node, against a goal of 24,000. A cutover stopped writes for 1.6 s |
 
 ## Operations and security
 
@@ -52,6 +63,7 @@ the fix, its cost and its test.
 | [evidence-before-growth](evidence-before-growth.md) | Refuse a promotion until three voters' logs, or every voter's `--cluster`, name the learner, and always await such a node in a unanimous election | 72 unsafe elections in 684 simulated growths became none |
 | [exit-signal](exit-signal.md) | A socket in a private descriptor table closes before a killed process frees its memory | Outage from 399-568 ms to 86-121 |
 | [large-commits](large-commits.md) | A large transaction is sorted as its events arrive | Outage after a commit of 11 million rows: from 33-42 s to 0.13-0.71 |
+| [logical-replication](logical-replication.md) | Writers of published tables log self-contained annotations, which any node decodes from its log; slots are replicated state with a lease | One slot on a follower decodes 140,000 ledger transactions a second, and lags 13 to 30 ms at p99 under 12,000; publishing costs writers about 7.5% |
 | [longest-waits](longest-waits.md) | An isolated node falls silent after 200 ms, and an earlier failover cancels no probation | A wrapper client leaves a bridged coordinator in 1.1 s instead of 1.9; two hung disks still take 2.75 s |
 | [old-and-empty-disks](old-and-empty-disks.md) | A restarted node votes only with a high-water mark or after catching up | Without the mark's check, 200 of 2,000 simulator seeds fail |
 | [one-round-reads](one-round-reads.md) | The reader asks the coordinator for its commit LSN and, at the same time, just enough voters for their term | One round trip instead of two; with 16 clients, 5 to 20% more writes; a third less CPU on the coordinator's protocol thread and log writer at saturation |
@@ -72,8 +84,10 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [application-sql](application-sql.md) | SQL is added where real frameworks stopped |  |
+| [client-settings](client-settings.md) | `DateStyle` and `client_encoding` are read through `TypeContext`. Rows, parameters and COPY data are converted where the statement runs; names, reports and notifications when they are sent | psql prints the same bytes as with PostgreSQL 15 for 12 date styles, 45 inputs, and every upper byte of 25 single-byte encodings |
 | [composite-keys](composite-keys.md) | Index prefixes are sampled, and a range with more conditions counts as smaller | Order entry from 1,383-1,671 µs to 855-1,053, with two other changes |
 | [custom-plans](custom-plans.md) | A statement that reads over 400 rows is planned again for its values | A query on a common value from 1,141-1,482 ms to 6.3-9.6 |
+| [databases](databases.md) | Each database has its own lookup maps in one catalog version, and a statement sees only its database's and the shared ones. A template is copied under new OIDs. | The objects that each of 79 recorded scripts leaves are copied, and equal their template after it is dropped. |
 | [do-blocks](do-blocks.md) | A `DO` block is one statement. It had no variables or loops until [PL/pgSQL](plpgsql.md) replaced its interpreter |  |
 | [executor-model](executor-model.md) | All operators of an execution share one frame of slots | A prepared point read takes 109-159 ns |
 | [index-bounds](index-bounds.md) | `ImpliedBounds` derives every bound that a condition does not state, and the condition stays a filter. A row comparison limits the key of one span. | 23 selective queries over 20,000 rows read at most twice PostgreSQL 15's rows plus five (`RowsReadIT`). |
@@ -86,6 +100,7 @@ the fix, its cost and its test.
 | [query-planner](query-planner.md) | One top-down pass, and index probes that switch to a hash table | The switch: a million-row NOT EXISTS from 10 s to 4.0-4.6 |
 | [regression-suite-differences](regression-suite-differences.md) | Fix each silent difference from PostgreSQL's regression suite that changes a row, value or count. Keep unspecified orders, equivalent printed definitions, and input that has one meaning | Of 27,527 statements, 200 differ silently, against 265 on c8213dc3. 55.0% have PostgreSQL's result, against 54.6% |
 | [routines-and-triggers](routines-and-triggers.md) | Stored text qualifies a call with its routine's OID; the planner treats IMMUTABLE routines as STABLE; AFTER triggers and foreign-key events form one queue | PostgreSQL's result for 93% of `create_function_sql`, 97% of `create_procedure` and 86% of `triggers`, in the first run |
+| [row-security](row-security.md) | A policy's conditions are hidden views, bound behind a barrier; one `WriteTarget` resolves views, privileges and policies for every write | A policy on every ledger table costs 7% more CPU on the session's node; throughput runs on a busy host lost 6% and 12% |
 | [security-barriers](security-barriers.md) | Only leakproof conditions pass a `Barrier` node, which a view gets from `security_barrier` or from its reader's privileges. | No timings. `ViewBarrierTest` checks eight conditions on six kinds of view, and seven index plans. |
 | [spilling](spilling.md) | Mapped hash tables, packed sort prefixes, and moving window frames | A spilled join from 8.7-12.6 s to 4.5-5.3 |
 | [sql-parser](sql-parser.md) | A recursive-descent parser with no backtracking | 1.9-4.4 µs for a ledger statement, against JSqlParser's 54-130 |
@@ -99,6 +114,7 @@ the fix, its cost and its test.
 |---|---|---|
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
 | [jdbc-wrapper](jdbc-wrapper.md) | A 1 s read timeout, and the transaction's ID before COMMIT | Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput |
+| [loop-affinity](loop-affinity.md) | While a node with one loop for each core is busy, pin each loop to a core and lower the priority of background threads | With four cores a node, a closed loop went from 15,700-20,500 writes a second (p99 25-32 ms) to 18,200-21,500 (19-24 ms) |
 | [many-connections](many-connections.md) | Clients keep off the coordinator, and the load generator has few carrier threads | The longest delay in a kill from 7.3-12.5 s to 0.6-0.7; the load generator from 11.1 cores to 7.3 |
 | [memory-budget](memory-budget.md) | One budget that fails its largest consumer | Peak resident memory at `--memory 2g` from 2,240 MiB to 1,848 |
 | [overload-pacing](overload-pacing.md) | Long statements are paced to the collector, the cores and the log | From two elections in 200 s of the mix to none from pauses in ten minutes; rows of 30 MB can still exceed `--memory` |
@@ -118,13 +134,16 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [bulk-and-scan-speed](bulk-and-scan-speed.md) | A multiplied key hash, and a reused JNI buffer | A lock table insertion from 963-1,319 ns to 546-652 |
+| [bulk-loads](bulk-loads.md) | Parse and sort on helper threads, compress the log, and ingest groups of write buffers | 110 million shipments load in 650 s on one node with four cores; index builds still take twice as long as PostgreSQL's |
 | [bulk-writes](bulk-writes.md) | New storage takes no locks, and ordered input is not sorted | `pgbench -i` from 20.1 s to 8.7, with the write buffer |
+| [compaction-priority](compaction-priority.md) | Compaction threads run under `SCHED_IDLE`, unless that starves them | With 34,000 connections, the median second's p99 from 46 to 37 ms |
+| [compaction-space](compaction-space.md) | Bulk writers wait while the base level is over 1.5 times its target | A load of 25 million shipments peaks at 16 GB on five nodes, of which 3 GB are logs |
 | [empty-ranges](empty-ranges.md) | Each table remembers the ranges that hold only tombstones | A priority queue after 12 s: from 3,038-3,535 µs a job to 518-611 |
 | [key-and-row-encodings](key-and-row-encodings.md) | Variable-length ordered keys, length-prefixed fields and binary jsonb | A jsonb member lookup from 391-438 ms to 51-174 |
 | [large-data](large-data.md) | One cold read in eight fills the block cache, a purge marks no file for compaction, and scans skip spans of commits | From 5,600-8,500 writes a second to 19,700-21,400, with a larger memory limit too. Spans, on five machines: from 7,000 to 11,300 |
 | [log-format](log-format.md) | Checksummed frames in recycled, zero-filled segments | Median write and sync from 801-879 µs to 368-446 |
 | [restart-reads](restart-reads.md) | One pass verifies the log, indexes it and rebuilds the applier's buffers | A start with 600 MB of held log reads 0.71 GB instead of 1.85 GB |
-| [row-store-layout](row-store-layout.md) | Leveled compaction with a fan-out of 6, filter partitions of 6,500 keys, and reads on the event loop while the page cache holds every file | In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction |
+| [row-store-layout](row-store-layout.md) | Leveled compaction with a fan-out of 6, filter partitions of 6,500 keys, and reads on the event loop while the page cache holds every file | In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction. The whole load on 80 million had a p99 of 27 and 109 ms |
 | [row-store](row-store.md) | RocksDB with sorted apply batches and an off-heap row cache | The cache saves about 13% of the event loops' CPU |
 | [short-scans](short-scans.md) | Inline key prefixes for validation; no iterator pool and no C API | Validation from 10.5% of the profile to 4.2% |
 | [write-buffer](write-buffer.md) | Sorted runs in Java are drained into the memtable | Apply from 40-43 µs a transaction to 14-18 |
@@ -157,6 +176,7 @@ the fix, its cost and its test.
 | [rerun-side-effects](rerun-side-effects.md) | A discarded attempt restores the session's state, or forbids the rerun |  |
 | [routing-by-effects](routing-by-effects.md) | Functions declare effects, one function routes by them, and a replica refuses what it cannot do | Every combination of effect and route passes through a view or a default. No timing was taken |
 | [skip-locked](skip-locked.md) | `SKIP LOCKED` validates the added rows that no other worker has taken | Costs no retries on a FIFO backlog, and 29% with priorities |
+| [spilled-transactions](spilled-transactions.md) | A large transaction keeps its locks and writes in a scratch store, and logs its final rows in key order at its commit | At `--memory 2g`, from a refusal at 1.8 million narrow rows to 20 million beside the ledger |
 | [statement-frames](statement-frames.md) | A frame owns a statement's snapshot, write position and cursors, and each fetch is an ordinary statement that resumes one | Five expected failures pass. 480 generated transactions with interleaved portals match PostgreSQL 15 |
 | [undurable-commits](undurable-commits.md) | An update is evaluated on every value that a failover could leave | Costs 0.3 µs an update, and 30 ns for each pending version |
 
@@ -230,6 +250,7 @@ the fix, its cost and its test.
 - [The catalogs printed a default's constant as it was typed](bugs/default-printed-as-typed.md)
 - [A deferred foreign key locked its parent row at the write](bugs/deferred-foreign-key-locks-early.md)
 - [A statement behind a deferred lock wait had no timeout, cancel or keep-alive](bugs/deferred-lock-wait-ignores-cancel.md)
+- [The rows of a portal could have other columns than its description](bugs/described-portal-returns-other-columns.md)
 - [`quorate dev` printed a restart command without shell quoting](bugs/dev-restart-command-unquoted.md)
 - [`DifferentialIT` stopped at seeds from 910001 and 920001](bugs/differential-seeds-stop-without-a-difference.md)
 - [DISCARD ALL returned before its advisory locks were released](bugs/discard-all-returns-before-unlock.md)
@@ -367,6 +388,7 @@ the fix, its cost and its test.
 - [The status metrics vanished after a node rebuilt its rows](bugs/metrics-vanish-after-rebuild.md)
 - [During an upgrade, a dump includes an index whose build had failed](bugs/mixed-dump-has-failed-index.md)
 - [In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes](bugs/mixed-dump-omits-indexes.md)
+- [Under ZGC, the largest transaction of narrow rows can get 53200](bugs/narrow-transaction-fills-zgc-heap.md)
 - [Expressions within the nesting limit overflowed the stack](bugs/nesting-limit-overflows-stack.md)
 - [A new archive did not continue a backup that started with it](bugs/new-archive-misses-running-backup.md)
 - [A new enum label gave a READ COMMITTED statement a new snapshot](bugs/new-label-rerun-changes-snapshot.md)
@@ -505,6 +527,7 @@ the fix, its cost and its test.
 - [Closing a portal that had written got 57014 under log backpressure](bugs/stopped-portal-fails-under-backpressure.md)
 - [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A setval in a view or a default ran twice after a lost reply](bugs/stored-setval-runs-twice.md)
+- [A subscription or a migration can silently omit changes](bugs/subscription-omits-changes.md)
 - [Swapping could void the high-water mark](bugs/swapping-voids-high-water-mark.md)
 - [quorate_switchover() waited for its own transaction](bugs/switchover-blocked-by-own-transaction.md)
 - [A switchover failed a transaction whose first command was SAVEPOINT](bugs/switchover-fails-savepoint-transaction.md)
@@ -607,7 +630,6 @@ the fix, its cost and its test.
 - [The benchmark of 34,000 connections asks for no transaction IDs](bugs/kt5-benchmark-omits-transaction-ids.md)
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
 - [`LOCK` also keeps the lock of a table that was renamed while it waited](bugs/lock-keeps-renamed-table.md)
-- [Under ZGC, the largest transaction of narrow rows can get 53200](bugs/narrow-transaction-fills-zgc-heap.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
 - [A reader gets 40001 for an ID, a sequence value or an advisory lock](bugs/stale-reader-cannot-take-id-or-lock.md)
 - [A reader that runs on the coordinator can get 40001 in a failover](bugs/streamed-reader-fails-in-failover.md)

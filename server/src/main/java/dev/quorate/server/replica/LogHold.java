@@ -48,12 +48,16 @@ public final class LogHold {
 
   /**
    * Reads committed events from {@code fromLsn}, up to about {@code maxBytes}. The result is empty
-   * if this node has not applied that event yet.
+   * if this node has not applied that event yet, or is replacing its log.
    *
    * @throws IOException if the event is damaged, or no longer in the log
    */
   public List<LogEvent> readEvents(long fromLsn, int maxBytes) throws IOException {
     long appliedLsn = storage.database().getAppliedState().appliedLsn();
+    // The applied LSN may be an installed snapshot's, while the old log has uncommitted events.
+    if (storage.log().isResetPending()) {
+      return List.of();
+    }
     List<LogEvent> events = storage.log().readEvents(fromLsn, appliedLsn, maxBytes);
     long logFirstLsn = storage.log().getFirstLsn();
     if (events.isEmpty() && fromLsn < logFirstLsn) {

@@ -55,6 +55,7 @@ final class LogWriter implements Closeable {
   }
 
   void resetTo(LogPosition previous) {
+    log.markResetPending();
     cycleOperations.add(new Change(() -> log.resetTo(previous.lsn(), previous.term())));
   }
 

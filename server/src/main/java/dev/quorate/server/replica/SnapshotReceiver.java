@@ -126,6 +126,7 @@ final class SnapshotReceiver implements Closeable {
         return;
       }
       applyThread.submitTask(() -> {
+        storage.log().markResetPending();
         storage.database().installCheckpoint(checkpoint);
         protocolThread.submitInput(current -> {
           applyThread.reportProgress(current);

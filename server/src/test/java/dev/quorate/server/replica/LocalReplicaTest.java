@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.CatchUpSettings;
+import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.LogEvent;
 import dev.quorate.server.bootstrap.InProcessCluster;
 import dev.quorate.storage.log.DurableFiles;
+import dev.quorate.storage.log.SegmentedLog;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.apply.Payload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +127,56 @@ class LocalReplicaTest {
     hold.release();
     cluster.waitUntil("a trim", () -> cluster.getStatus(followerId).logBytes() <= 16 << 20);
     assertThatThrownBy(() -> hold.readEvents(3, 1)).hasMessageContaining("trimmed");
+  }
+
+  @Test
+  void readerGetsNoUncommittedEventWhileASnapshotReplacesTheLog() throws IOException {
+    List<Integer> nodeIds = cluster.listNodeIds();
+    int deposedId = nodeIds.getFirst();
+    List<Integer> followerIds = nodeIds.subList(1, 3);
+    long term = cluster.getStatus(deposedId).term();
+    cluster.stopNode(deposedId);
+    long uncommittedLsn = appendUnshippedEvent(deposedId, term);
+    for (int key = 0; key < 400; key += 10) {
+      rows.writeRows(key, 10, 100_000).commit().join();
+    }
+    for (int nodeId : followerIds) {
+      rows.assertRows(nodeId, 399, 1, 100_000);
+      cluster.getReplica(nodeId).getDatabase().flush();
+      cluster.waitUntil("a trim", () -> cluster.getStatus(nodeId).firstLsn() > uncommittedLsn + 1);
+    }
+
+    cluster.startNode(deposedId);
+    LogHold hold = cluster.getReplica(deposedId).getLogHold();
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+
+    assertThatThrownBy(
+            () -> {
+              while (System.nanoTime() - deadlineNanos < 0) {
+                assertThat(hold.readEvents(uncommittedLsn, 1)).isEmpty();
+                LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(20));
+              }
+            })
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("trimmed");
+  }
+
+  /** Leaves the stopped node's log as a coordinator does that was cut off. Returns the LSN. */
+  private long appendUnshippedEvent(int nodeId, long term) throws IOException {
+    Path logDirectory = cluster.getDataDirectory(nodeId).resolve("log");
+    try (SegmentedLog log =
+        SegmentedLog.open(
+            logDirectory,
+            directory.resolve("quarantine"),
+            16 << 20,
+            0,
+            0,
+            false,
+            Assertions::fail)) {
+      long lsn = log.getLastLsn() + 1;
+      log.appendEvents(List.of(LogEvent.of(term, lsn, 1, EventStatus.ABORTED, Payload.EMPTY)));
+      return lsn;
+    }
   }
 
   @Test

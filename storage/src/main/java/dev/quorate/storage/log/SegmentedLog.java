@@ -37,6 +37,8 @@ public final class SegmentedLog implements Closeable {
   /** Null until the first write: a recovered segment may hold a torn frame, so it is not reused. */
   private @Nullable FileChannel channel;
 
+  private volatile boolean isResetPending;
+
   private SegmentedLog(int segmentBytes, SegmentAllocator allocator, List<Segment> segments) {
     this.segmentBytes = segmentBytes;
     this.allocator = allocator;
@@ -197,6 +199,16 @@ public final class SegmentedLog implements Closeable {
   /** Removes every event. The log continues after the committed event at {@code lsn}. */
   public void resetTo(long lsn, long term) throws IOException {
     startSegment(lsn, term, true);
+    isResetPending = false;
+  }
+
+  /** Announces a {@link #resetTo}, which ends this state. Any thread may call it. */
+  public void markResetPending() {
+    isResetPending = true;
+  }
+
+  public boolean isResetPending() {
+    return isResetPending;
   }
 
   private FileChannel startSegment(long previousLsn, long previousTerm, boolean reset)

@@ -554,6 +554,7 @@ the fix, its cost and its test.
 - [ALTER COLUMN TYPE changed the meaning of a stored expression](bugs/type-change-reinterprets-literal.md)
 - [ALTER COLUMN TYPE kept a constraint's mode, and got 55006 needlessly](bugs/type-change-with-deferred-constraints.md)
 - [A rollback kept the draws after an `ALTER SEQUENCE` that changed no value](bugs/unchanged-alter-sequence-keeps-draws.md)
+- [A node served uncommitted log events while it installed a snapshot](bugs/uncommitted-events-during-snapshot-install.md)
 - [The documented undo command failed on three kinds of table](bugs/undo-fails-on-some-tables.md)
 - [The documented undo procedure set the live sequences back](bugs/undo-procedure-rewinds-sequence.md)
 - [The documented undo command copied no row of a table outside public](bugs/undo-skips-qualified-table.md)

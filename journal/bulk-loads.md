@@ -38,7 +38,8 @@ It was not kept, since each of thousands of tables would have a file in every le
 ## Dropped tables
 
 Three dropped tables still had all their 844 MiB after two minutes: a range tombstone moves down only with other writes. `RangeReclaimer` now compacts a range of over 64 MiB.
-That reads every dropped key. Deleting the covered files would not, but can lose the tombstone itself, or rows that a snapshot needs. A restart forgets the ranges, which then wait for ordinary compactions.
+**That fails on an idle node**, although its unit test passes: the node's current snapshot also holds RocksDB's snapshot from before the deletion, until the next commit, so all 8 GB were rewritten and nothing was freed.
+It should wait until `rocksdb.oldest-snapshot-sequence` has passed the deletion. A compaction reads every dropped key. Deleting the covered files would not, but can lose the tombstone itself, or rows that a snapshot needs. A restart forgets the ranges, which then wait for ordinary compactions.
 
 ## Remaining bottlenecks
 

@@ -128,6 +128,7 @@ the fix, its cost and its test.
 | [statement-path](statement-path.md) | Send the replies of one loop iteration together, and repeat an access log without a statement object. Keep the chain of futures | 3 to 7% less CPU for a request from batched sends, and 21 KB to 16 KB allocated for a replay. Four cores a node carry about 20,000 ledger writes a second, as before |
 | [statement-threads](statement-threads.md) | Short statements run on the event loop, and long ones on platform threads | A third less CPU than virtual threads |
 | [transaction-pacing](transaction-pacing.md) | An event loop starts a few transactions in each iteration | Nothing by itself; it keeps open transactions short in a backlog, and bounds the queue |
+| [whole-load](whole-load.md) | Keep the defaults, and report the p99 as missed | 12,000 writes a second for ten minutes at a p99 of 38.5 ms; 24.3 ms for three minutes with five cores for each node |
 
 ## Storage
 

@@ -179,6 +179,7 @@ final class LedgerClient implements AutoCloseable {
       int nextIndex = (hostIndex + 1) % hosts.size();
       hostIndex = nextIndex;
       pipeline = new StatementPipeline(target.connectClient(getHost(), workload), workload);
+      measurements.recordLogin();
       verifiedNanos = System.nanoTime();
     }
     return pipeline;

@@ -24,6 +24,7 @@ final class Measurements {
    * @param failedCount transactions that never committed
    * @param longestGapNanos the longest time between two write acknowledgments
    * @param longestWaitNanos the longest time that one client spent on one write, read or reconnect
+   * @param loginCount connections that were opened
    */
   record Sample(
       Histogram writes,
@@ -32,10 +33,11 @@ final class Measurements {
       long interruptedCount,
       long failedCount,
       long longestGapNanos,
-      long longestWaitNanos) {
+      long longestWaitNanos,
+      long loginCount) {
 
     static Sample createEmpty() {
-      return new Sample(new Histogram(3), new Histogram(3), new Histogram(3), 0, 0, 0, 0);
+      return new Sample(new Histogram(3), new Histogram(3), new Histogram(3), 0, 0, 0, 0, 0);
     }
 
     /** Returns the sum of both samples, reusing the histograms of this one. */
@@ -50,7 +52,8 @@ final class Measurements {
           interruptedCount + other.interruptedCount,
           failedCount + other.failedCount,
           Math.max(longestGapNanos, other.longestGapNanos),
-          Math.max(longestWaitNanos, other.longestWaitNanos));
+          Math.max(longestWaitNanos, other.longestWaitNanos),
+          loginCount + other.loginCount);
     }
   }
 
@@ -59,6 +62,7 @@ final class Measurements {
   private final Recorder batches = new Recorder(MAX_LATENCY_MICROS, 3);
   private final LongAdder interruptedCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
+  private final LongAdder loginCount = new LongAdder();
   private final AtomicLong lastWriteNanos = new AtomicLong();
   private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
@@ -112,6 +116,10 @@ final class Measurements {
     return longestAttemptNanos.getThenReset();
   }
 
+  void recordLogin() {
+    loginCount.increment();
+  }
+
   void recordWait(long waitNanos) {
     longestWaitNanos.accumulate(waitNanos);
   }
@@ -151,6 +159,7 @@ final class Measurements {
         interruptedCount.sumThenReset(),
         failedCount.sumThenReset(),
         longestGapNanos.getThenReset(),
-        longestWaitNanos.getThenReset());
+        longestWaitNanos.getThenReset(),
+        loginCount.sumThenReset());
   }
 }

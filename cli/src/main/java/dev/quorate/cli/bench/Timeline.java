@@ -26,7 +26,8 @@ final class Timeline {
       double writeP99Millis,
       double writeMaxMillis,
       double longestGapMillis,
-      double longestWaitMillis) {}
+      double longestWaitMillis,
+      long loginCount) {}
 
   private final List<Interval> intervals = new ArrayList<>();
 
@@ -47,7 +48,8 @@ final class Timeline {
             getPercentileMillis(sample.writes(), 99),
             getPercentileMillis(sample.writes(), 100),
             sample.longestGapNanos() / 1e6,
-            sample.longestWaitNanos() / 1e6));
+            sample.longestWaitNanos() / 1e6,
+            sample.loginCount()));
   }
 
   /**
@@ -85,12 +87,12 @@ final class Timeline {
     List<String> lines = new ArrayList<>();
     lines.add(
         "elapsed_ms,epoch_ms,writes,reads,interrupted,failed,write_p50_ms,write_p99_ms,"
-            + "write_max_ms,longest_write_gap_ms,longest_wait_ms");
+            + "write_max_ms,longest_write_gap_ms,longest_wait_ms,logins");
     for (Interval row : intervals) {
       lines.add(
           String.format(
               Locale.ROOT,
-              "%d,%d,%d,%d,%d,%d,%.2f,%.2f,%.2f,%.2f,%.2f",
+              "%d,%d,%d,%d,%d,%d,%.2f,%.2f,%.2f,%.2f,%.2f,%d",
               row.endNanos() / 1_000_000,
               row.epochMillis(),
               row.writeCount(),
@@ -101,7 +103,8 @@ final class Timeline {
               row.writeP99Millis(),
               row.writeMaxMillis(),
               row.longestGapMillis(),
-              row.longestWaitMillis()));
+              row.longestWaitMillis(),
+              row.loginCount()));
     }
     Files.write(file, lines);
   }

@@ -263,13 +263,14 @@ final class Archiver implements Closeable {
   /** Lets the nodes trim their logs before {@code nextLsn}. Everything before it must be synced. */
   private void reportPosition(AdminConnection connection, ArchiveManifest synced, long nextLsn)
       throws IOException, SQLException {
-    connection.callFunction(
-        "quorate_record_archive", synced.archiveId(), nextLsn - 1, synced.lastCommitMicros());
+    // The names come first, so that a reported position can be listed by table.
     long schemaVersion = connection.fetchBackupStatus().schemaVersion();
     if (schemaVersion != knownSchemaVersion) {
       connection.fetchTableNames().mergeInto(directory);
       knownSchemaVersion = schemaVersion;
     }
+    connection.callFunction(
+        "quorate_record_archive", synced.archiveId(), nextLsn - 1, synced.lastCommitMicros());
   }
 
   @Override

@@ -247,11 +247,6 @@ class PointInTimeRecoveryIT {
           "INSERT INTO item SELECT n, repeat('x', 10000) FROM generate_series(1, 9000) n");
       runSql(cluster, 1, "DELETE FROM item WHERE id BETWEEN 2 AND 8999");
       waitUntilArchived(cluster, archiver);
-      // The archiver stores the names of tables after their events.
-      Path namesFile = archive.resolve("tables.json");
-      while (!Files.exists(namesFile) || !Files.readString(namesFile).contains("\"item\"")) {
-        Thread.sleep(20);
-      }
     }
     String[] insertion = listTransaction("--largest", "--table=item");
     assertThat(insertion[3]).startsWith("item: 9000 ");

@@ -21,12 +21,6 @@ import org.postgresql.core.TransactionState;
 final class ConnectionHandler implements Invocation.Handler {
   private static final int MAX_SETTER_ATTEMPTS = 3;
 
-  /** As many as a node makes for a statement outside a transaction block. */
-  private static final int MAX_AUTOCOMMIT_ATTEMPTS = 20;
-
-  /** As many as a node makes before a long statement locks its table. */
-  private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
-
   private static final Set<String> RESET_METHODS =
       Set.of(
           "rollback",
@@ -47,7 +41,7 @@ final class ConnectionHandler implements Invocation.Handler {
           Connection.TRANSACTION_REPEATABLE_READ,
           Connection.TRANSACTION_SERIALIZABLE);
 
-  private interface PhysicalCall {
+  interface PhysicalCall {
     @Nullable Object invoke() throws SQLException;
   }
 
@@ -463,7 +457,7 @@ final class ConnectionHandler implements Invocation.Handler {
         kind.compareTo(SqlKind.SESSION) >= 0
             || (kind == SqlKind.CONTROL && settings.hasUncommitted());
     if (autoCommit && kind == SqlKind.WRITE && !isInTransaction(physical)) {
-      return executeWithRetries(physical, execution);
+      return new AutoCommitWrite(this, connector, physical, execution).executeWithRetries();
     }
     mayHaveUnreadRows |= !autoCommit && execution.statement().getFetchSize() > 0;
     try {
@@ -473,108 +467,14 @@ final class ConnectionHandler implements Invocation.Handler {
           && SqlErrors.isHiddenWriteRefusal(e)
           && !execution.hasSeveralStatements().getAsBoolean()
           && execution.isRepeatable().getAsBoolean()) {
-        return executeWithRetries(physical, execution);
+        return new AutoCommitWrite(this, connector, physical, execution).executeWithRetries();
       }
       throw e;
     }
   }
 
-  /** Inside a block, the node retries no conflict and pgjdbc no obsolete plan, so this does. */
-  private @Nullable Object executeWithRetries(BaseConnection physical, Execution execution)
-      throws SQLException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return executeInOwnTransaction(physical, execution, attempt);
-      } catch (SQLException e) {
-        if (!(SqlErrors.isConflict(e) || physical.getQueryExecutor().willHealOnRetry(e))
-            || physical.isClosed()
-            || !execution.isRepeatable().getAsBoolean()
-            || attempt == MAX_AUTOCOMMIT_ATTEMPTS) {
-          throw e;
-        }
-        execution.pendingCommit().checkNotInterrupted();
-      }
-    }
-  }
-
-  /** Gives an autocommit write an explicit commit, so that its outcome can be resolved by ID. */
-  private @Nullable Object executeInOwnTransaction(
-      BaseConnection physical, Execution execution, int attempt) throws SQLException {
-    Statement statement = execution.statement();
-    // pgjdbc's default readOnlyMode would apply to the added block, though not to the statement.
-    boolean suspendsReadOnly = physical.isReadOnly() && !connector.isReadOnlyModeAlways();
-    // In a transaction block a fetch size opens a cursor, which the commit would close.
-    int fetchSize = statement.getFetchSize();
-    statement.setFetchSize(0);
-    try {
-      run(physical, () -> suspendAutoCommit(physical, suspendsReadOnly), SqlKind.WRITE);
-      if (attempt > 1) {
-        run(physical, () -> disableDeferredLocks(physical, attempt), SqlKind.WRITE);
-      }
-      PhysicalCall write =
-          () -> {
-            Object returned = execution.invoke();
-            ResultTypes.loadForStatement(physical, statement);
-            return returned;
-          };
-      Object result = run(physical, write, SqlKind.WRITE);
-      try {
-        commit(execution.pendingCommit());
-      } catch (SQLException e) {
-        throw SqlErrors.translateCommitFailure(e, result);
-      }
-      return result;
-    } finally {
-      restoreAutoCommit(physical, suspendsReadOnly);
-      if (!statement.isClosed()) {
-        statement.setFetchSize(fetchSize);
-      }
-    }
-  }
-
-  /**
-   * A write that waits for its locks before it replies cannot lose the same race again. If it still
-   * loses, to new rows, it keeps other writers out of its table.
-   */
-  private static boolean disableDeferredLocks(BaseConnection physical, int attempt)
-      throws SQLException {
-    try (Statement setting = physical.createStatement()) {
-      return setting.execute(
-          "SET LOCAL quorate.local_execution = off"
-              + (attempt > MAX_OPTIMISTIC_ATTEMPTS
-                  ? "; SET LOCAL quorate.exclude_writers = on"
-                  : ""));
-    }
-  }
-
-  /** With {@code readOnlyMode=always}, pgjdbc sends a statement for this. */
-  private static @Nullable Void suspendAutoCommit(BaseConnection physical, boolean suspendsReadOnly)
-      throws SQLException {
-    physical.setAutoCommit(false);
-    if (suspendsReadOnly) {
-      physical.setReadOnly(false);
-    }
-    return null;
-  }
-
-  /** A physical connection that stayed in manual commit mode would never commit later writes. */
-  private void restoreAutoCommit(BaseConnection physical, boolean restoresReadOnly)
-      throws SQLException {
-    try {
-      if (!physical.isClosed()) {
-        physical.rollback();
-        if (restoresReadOnly) {
-          physical.setReadOnly(true);
-        }
-        physical.setAutoCommit(true);
-      }
-    } catch (SQLException e) {
-      // The statement's outcome is decided, and this error must not replace it.
-      disconnect();
-    }
-  }
-
-  private @Nullable Object run(BaseConnection physical, PhysicalCall call, SqlKind kind)
+  /** Makes {@code call}, and translates a failure of its node by the {@code kind} of its SQL. */
+  @Nullable Object run(BaseConnection physical, PhysicalCall call, SqlKind kind)
       throws SQLException {
     boolean inTransaction = isInTransaction(physical) || !autoCommit;
     try {
@@ -601,7 +501,7 @@ final class ConnectionHandler implements Invocation.Handler {
     commit(new InterruptibleCommit(0));
   }
 
-  private void commit(InterruptibleCommit pendingCommit) throws SQLException {
+  void commit(InterruptibleCommit pendingCommit) throws SQLException {
     detectClosedPhysical();
     if (transactionLost) {
       endLostTransaction();
@@ -733,7 +633,7 @@ final class ConnectionHandler implements Invocation.Handler {
     }
   }
 
-  private void disconnect() throws SQLException {
+  void disconnect() throws SQLException {
     NodeConnection current = node;
     if (current != null) {
       NodeConnector.recordFailure(current.address());

@@ -1022,25 +1022,29 @@ class JdbcWrapperIT {
     }
   }
 
-  @Test
-  void longLockWaitIsNotTakenForASilentNode() throws Exception {
+  /** There is one waiter, since a wait for a second holder ends after another test's failover. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longLockWaitIsNotTakenForASilentNode(boolean isLargeBatch) throws Exception {
     executeDirectly(INSERT);
     try (Connection holder = cluster.connect(1);
         Connection waiter = connect();
-        Connection writer = connect();
         ExecutorService executor = Executors.newCachedThreadPool()) {
       holder.setAutoCommit(false);
       holder.createStatement().execute("UPDATE item SET value = 2");
-      Future<Integer> update =
-          executor.submit(
-              () -> waiter.createStatement().executeUpdate("UPDATE item SET value = 3"));
-      writer.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-      Future<int[]> blockedWrite = executor.submit(prepareLargeBatch(writer)::executeBatch);
+      Future<int[]> rowCounts;
+      if (isLargeBatch) {
+        waiter.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        rowCounts = executor.submit(prepareLargeBatch(waiter)::executeBatch);
+      } else {
+        Statement update = waiter.createStatement();
+        rowCounts =
+            executor.submit(() -> new int[] {update.executeUpdate("UPDATE item SET value = 3")});
+      }
       Thread.sleep(2_500);
       holder.commit();
 
-      assertThat(update.get()).isEqualTo(1);
-      assertThat(blockedWrite.get()).containsOnly(1);
+      assertThat(rowCounts.get()).containsOnly(1);
     }
   }
 

@@ -94,18 +94,27 @@ public final class RoutineInvoker {
 
   /** {@code arguments} is as in {@link RoutineCall}. */
   public @Nullable Object call(ExecutionContext caller, Object[] arguments) {
-    return invoke(caller, arguments, _ -> {}, null);
+    return invokeWithTimeout(caller, arguments, _ -> {});
   }
 
   /** Returns all the rows of a set-returning function, which runs to its end first. */
   public Iterator<?> callForRows(ExecutionContext caller, Object[] arguments) {
     ValueBuffer rows = new ValueBuffer(resultType, caller);
-    invoke(caller, arguments, rows, null);
+    invokeWithTimeout(caller, arguments, rows);
     return rows.drainValues();
   }
 
   public @Nullable RecordValue callForTrigger(ExecutionContext caller, TriggerData trigger) {
     return (RecordValue) invoke(caller, new Object[0], _ -> {}, trigger);
+  }
+
+  private @Nullable Object invokeWithTimeout(
+      ExecutionContext caller, Object[] arguments, Consumer<@Nullable Object> rows) {
+    MaintenanceTimeout timeout = caller.getSession().maintenanceTimeout;
+    return timeout != null
+        ? timeout.<@Nullable Object>runCall(
+            caller, resolveDefinition(caller), () -> invoke(caller, arguments, rows, null))
+        : invoke(caller, arguments, rows, null);
   }
 
   private @Nullable Object invoke(

@@ -59,6 +59,9 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private String isolationName;
   private boolean readOnly;
   private boolean inTransactionBlock;
+
+  @Nullable MaintenanceTimeout maintenanceTimeout;
+
   private long transactionTimestamp = DateTimes.readClock();
   private long statementTimestamp = transactionTimestamp;
 

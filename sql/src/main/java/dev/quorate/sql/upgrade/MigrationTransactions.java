@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.EngineEnvironment;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.MaintenanceTimeout;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.runtime.UnindexedRowScans;
@@ -34,6 +35,7 @@ public final class MigrationTransactions {
   private final CatalogStore store;
   private final Supplier<Transaction> readers;
   private final Supplier<Transaction> writers;
+  private final MaintenanceTimeout timeout = new MaintenanceTimeout();
   private long commitCount;
   private int databaseOid = DatabaseDefinition.DEFAULT_OID;
 
@@ -67,7 +69,7 @@ public final class MigrationTransactions {
   <T extends @Nullable Object> T read(Function<ExecutionContext, T> query) {
     Transaction transaction = readers.get();
     try {
-      return transaction.runStatement(() -> query.apply(createContext(transaction)));
+      return transaction.runStatement(() -> runWithTimeout(createContext(transaction), query));
     } finally {
       SideTransactions.abandon(transaction);
     }
@@ -85,7 +87,9 @@ public final class MigrationTransactions {
           Table table = context.getCatalog().find(Table.class, tableOid);
           return table == null
               ? change.apply(context)
-              : context.getSecurity().<T>runRestricted(table, () -> change.apply(context));
+              : context
+                  .getSecurity()
+                  .<T>runRestricted(table, () -> runWithTimeout(context, change));
         });
   }
 
@@ -146,6 +150,11 @@ public final class MigrationTransactions {
       }
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
+  }
+
+  private <T extends @Nullable Object> T runWithTimeout(
+      ExecutionContext context, Function<ExecutionContext, T> task) {
+    return timeout.runTask(context.getSession(), () -> task.apply(context));
   }
 
   private ExecutionContext createContext(Transaction transaction) {

@@ -18,6 +18,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.MaintenanceTimeout;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.KeyCursor;
 import java.util.ArrayList;
@@ -66,6 +67,10 @@ public final class TableVerifier {
 
   /** Returns one line for each problem. It skips the index of an unfinished concurrent build. */
   public List<String> findProblems() {
+    return new MaintenanceTimeout().runTask(context.getSession(), this::listProblems);
+  }
+
+  private List<String> listProblems() {
     List<String> problems = new ArrayList<>();
     UpgradeState state = context.getCatalog().getUpgradeState();
     for (Index index : table.indexes()) {

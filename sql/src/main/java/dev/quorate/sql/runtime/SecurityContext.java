@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.catalog.Table;
@@ -168,7 +169,9 @@ public final class SecurityContext {
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role.name() + "\"");
     }
     Settings settings = session.getSettings();
-    if (settings.skipsForeignKeys()) {
+    // A node of an earlier release does not check this setting at login.
+    if (settings.skipsForeignKeys()
+        && !context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V4)) {
       requireForeignKeyBypass(requireRole(settings.getEnvironment().authenticatedUser()));
     }
     callerRole = role;

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.settings.LoginSettings;
 import dev.quorate.sql.settings.SessionSettings;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RoleDdlTest extends DatabaseTest {
   @Test
@@ -81,14 +85,46 @@ class RoleDdlTest extends DatabaseTest {
               loader.getSqlState("SELECT set_config('session_replication_role', 'replica', false)"))
           .isEqualTo("42501");
       assertThat(loader.getSqlState(orphan)).isEqualTo("23503");
+    }
+  }
 
-      // A node of an earlier release does not check a startup parameter, and the plan is already
-      // cached.
-      loader
-          .getState()
-          .setSessionSettings(
-              SessionSettings.create("loader", Map.of("session_replication_role", "replica")));
-      assertThat(loader.getSqlState(orphan)).isEqualTo("42501");
+  @Test
+  void startupParameterFromAnEarlierReleaseCannotDisableForeignKeys(@TempDir Path directory) {
+    try (TestDatabase mixed = new TestDatabase(directory, ClusterVersion.V3);
+        TestSession owner = mixed.connect()) {
+      owner.execute(
+          """
+          CREATE USER loader IN ROLE pg_write_all_data;
+          CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree)
+          """);
+      String orphan = "INSERT INTO tree VALUES (1, 2)";
+      try (TestSession loader = mixed.connect("loader")) {
+        assertThat(loader.getSqlState(orphan)).isEqualTo("23503");
+        // A node of that release does not check the parameter, and the plan is already cached.
+        loader
+            .getState()
+            .setSessionSettings(
+                SessionSettings.create("loader", Map.of("session_replication_role", "replica")));
+        assertThat(loader.getSqlState(orphan)).isEqualTo("42501");
+      }
+    }
+  }
+
+  @Test
+  void definerFunctionOfASuperuserCanDisableForeignKeys() {
+    session.execute(
+        """
+        CREATE USER loader;
+        CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree);
+        GRANT INSERT ON tree TO loader;
+        CREATE FUNCTION load_orphan() RETURNS void SECURITY DEFINER LANGUAGE sql AS $$
+          SELECT set_config('session_replication_role', 'replica', true);
+          INSERT INTO tree VALUES (1, 2)
+        $$
+        """);
+    try (TestSession loader = database.connect("loader")) {
+      assertThat(loader.getSqlState("SELECT load_orphan()")).isEqualTo("00000");
+      assertThat(loader.getSqlState("INSERT INTO tree VALUES (3, 4)")).isEqualTo("23503");
     }
   }
 }

@@ -42,15 +42,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("ALTER TABLE gets 2BP01")
-  void viewOverAFunctionAllowsANewColumnOfItsRowType() {
-    session.execute("CREATE TABLE stop (id int)");
-    session.execute("CREATE FUNCTION list_stops() RETURNS SETOF stop LANGUAGE sql AS 'TABLE stop'");
-    session.execute("CREATE VIEW route AS SELECT * FROM list_stops()");
-    assertThat(session.getSqlState("ALTER TABLE stop ADD name text")).isEqualTo("00000");
-  }
-
-  @Test
   void stableFunctionCanNotify() {
     session.execute(
         "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");

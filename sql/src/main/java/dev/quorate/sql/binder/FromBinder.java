@@ -317,16 +317,16 @@ final class FromBinder {
             : JsonRecords.tryBindFunction(item, callScope);
     BoundQuery calls = records == null ? bindCalls(item, callScope) : records;
     BoundQuery rows = QueryBinder.materializeColumns(calls, scope);
-    if (calls.node() instanceof LogicalNode.ProjectSet results
-        && item.calls().size() == 1
-        && !item.withOrdinality()
-        && results.calls().getFirst().getResultType().isComposite()) {
-      statement.rowTypesByColumns.put(
-          rows.getValues(), results.calls().getFirst().getResultType().getBaseType());
+    DataType rowType =
+        calls.node() instanceof LogicalNode.ProjectSet results
+                && item.calls().size() == 1
+                && results.calls().getFirst().getResultType().isComposite()
+            ? results.calls().getFirst().getResultType().getBaseType()
+            : null;
+    if (rowType != null && !item.withOrdinality()) {
+      statement.rowTypesByColumns.put(rows.getValues(), rowType);
     }
-    if (statement.resolvedNames != null) {
-      statement.resolvedNames.recordFunction(rows.columns(), item.alias());
-    }
+
     String name = ColumnNames.deriveName(item.calls().getFirst());
     boolean isScalar =
         rows.columns().size() == 1
@@ -334,8 +334,13 @@ final class FromBinder {
             && calls.columns().getFirst().value() instanceof Slot;
     Source source =
         new Source(
-            name, null, rows.columns(), List.of(), Lockable.NONE, false, isScalar, null, null);
-    return new Result(rows.node(), source.withAlias(item.alias()));
+                name, null, rows.columns(), List.of(), Lockable.NONE, false, isScalar, null, null)
+            .withAlias(item.alias());
+    if (statement.resolvedNames != null) {
+      statement.resolvedNames.recordFunction(
+          item, new ResolvedNames.FunctionSource(source, rowType), rows.columns());
+    }
+    return new Result(rows.node(), source);
   }
 
   private BoundQuery bindCalls(FromItem.Functions item, Scope callScope) {

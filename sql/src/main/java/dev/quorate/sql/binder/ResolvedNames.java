@@ -34,12 +34,16 @@ final class ResolvedNames {
    */
   record Name(@Nullable Source source, @Nullable String column) {}
 
+  /** Calls in FROM. {@code rowType} is null unless there is one, with a composite result. */
+  record FunctionSource(Source source, @Nullable DataType rowType) {}
+
   final NullIfCasts nullIfCasts;
 
   private final @Nullable MergedColumnReferences mergedColumns;
   private final Query query;
   private final List<BoundColumn> outputs;
   private final Map<Integer, Source> relations = new HashMap<>();
+  private final Map<Integer, FunctionSource> functions = new HashMap<>();
   private final Map<Integer, Name> references = new HashMap<>();
   private final Map<Integer, Scalar> columnValues = new HashMap<>();
   private final Map<Integer, List<Name>> expansions = new HashMap<>();
@@ -136,12 +140,23 @@ final class ResolvedNames {
     positionalNames.add(columns.stream().map(BoundColumn::name).toList());
   }
 
-  /** Records the {@code columns} of a function in FROM, before {@code alias} renames them. */
-  void recordFunction(List<BoundColumn> columns, FromItem.@Nullable Alias alias) {
+  FunctionSource getFunction(FromItem.Functions item) {
+    return Objects.requireNonNull(functions.get(item.calls().getFirst().position().offset()));
+  }
+
+  /** {@code columns} are those of {@code item} before its alias renames them. */
+  void recordFunction(FromItem.Functions item, FunctionSource function, List<BoundColumn> columns) {
+    functions.put(item.calls().getFirst().position().offset(), function);
+    FromItem.Alias alias = item.alias();
     boolean usesAll =
         Trees.findAll(query, FromItem.Join.class).stream()
             .anyMatch(join ->
                 join.natural() || (join.alias() != null && !join.alias().columnNames().isEmpty()));
+    if (function.rowType() != null) {
+      // ViewDeparser.keepFunctionColumns maintains these aliases.
+      recordPositionalUse(usesAll ? function.source().columns() : List.of());
+      return;
+    }
     int count = usesAll ? columns.size() : alias == null ? 0 : alias.columnNames().size();
     recordPositionalUse(columns.stream().limit(count).toList());
   }

@@ -9,6 +9,7 @@ import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.ResolvedNames.Name;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -180,6 +181,73 @@ public final class ViewDeparser {
             .map(BoundColumn::name)
             .toList();
     return new FromItem.Relation(item.name(), new FromItem.Alias(alias.name(), aliases));
+  }
+
+  /**
+   * Returns the stored query for the catalog {@code next}, in which row types that its functions
+   * return may have other fields. Aliases keep the old names, and stars the old columns. It is null
+   * if no such type changes.
+   */
+  public @Nullable Query keepFunctionColumns(Catalog next) {
+    if (Trees.findAll(names.getQuery(), FromItem.Functions.class).stream()
+        .allMatch(item -> keepColumns(item, next) == null)) {
+      return null;
+    }
+    return Trees.rewrite(
+        expandStars(),
+        node ->
+            node instanceof FromItem.Functions item
+                ? Objects.requireNonNullElse(keepColumns(item, next), item)
+                : node);
+  }
+
+  /** Returns the stored query with the columns of its stars. */
+  public Query expandStars() {
+    return Trees.rewrite(
+        names.getQuery(),
+        node -> node instanceof Expr.Row || node instanceof Query.Body ? rewriteNode(node) : node);
+  }
+
+  /** Returns null if the columns of {@code item} are the same in {@code next}. */
+  private FromItem.@Nullable Functions keepColumns(FromItem.Functions item, Catalog next) {
+    ResolvedNames.FunctionSource function = names.getFunction(item);
+    int typeOid = function.rowType() == null ? 0 : function.rowType().getOid();
+    Relation old = context.getCatalog().find(Relation.class, typeOid);
+    Relation changed = next.find(Relation.class, typeOid);
+    if (old == null
+        || changed == null
+        || old.getRowType().getFields().equals(changed.getRowType().getFields())) {
+      return null;
+    }
+    List<BoundColumn> columns = function.source().columns();
+    List<String> aliases = new ArrayList<>();
+    for (int position : changed.getLivePositions()) {
+      int index = old.getLivePositions().indexOf(position);
+      String name = changed.columns().get(position).name();
+      boolean isTaken =
+          usedNames.contains(name)
+              || columns.stream().map(BoundColumn::name).anyMatch(name::equals);
+      aliases.add(index >= 0 ? columns.get(index).name() : isTaken ? createUnusedName(name) : name);
+    }
+    if (item.withOrdinality()) {
+      aliases.add(columns.getLast().name());
+    }
+    for (BoundColumn column : columns) {
+      // Without its column, the name could denote one of an outer query.
+      if (!aliases.contains(column.name())
+          && Trees.findAll(names.getQuery(), Expr.ColumnRef.class).stream()
+              .anyMatch(reference -> reference.names().equals(List.of(column.name())))) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop column %s of %s because the definition of \"%s\" depends on it"
+                .formatted(column.name(), old.name(), view.name()));
+      }
+    }
+    return new FromItem.Functions(
+        item.calls(),
+        item.withOrdinality(),
+        new FromItem.Alias(getReferenceName(function.source()), aliases),
+        item.columnTypes());
   }
 
   private Object rewriteNode(Object node) {

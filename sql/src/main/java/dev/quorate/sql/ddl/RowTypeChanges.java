@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -12,6 +13,7 @@ import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
@@ -166,17 +168,44 @@ final class RowTypeChanges {
       if (old == null || !mayUseType || DefinitionCheck.findError(old, before) != null) {
         continue;
       }
-      SqlException error = DefinitionCheck.findError(definition, after);
-      if (error != null
-          || (definition instanceof ViewDefinition view
-              && !ViewDeparser.bindView(view, after)
-                  .equals(ViewDeparser.bindView((ViewDefinition) old, before)))) {
+      boolean isKept =
+          definition instanceof ViewDefinition view
+              ? tryKeepMeaning(context, (ViewDefinition) old, view, before, after)
+              : DefinitionCheck.findError(definition, after) == null;
+      if (!isKept) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
             "cannot change the fields of type %s because the definition of \"%s\" depends on them"
                 .formatted(relation.name(), definition.name()));
       }
     }
+  }
+
+  /**
+   * Adapts {@code view} to the row types of its functions, and returns whether it means the same.
+   */
+  private static boolean tryKeepMeaning(
+      DdlContext context,
+      ViewDefinition old,
+      ViewDefinition view,
+      ExecutionContext before,
+      ExecutionContext after) {
+    ViewDeparser deparser = new ViewDeparser(old, before);
+    Query adapted = deparser.keepFunctionColumns(after.getCatalog());
+    if (adapted == null) {
+      return bindsAlike(old, before, view, after);
+    }
+    ViewDefinition kept = view.withQuery(SqlPrinter.print(adapted));
+    context.editor.put(kept);
+    // Another edit of the text would be lost.
+    return view.query().equals(old.query())
+        && bindsAlike(old.withQuery(SqlPrinter.print(deparser.expandStars())), before, kept, after);
+  }
+
+  private static boolean bindsAlike(
+      ViewDefinition old, ExecutionContext before, ViewDefinition view, ExecutionContext after) {
+    return DefinitionCheck.findError(view, after) == null
+        && ViewDeparser.bindView(view, after).equals(ViewDeparser.bindView(old, before));
   }
 
   private static void checkSize(CatalogObject object) {

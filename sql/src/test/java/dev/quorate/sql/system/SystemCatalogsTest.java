@@ -165,7 +165,9 @@ class SystemCatalogsTest {
             session.getSqlState(
                 "CREATE VIEW shaped AS SELECT * FROM json_populate_record(NULL::shape, '{}')"))
         .isEqualTo("00000");
-    assertThat(session.getSqlState("ALTER TABLE shape ADD COLUMN added int")).isEqualTo("2BP01");
+    session.execute("ALTER TABLE shape ADD COLUMN added int");
+    assertThat(session.query("SELECT to_json(shaped) FROM shaped"))
+        .containsExactly("{\"id\":null}");
   }
 
   @Test

@@ -79,6 +79,9 @@ public interface KeyWriter {
   /** Returns whether the running statement or substatement has written {@code key}. */
   boolean isWrittenByStatement(byte[] key);
 
+  /** Returns whether the transaction has a write of {@code key} that was not rolled back. */
+  boolean isWrittenByTransaction(byte[] key);
+
   /**
    * Returns whether the newest write of {@code key} is from a statement nested in the running one,
    * and not before the write position {@code firstPosition}.

@@ -110,6 +110,7 @@ final class CompiledTrigger {
   Object @Nullable [] fire(
       ExecutionContext context,
       Object @Nullable [] oldRow,
+      byte @Nullable [] oldKey,
       Object @Nullable [] newRow,
       Map<String, List<Object[]>> transitionTables) {
     Trigger.Action action = trigger.action();
@@ -128,6 +129,7 @@ final class CompiledTrigger {
                 schemaName,
                 action.arguments(),
                 toRecord(oldRow),
+                oldKey,
                 toRecord(newRow),
                 transitionTables));
     if (result == null || action.timing() == Timing.AFTER) {
@@ -148,11 +150,12 @@ final class CompiledTrigger {
       List<CompiledTrigger> triggers,
       ExecutionContext context,
       Object @Nullable [] oldRow,
+      byte @Nullable [] oldKey,
       Object @Nullable [] newRow) {
     Object[] row = newRow;
     for (CompiledTrigger trigger : triggers) {
       if (trigger.isApplicable(context, oldRow, row)) {
-        Object[] result = trigger.fire(context, oldRow, row, Map.of());
+        Object[] result = trigger.fire(context, oldRow, oldKey, row, Map.of());
         if (result == null) {
           return null;
         }

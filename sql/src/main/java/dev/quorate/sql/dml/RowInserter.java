@@ -30,7 +30,7 @@ public sealed class RowInserter extends TableWriter permits PartitionedInserter,
 
   /** Returns false if a trigger skips {@code row}. Otherwise it has the triggers' values. */
   public boolean fireBeforeTriggers(ExecutionContext context, Object[] row) {
-    return triggers == null || triggers.fireBefore(context, null, row);
+    return triggers == null || triggers.fireBefore(context, null, null, row);
   }
 
   /** Sets the generated columns of {@code row}, and checks NOT NULL and CHECK. */

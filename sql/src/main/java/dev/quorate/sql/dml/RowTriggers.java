@@ -54,7 +54,11 @@ final class RowTriggers {
 
     void fire(ExecutionContext context) {
       trigger.fire(
-          context, oldRow, newRow, state == null ? Map.of() : state.readTables(trigger.trigger));
+          context,
+          oldRow,
+          null,
+          newRow,
+          state == null ? Map.of() : state.readTables(trigger.trigger));
     }
   }
 
@@ -138,11 +142,14 @@ final class RowTriggers {
    * Returns false if a trigger skips the row. Otherwise {@code newRow} has the triggers' values.
    */
   boolean fireBefore(
-      ExecutionContext context, Object @Nullable [] oldRow, Object @Nullable [] newRow) {
+      ExecutionContext context,
+      Object @Nullable [] oldRow,
+      byte @Nullable [] oldKey,
+      Object @Nullable [] newRow) {
     if (newRow != null && hasBeforeTriggers()) {
       Arrays.stream(generatedPositions).forEach(position -> newRow[position] = null);
     }
-    Object[] result = CompiledTrigger.fireInChain(beforeTriggers, context, oldRow, newRow);
+    Object[] result = CompiledTrigger.fireInChain(beforeTriggers, context, oldRow, oldKey, newRow);
     if (result != null && newRow != null) {
       System.arraycopy(result, 0, newRow, 0, newRow.length);
     }

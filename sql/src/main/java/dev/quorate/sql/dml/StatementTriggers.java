@@ -164,7 +164,7 @@ public final class StatementTriggers {
       List<CompiledTrigger> triggers, ExecutionContext context, TriggerState state) {
     for (CompiledTrigger trigger : triggers) {
       if (trigger.isApplicable(context, null, null)
-          && trigger.fire(context, null, null, state.readTables(trigger.trigger)) != null) {
+          && trigger.fire(context, null, null, null, state.readTables(trigger.trigger)) != null) {
         throw new SqlException(
             SqlState.TRIGGER_PROTOCOL_VIOLATED, "BEFORE STATEMENT trigger cannot return a value");
       }

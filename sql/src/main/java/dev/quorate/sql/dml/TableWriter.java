@@ -170,7 +170,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     Transaction transaction = context.getTransaction();
     transaction.dependOnPendingChanges(key, ColumnMasks.ALL, null);
     int writePosition = transaction.getWritePosition();
-    if (!triggers.fireBefore(context, codec.decode(value), newRow)) {
+    if (!triggers.fireBefore(context, codec.decode(value), key, newRow)) {
       return false;
     }
     if (transaction.isWrittenByNestedStatement(key, writePosition)) {

@@ -24,7 +24,7 @@ final class ViewInserter extends RowInserter {
 
   @Override
   public boolean fireBeforeTriggers(ExecutionContext context, Object[] row) {
-    Object[] result = CompiledTrigger.fireInChain(insteadTriggers, context, null, row);
+    Object[] result = CompiledTrigger.fireInChain(insteadTriggers, context, null, null, row);
     if (result != null) {
       System.arraycopy(result, 0, row, 0, row.length);
     }

@@ -83,7 +83,7 @@ record ViewModification(
           oldRow = Arrays.copyOfRange(frame, firstSlot, firstSlot + columnCount);
           Object[] result =
               CompiledTrigger.fireInChain(
-                  triggers, context, oldRow, computeNewRow(oldRow, frame, context));
+                  triggers, context, oldRow, null, computeNewRow(oldRow, frame, context));
           if (result != null) {
             if (guard != null) {
               guard.checkViews(context, result, () -> result);

@@ -14,6 +14,7 @@ import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
+import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,13 +30,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class SqlFragment {
   private static final int MAX_VARIANT_COUNT = 8;
+  private static final int OLD_XMIN_INDEX = -2;
 
   /** A prepared statement, and how to read its parameters. */
   final class Variant implements VariableResolver {
     final NestedStatement statement;
     private final DataType[] rowTypes;
 
-    /** The index of each reference's field, or -1 for a whole variable or a missing field. */
+    /**
+     * The index of each reference's field, -1 for a whole variable or a missing field, or {@link
+     * #OLD_XMIN_INDEX}.
+     */
     private final int[] fieldIndexes = new int[references.size()];
 
     private Variant(Activation activation) {
@@ -43,6 +48,12 @@ final class SqlFragment {
       List<DataType> parameterTypes = new ArrayList<>();
       for (int index = 0; index < fieldIndexes.length; index++) {
         Namespace.Reference reference = references.get(index);
+        if (OldXmin.isNamedBy(reference, activation)
+            && OldXmin.isOnlyCompared(Objects.requireNonNull(parsed).statement())) {
+          fieldIndexes[index] = OLD_XMIN_INDEX;
+          parameterTypes.add(Types.XID);
+          continue;
+        }
         DataType type = getVariableType(reference.variable());
         fieldIndexes[index] =
             reference.fieldNames().isEmpty()
@@ -75,7 +86,10 @@ final class SqlFragment {
 
     void readParameters(Activation activation, Object[] parameters) {
       for (int index = 0; index < slots.length; index++) {
-        Object value = activation.values[slots[index]];
+        Object value =
+            fieldIndexes[index] == OLD_XMIN_INDEX
+                ? OldXmin.readValue(activation)
+                : activation.values[slots[index]];
         parameters[index] =
             fieldIndexes[index] < 0 || value == null
                 ? value
@@ -101,6 +115,9 @@ final class SqlFragment {
     @Override
     public int resolveParameterIndex(List<String> names, boolean isStar) {
       int index = Objects.requireNonNull(indexesByNames.get(names));
+      if (fieldIndexes[index] == OLD_XMIN_INDEX) {
+        return index;
+      }
       Variable variable = references.get(index).variable();
       if (isStar) {
         variable.requireAssigned(getVariableType(variable));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param timing BEFORE, AFTER or INSTEAD OF
  * @param operation INSERT, UPDATE, DELETE or TRUNCATE
  * @param oldRow a row of {@link ResolvedRoutine#resultType}, which must not be modified
+ * @param oldKey the key under which {@code oldRow} is still stored, for a BEFORE trigger
  * @param newRow the same for the new version
  * @param transitionTables the rows of each by its name, with the positions of {@code relation}
  */
@@ -25,5 +26,6 @@ public record TriggerData(
     String schemaName,
     List<String> arguments,
     @Nullable RecordValue oldRow,
+    byte @Nullable [] oldKey,
     @Nullable RecordValue newRow,
     Map<String, List<Object[]>> transitionTables) {}

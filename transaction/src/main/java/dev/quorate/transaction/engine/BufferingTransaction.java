@@ -266,6 +266,11 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     return writes.size() > frameStart && findWrite(key, writes.size()) >= frameStart;
   }
 
+  @Override
+  public boolean isWrittenByTransaction(byte[] key) {
+    return findWrite(key, writes.size()) >= 0;
+  }
+
   /**
    * It is rare that a statement meets such a key, so only the coordinator tracks whose write it is.
    */

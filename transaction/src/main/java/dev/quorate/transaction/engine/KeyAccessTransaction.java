@@ -311,4 +311,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   public boolean isWrittenByNestedStatement(byte[] key, int firstPosition) {
     return getStatements().hasNestedWrite(key, firstPosition);
   }
+
+  @Override
+  public boolean isWrittenByTransaction(byte[] key) {
+    return getStatements().findWritePosition(key) >= 0;
+  }
 }

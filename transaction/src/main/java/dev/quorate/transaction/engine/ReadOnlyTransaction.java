@@ -269,6 +269,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   }
 
   @Override
+  public boolean isWrittenByTransaction(byte[] key) {
+    return false;
+  }
+
+  @Override
   public int createSavepoint() {
     return 0;
   }

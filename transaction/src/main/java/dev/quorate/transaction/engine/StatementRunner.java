@@ -426,7 +426,7 @@ final class StatementRunner {
     return writes.size() != firstWriteIndex && findWritePosition(key) >= firstWriteIndex;
   }
 
-  private int findWritePosition(byte[] key) {
+  int findWritePosition(byte[] key) {
     return writes.findNewestPosition(key, coordinator.rows.find(new Key(key)));
   }
 

@@ -116,7 +116,10 @@ public final class AscendingLookup implements AutoCloseable {
       runIndexes = new int[layers.runs().length];
       // The first byte of a key is never 0xFF, so there is a next prefix.
       upperBound = new Slice(Keys.encodeTablePrefix(Keys.getTablePrefix(prefix) + 1));
-      iterator = snapshot.createSkipLimitedIterator(layers.base(), upperBound);
+      // Any later base has the same value of a key that these runs lack.
+      try (StoredSnapshot current = snapshot.acquireLayers().base()) {
+        iterator = snapshot.createSkipLimitedIterator(current, upperBound);
+      }
     }
 
     boolean covers(byte[] key) {

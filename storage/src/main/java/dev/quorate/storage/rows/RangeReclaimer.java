@@ -7,7 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.Range;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
@@ -19,41 +19,55 @@ import org.rocksdb.Slice;
  */
 final class RangeReclaimer implements AutoCloseable {
   private final RocksDB rocksDb;
+  private final WritePipeline pipeline;
   private final Duration minDelay;
   private final long minRangeBytes;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("range-reclaimer").daemon().factory());
 
-  /** Within {@code minDelay}, a deletion reaches RocksDB, and most snapshots before it end. */
-  RangeReclaimer(RocksDB rocksDb, Duration minDelay, long minRangeBytes) {
+  /** {@code minDelay} precedes each check of a range. */
+  RangeReclaimer(RocksDB rocksDb, WritePipeline pipeline, Duration minDelay, long minRangeBytes) {
     this.rocksDb = rocksDb;
+    this.pipeline = pipeline;
     this.minDelay = minDelay;
     this.minRangeBytes = minRangeBytes;
   }
 
   void addDeletedRanges(List<RowBatch.KeyRange> ranges) {
-    // Replicas should not all compact at the same moment.
-    long delayNanos = minDelay.toNanos() + ThreadLocalRandom.current().nextLong(minDelay.toNanos());
-    for (RowBatch.KeyRange range : ranges) {
-      var _ = thread.schedule(() -> compactIfLarge(range), delayNanos, TimeUnit.NANOSECONDS);
-    }
+    ranges.forEach(range -> schedule(() -> compactIfLarge(range)));
   }
 
   private void compactIfLarge(RowBatch.KeyRange range) {
-    try (Slice start = new Slice(range.from());
-        Slice limit = new Slice(range.to());
-        CompactRangeOptions options =
-            new CompactRangeOptions().setExclusiveManualCompaction(false)) {
-      if (rocksDb
-              .getApproximateSizes(
-                  List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0]
-          >= minRangeBytes) {
-        rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), range.from(), range.to(), options);
-      }
+    if (pipeline.hasPendingDeletion(range.from(), range.to())) {
+      schedule(() -> compactIfLarge(range));
+    } else if (RangeUsage.estimateStored(rocksDb, range.from(), range.to()).fileBytes()
+        >= minRangeBytes) {
+      compactAfterSnapshots(range, rocksDb.getLatestSequenceNumber());
+    }
+  }
+
+  /** A compaction would only rewrite the rows while a snapshot precedes {@code sequence}. */
+  private void compactAfterSnapshots(RowBatch.KeyRange range, long sequence) {
+    if (StoredSnapshot.getProperty(rocksDb, "rocksdb.oldest-snapshot-sequence") < sequence) {
+      schedule(() -> compactAfterSnapshots(range, sequence));
+      return;
+    }
+    try (CompactRangeOptions options =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            // The tombstone may have reached the last level meanwhile.
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), range.from(), range.to(), options);
     } catch (RocksDBException _) {
       // The store is closing, or RocksDB reports the failure to the next write.
     }
+  }
+
+  private void schedule(Runnable task) {
+    // Replicas should not all compact at the same moment.
+    long delayNanos = minDelay.toNanos() + ThreadLocalRandom.current().nextLong(minDelay.toNanos());
+    var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** It ends all of RocksDB's background work, so no write may follow. */

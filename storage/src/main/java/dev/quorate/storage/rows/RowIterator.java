@@ -55,7 +55,7 @@ public final class RowIterator implements AutoCloseable {
   private int openedSegmentCount;
   private int bufferedDeletionCount;
 
-  /** Identifies the layers of the snapshot that {@link #buffered} and {@link #stored} read. */
+  /** That of the layers which {@link #buffered} and {@link #stored} read. It holds a reference. */
   private StoredSnapshot base;
 
   private RunCursor buffered;
@@ -85,7 +85,7 @@ public final class RowIterator implements AutoCloseable {
     width = snapshot.getWideRows().getWidth(from);
     emptyRanges = snapshot.getEmptyRanges(from);
     segment = emptyRanges.findFirstUncovered(from, to, reverse);
-    openCursors(snapshot.getLayers(), segment.from(), segment.to());
+    openCursors(snapshot.acquireLayers(), segment.from(), segment.to());
     snapshot.retain();
   }
 
@@ -175,9 +175,8 @@ public final class RowIterator implements AutoCloseable {
         return false;
       }
       position = Position.FAILED;
-      stored.close();
       segment = emptyRanges.findFirstUncovered(restFrom, restTo, reverse);
-      openCursors(snapshot.getLayers(), segment.from(), segment.to());
+      reopenCursors(segment.from(), segment.to());
       openedSegmentCount++;
       position = Position.BEFORE_FIRST;
     }
@@ -221,14 +220,21 @@ public final class RowIterator implements AutoCloseable {
    */
   private SortedRun[] followLayers() {
     RowSnapshot.Layers layers = snapshot.getLayers();
-    if (layers.base() != base) {
-      byte[] key = position == Position.BEFORE_FIRST ? null : getKey();
-      stored.close();
-      openCursors(
-          layers,
-          key == null || reverse ? segment.from() : Keys.getSuccessor(key),
-          key != null && reverse ? key : segment.to());
+    if (layers.base() == base) {
+      return layers.runs();
     }
+    byte[] key = position == Position.BEFORE_FIRST ? null : getKey();
+    return reopenCursors(
+        key == null || reverse ? segment.from() : Keys.getSuccessor(key),
+        key != null && reverse ? key : segment.to());
+  }
+
+  /** Returns the runs that the new cursors read. */
+  private SortedRun[] reopenCursors(byte[] start, byte[] end) {
+    RowSnapshot.Layers layers = snapshot.acquireLayers();
+    stored.close();
+    base.close();
+    openCursors(layers, start, end);
     return layers.runs();
   }
 
@@ -270,6 +276,7 @@ public final class RowIterator implements AutoCloseable {
     if (position != Position.CLOSED) {
       position = Position.CLOSED;
       stored.close();
+      base.close();
       snapshot.close();
     }
   }

@@ -39,9 +39,6 @@ public final class RowSnapshot extends ReferenceCounted {
   /** Replaced by equivalent layers as the write buffers drain. Null once the snapshot is freed. */
   private volatile @Nullable Layers layers;
 
-  /** The bases so far, since a reader may still use an earlier one. Guarded by itself. */
-  private final List<StoredSnapshot> bases = new ArrayList<>(3);
-
   RowSnapshot(RowStore store, RocksDB rocksDb, RowCache cache, long batchNumber) {
     store.retain();
     this.store = store;
@@ -52,12 +49,21 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** Takes a reference to {@code base}, unless this snapshot has been freed. */
   void setLayers(SortedRun[] runs, StoredSnapshot base) {
-    synchronized (bases) {
-      if (!isFreed()) {
-        base.retain();
-        bases.add(base);
-        layers = new Layers(runs, base);
+    base.retain();
+    replaceLayers(new Layers(runs, base));
+  }
+
+  /** An earlier base would keep compaction from dropping the rows that were deleted since. */
+  private void replaceLayers(@Nullable Layers newLayers) {
+    Layers unused = newLayers;
+    synchronized (this) {
+      if (newLayers == null || !isFreed()) {
+        unused = layers;
+        layers = newLayers;
       }
+    }
+    if (unused != null) {
+      unused.base().close();
     }
   }
 
@@ -102,10 +108,12 @@ public final class RowSnapshot extends ReferenceCounted {
         && store.maxKeyCache.isAboveMaxKeyBefore(key, current.runs()[0].firstBatchNumber)) {
       return null;
     }
-    try (var _ = startRead()) {
+    // A newer base has the same value, since the runs that it absorbed lack the key.
+    try (StoredSnapshot base = acquireLayers().base();
+        var _ = startRead()) {
       DiskPolicy filePolicy = tryStartResidentRead(policy) ? DiskPolicy.ALWAYS : policy;
       return BlockSeparators.filterValue(
-          key, current.base().get(key, filePolicy, store.lookupHitRates));
+          key, base.get(key, filePolicy, store.lookupHitRates));
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }
@@ -305,16 +313,23 @@ public final class RowSnapshot extends ReferenceCounted {
     return checksum;
   }
 
+  /** Returns the layers with a reference to their base, which the caller closes. */
+  Layers acquireLayers() {
+    Layers current;
+    do {
+      current = getLayers();
+    } while (!current.base().tryRetain());
+    return current;
+  }
+
+  /** A drain may free the result's base at any time, so only {@link #acquireLayers} may read it. */
   Layers getLayers() {
     return Objects.requireNonNull(layers, "the snapshot is closed");
   }
 
   @Override
   protected void free() {
-    synchronized (bases) {
-      layers = null;
-      bases.forEach(StoredSnapshot::close);
-    }
+    replaceLayers(null);
     store.close();
   }
 }

@@ -101,7 +101,7 @@ public final class RowStore extends ReferenceCounted {
     maxIteratorCount = options.get().maxOpenFiles() / FILES_PER_ITERATOR;
     fileResidency = new FileResidency(directory);
     compactionMonitor = new CompactionMonitor(rocksDb, options);
-    reclaimer = new RangeReclaimer(rocksDb, RECLAMATION_DELAY, MIN_RECLAIMED_BYTES);
+    reclaimer = new RangeReclaimer(rocksDb, pipeline, RECLAMATION_DELAY, MIN_RECLAIMED_BYTES);
     this.options = options;
     this.rocksDb = rocksDb;
     this.onFreed = onFreed;

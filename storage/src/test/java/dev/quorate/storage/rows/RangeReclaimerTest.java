@@ -6,14 +6,18 @@ import dev.quorate.storage.log.DurableFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(90)
 class RangeReclaimerTest {
-  @Test
-  void idleStoreFreesTheFilesOfADeletedRange(@TempDir Path directory) throws InterruptedException {
+  /** As on a node, a snapshot of the last batch stays open. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleStoreFreesTheFilesOfADeletedRange(boolean hasOlderSnapshot, @TempDir Path directory)
+      throws InterruptedException {
     try (RowStore store = RowStore.open(directory, 4L << 30)) {
       SplittableRandom random = new SplittableRandom(1);
       for (int number = 0; number < 20_000; number++) {
@@ -26,10 +30,19 @@ class RangeReclaimerTest {
       store.flush();
       RowBatch deletion = new RowBatch();
       deletion.deleteRange(createKey(1, 0), createKey(2, 0));
+      RowSnapshot older = store.createSnapshot();
       store.write(deletion);
 
-      while (DurableFiles.sumFileSizes(directory) > 8 << 20) {
-        Thread.sleep(100);
+      try (RowSnapshot newest = store.createSnapshot()) {
+        try (older) {
+          // The first check of the range is within 10 s.
+          Thread.sleep(hasOlderSnapshot ? 11_000 : 0);
+          assertThat(older.get(createKey(1, 1))).hasSize(4_000);
+        }
+        while (DurableFiles.sumFileSizes(directory) > 8 << 20) {
+          Thread.sleep(100);
+        }
+        assertThat(newest.get(createKey(2, 0))).hasSize(4_000);
       }
     }
     assertThat(RowStore.getFromCheckpoint(directory, createKey(2, 0))).hasSize(4_000);

@@ -22,6 +22,9 @@ cluster_directory=${DATA_DIRECTORY:-$work_directory/data}
 process_count=$(((connection_count + 16999) / 17000))
 read -ra bench_options <<<"${BENCH_OPTIONS:-}"
 [[ ${CLIENT_NODES:-all} != avoid-coordinator ]] || bench_options+=(--avoid-coordinator)
+# A quarter of the host's cores, or all that the nodes leave. journal/load-generator.md has the gain.
+loop_count=$(list_cores clients | awk -F , -v divisor=$((process_count * (${NODE_CORES:-0} ? 1 : 4))) '{ print int((NF + divisor - 1) / divisor) }')
+((${CLIENT_LOOPS:=$loop_count} == 0)) || bench_options+=(--loops "$CLIENT_LOOPS")
 export QUORATE_PASSWORD=benchmark
 declare -a client_pids=() monitor_pids=()
 trap 'kill "${client_pids[@]}" "${monitor_pids[@]}" 2>/dev/null || true; stop_nodes; rm -rf "$work_directory"' EXIT
@@ -171,18 +174,37 @@ run_trial() {
 
 run_sql_file() { PGPASSWORD=$QUORATE_PASSWORD psql -X -q -At -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$first_port" -U quorate -f "$1"; }
 
+# A load is complete when its compactions are. The estimate can be 0 for a moment between two of them.
+wait_for_compaction() {
+    local node pending_mebibytes idle_count=0 start_seconds=$SECONDS
+    while ((idle_count < 3)); do
+        sleep 1
+        idle_count=$((idle_count + 1))
+        for node in "${nodes[@]}"; do
+            pending_mebibytes=$(get_mebibytes "$node" quorate_compaction_pending_bytes)
+            ((pending_mebibytes == 0)) || idle_count=0
+        done
+    done
+    echo "Compacted in $((SECONDS - start_seconds)) s more."
+}
+
+count_stored() { run_sql_file "$benchmark_directory/ledger/count.sql"; }
+
 if [[ -e $cluster_directory/loaded ]]; then
     start_nodes
 else
     start_nodes --bootstrap
     (run_client load --hosts "$(get_address "$(get_status_field 1 coordinator_id)")" --shipments "${SHIPMENTS:-110000000}")
     [[ -z ${SETUP_SQL:-} ]] || run_sql_file "$SETUP_SQL"
+    wait_for_compaction
     touch "$cluster_directory/loaded"
 fi
 [[ $1 != load ]] || exit 0
 
-exit_code=0 acknowledged_count=0 phase_count=0 follower_kill_count=0
-[[ -n ${SKIP_INVARIANTS:-} ]] || acknowledged_count=$(run_sql_file "$benchmark_directory/ledger/count.sql")
+# Fills the page cache, as hours of service would. A compaction may delete a listed file.
+find "$cluster_directory" -name '*.sst' -print0 | xargs -0 -r -P 16 -n 8 cat >/dev/null 2>&1 || true
+exit_code=0 phase_count=0 follower_kill_count=0
+acknowledged_count=$(count_stored)
 write_phase warm-up
 start_clients
 touch "$work_directory/start"
@@ -192,12 +214,16 @@ for trial in "$@"; do
     run_trial "$trial"
 done
 write_phase ''
+stop_seconds=$SECONDS
 print_timeline
 for pid in "${client_pids[@]}"; do wait "$pid" || exit_code=1; done
 client_pids=()
 grep -hE 'SQLSTATE|^(Every|VIOLATION|FAILED)' "$work_directory"/client*.log || true
 summary=$("$benchmark_directory/summarize-failover.sh" "$work_directory"/client*.log) || { tail "$work_directory"/progress*.log && exit 1; }
 acknowledged_count=$((acknowledged_count + $(grep -oP 'acknowledged=\K[0-9]+' <<<"$summary")))
-[[ -n ${SKIP_INVARIANTS:-} ]] || (run_client check --hosts "$(list_hosts)" --acknowledged "$acknowledged_count") || exit_code=1
+stored_count=$(count_stored)
+((stored_count == acknowledged_count)) || { echo "VIOLATION: acknowledged $acknowledged_count transactions, stored $stored_count" && exit_code=1; }
+echo "Looked up and counted the transactions in $((SECONDS - stop_seconds)) s."
+[[ -n ${SKIP_INVARIANTS:-} ]] || (run_client check --hosts "$(list_hosts)") || exit_code=1
 echo "total: $summary"
 exit "$exit_code"

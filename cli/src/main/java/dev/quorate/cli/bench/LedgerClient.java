@@ -1,6 +1,8 @@
 package dev.quorate.cli.bench;
 
 import dev.quorate.cli.bench.LedgerTransaction.Attempt;
+import dev.quorate.cli.bench.driver.ClientLoop;
+import dev.quorate.cli.bench.driver.DriverConnection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,7 @@ final class LedgerClient implements AutoCloseable {
   private final Measurements measurements;
   private final CommitHistory history = new CommitHistory();
   private final HostFailures hostFailures;
+  private final @Nullable ClientLoop loop;
   private final List<String> hosts;
   private volatile int hostIndex = -1;
 
@@ -36,12 +39,25 @@ final class LedgerClient implements AutoCloseable {
       Workload workload,
       Measurements measurements,
       HostFailures hostFailures,
+      @Nullable ClientLoop loop,
       int clientIndex) {
     this.target = target;
     this.workload = workload;
     this.measurements = measurements;
     this.hostFailures = hostFailures;
+    this.loop = loop;
     hosts = target.orderHosts(clientIndex);
+  }
+
+  /**
+   * Starts the thread of this client: on its loop if it has one, and otherwise by {@code threads}.
+   */
+  void startThread(Thread.Builder threads, Runnable task) {
+    if (loop == null) {
+      threads.start(task);
+    } else {
+      loop.startThread(task);
+    }
   }
 
   /** Returns the host of the last connection. Any thread may call this. */
@@ -178,7 +194,9 @@ final class LedgerClient implements AutoCloseable {
     if (pipeline == null) {
       int nextIndex = (hostIndex + 1) % hosts.size();
       hostIndex = nextIndex;
-      pipeline = new StatementPipeline(target.connectClient(getHost(), workload), workload);
+      ScopedValue.CallableOp<DriverConnection, SQLException> login =
+          () -> target.connectClient(getHost(), workload);
+      pipeline = new StatementPipeline(loop == null ? login.call() : loop.connect(login), workload);
       measurements.recordLogin();
       verifiedNanos = System.nanoTime();
     }

@@ -5,6 +5,7 @@ import static dev.quorate.cli.bench.Timeline.getPercentileMillis;
 
 import dev.quorate.cli.ParallelTasks;
 import dev.quorate.cli.bench.Measurements.Sample;
+import dev.quorate.cli.bench.driver.ClientLoop;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -44,6 +45,7 @@ final class LedgerRun {
   private final Measurements measurements = new Measurements();
   private final WriteAttempts writeAttempts = new WriteAttempts();
   private final List<Worker> workers = new ArrayList<>();
+  private final List<ClientLoop> loops = new ArrayList<>();
   private final Map<LedgerClient, Thread> workerThreads = new ConcurrentHashMap<>();
   private final HostFailures hostFailures = new HostFailures(this::wakeClientsOf);
   private volatile long originNanos;
@@ -118,6 +120,9 @@ final class LedgerRun {
   RunResult run(PrintStream progress, Runnable onWarmedUp)
       throws SQLException, IOException, InterruptedException {
     TransactionMix mix = new TransactionMix(workload, LedgerLoader.readShipmentCount(target));
+    while (loops.size() < workload.loopCount) {
+      loops.add(new ClientLoop());
+    }
     addWorkers(
         workload.clientCount,
         new ArrivalSchedule(workload.rate, workload.rampSeconds, true),
@@ -148,15 +153,20 @@ final class LedgerRun {
       return sampleUntilDone(startWorkers(), progress, onWarmedUp);
     } finally {
       workers.forEach(worker -> worker.client().close());
+      for (ClientLoop loop : loops) {
+        loop.close();
+      }
     }
   }
 
   private void addWorkers(
       int count, ArrivalSchedule schedule, Function<CommitHistory, LedgerTransaction> source) {
     for (int index = 0; index < count; index++) {
+      ClientLoop loop =
+          loops.isEmpty() ? null : loops.get(workers.size() / target.hosts.size() % loops.size());
       workers.add(
           new Worker(
-              new LedgerClient(target, workload, measurements, hostFailures, workers.size()),
+              new LedgerClient(target, workload, measurements, hostFailures, loop, workers.size()),
               schedule,
               source));
     }
@@ -179,7 +189,7 @@ final class LedgerRun {
                       started.join();
                       runWorker(worker);
                     },
-                    threads::start))
+                    task -> worker.client().startThread(threads, task)))
             .toArray(CompletableFuture[]::new);
     originNanos = System.nanoTime();
     started.complete(null);

@@ -17,13 +17,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Compares the database with what clients were told, and collects each discrepancy. */
 final class LedgerVerifier {
   static final int INVARIANT_COUNT = 8;
 
-  private static final int KEYS_PER_QUERY = 2_000;
-  private static final int PARALLELISM = 4;
+  /** A busy node starts only 20 long statements a second, so each must have many keys. */
+  private static final int KEYS_PER_QUERY = 20_000;
+
+  private static final int QUERIES_PER_HOST = 3;
   private static final int MAX_REPORTED_VIOLATIONS = 20;
 
   private static final String SELECT_DISPATCHES =
@@ -132,12 +135,16 @@ final class LedgerVerifier {
       }
       chunks.add(sorted.subList(start, end));
     }
-    ParallelTasks.runAll(chunks, PARALLELISM, chunk -> checkChunk(kind, sql, chunk));
+    ParallelTasks.runAll(
+        IntStream.range(0, chunks.size()).boxed().toList(),
+        QUERIES_PER_HOST * target.hosts.size(),
+        index -> checkChunk(kind, sql, chunks.get(index), index));
   }
 
-  private void checkChunk(String kind, String sql, List<ExpectedRow> chunk) throws SQLException {
+  private void checkChunk(String kind, String sql, List<ExpectedRow> chunk, int chunkIndex)
+      throws SQLException {
     Map<ExpectedRow, Integer> storedCounts = new HashMap<>();
-    try (Connection connection = target.connect();
+    try (Connection connection = target.connect(chunkIndex);
         PreparedStatement query = connection.prepareStatement(sql)) {
       query.setObject(1, chunk.stream().mapToLong(ExpectedRow::key).distinct().toArray());
       ResultSet rows = query.executeQuery();

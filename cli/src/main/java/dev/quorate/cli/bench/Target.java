@@ -3,6 +3,7 @@ package dev.quorate.cli.bench;
 import dev.quorate.cli.bench.driver.DriverConnection;
 import dev.quorate.cli.bench.driver.JdbcConnection;
 import dev.quorate.cli.bench.driver.LightweightDriver;
+import dev.quorate.cli.bench.driver.PolledSocketFactory;
 import dev.quorate.cli.local.ConnectionOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -55,6 +56,9 @@ public final class Target extends ConnectionOptions {
       properties.put("connectTimeout", "2");
       properties.put("socketTimeout", "10");
     }
+    if (workload.loopCount > 0) {
+      properties.put("socketFactory", PolledSocketFactory.class.getName());
+    }
     properties.putAll(workload.driverProperties);
     if (workload.usesLightweightDriver) {
       return getLightweightDriver(properties).connect(host);
@@ -78,7 +82,14 @@ public final class Target extends ConnectionOptions {
 
   /** Connects to the first host that answers, with no socket timeout, for loading and checking. */
   Connection connect() throws SQLException {
-    return connect("postgresql", String.join(",", hosts), Map.of("loginTimeout", "30"));
+    return connect(0);
+  }
+
+  /** The same, starting with the host at {@code hostIndex} modulo their number. */
+  Connection connect(int hostIndex) throws SQLException {
+    List<String> ordered = new ArrayList<>(hosts);
+    Collections.rotate(ordered, -hostIndex);
+    return connect("postgresql", String.join(",", ordered), Map.of("loginTimeout", "30"));
   }
 
   Connection connectForReplication() throws SQLException {

@@ -104,6 +104,17 @@ final class Workload {
       description = "Give each client a platform thread, also when there are over 1,024.")
   boolean usesPlatformThreads;
 
+  /**
+   * Saves a third of the CPU of 34,000 clients. It is off by default because an application's
+   * threads do not run this way; use it where the clients share cores with the nodes. See
+   * journal/load-generator.md.
+   */
+  @Option(
+      names = "--loops",
+      paramLabel = "COUNT",
+      description = "Run pgjdbc and poll its sockets on this many threads, which takes less CPU.")
+  int loopCount;
+
   @Option(names = "--wrapper", description = "Connect through quorate-jdbc, not stock pgjdbc.")
   boolean useWrapper;
 
@@ -137,6 +148,10 @@ final class Workload {
     }
     if (usesLightweightDriver && (useWrapper || protocol != Protocol.PREPARED)) {
       throw new IllegalArgumentException("--lightweight excludes --wrapper and --protocol");
+    }
+    if (loopCount < 0 || (loopCount > 0 && (usesLightweightDriver || usesPlatformThreads))) {
+      throw new IllegalArgumentException(
+          "--loops must not be negative, and excludes --lightweight and --platform-threads");
     }
     if (readPercent < 0 || readPercent > 100) {
       throw new IllegalArgumentException("--read-percent " + readPercent + " is not from 0 to 100");

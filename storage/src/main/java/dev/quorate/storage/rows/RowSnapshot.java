@@ -1,7 +1,5 @@
 package dev.quorate.storage.rows;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -112,8 +110,7 @@ public final class RowSnapshot extends ReferenceCounted {
     try (StoredSnapshot base = acquireLayers().base();
         var _ = startRead()) {
       DiskPolicy filePolicy = tryStartResidentRead(policy) ? DiskPolicy.ALWAYS : policy;
-      return BlockSeparators.filterValue(
-          key, base.get(key, filePolicy, store.lookupHitRates));
+      return BlockSeparators.filterValue(key, base.get(key, filePolicy, store.lookupHitRates));
     } catch (RocksDBException e) {
       throw recordReadFailure(e, policy);
     }

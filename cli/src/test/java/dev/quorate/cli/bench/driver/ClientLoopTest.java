@@ -1,0 +1,116 @@
+package dev.quorate.cli.bench.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.sql.SQLException;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ClientLoopTest {
+  private ClientLoop loop;
+  private Socket client;
+  private Socket server;
+
+  @BeforeEach
+  void connect() throws IOException, SQLException {
+    loop = new ClientLoop();
+    client = loop.connect(ClientLoopTest::createSocket);
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      client.connect(listener.getLocalSocketAddress());
+      server = listener.accept();
+    }
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    client.close();
+    server.close();
+    loop.close();
+  }
+
+  @Test
+  void transfersMoreThanItsBuffersHoldInBothDirections() throws Exception {
+    byte[] bytes = new byte[8 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    Future<byte[]> received =
+        runOnLoop(() -> {
+          client.getOutputStream().write(bytes);
+          return client.getInputStream().readAllBytes();
+        });
+
+    server.getOutputStream().write(server.getInputStream().readNBytes(bytes.length));
+    server.close();
+
+    assertThat(received.get()).isEqualTo(bytes);
+  }
+
+  @Test
+  void threadOutsideTheLoopMissesNoReply() throws IOException {
+    client.setTcpNoDelay(true);
+    server.setTcpNoDelay(true);
+    for (int number = 0; number < 2_000; number++) {
+      server.getOutputStream().write(number);
+      assertThat(client.getInputStream().read()).isEqualTo(number % 256);
+    }
+  }
+
+  @Test
+  void readTimesOutAndALaterOneSucceeds() throws Exception {
+    client.setSoTimeout(20);
+    assertThatThrownBy(runOnLoop(client.getInputStream()::read)::get)
+        .hasCauseInstanceOf(SocketTimeoutException.class);
+
+    client.setSoTimeout(0);
+    server.getOutputStream().write(7);
+    assertThat(runOnLoop(client.getInputStream()::read).get()).isEqualTo(7);
+  }
+
+  @Test
+  void closeEndsAReadAndTheConnection() throws Exception {
+    Future<Integer> read = runOnLoop(client.getInputStream()::read);
+    // The loop runs its threads in order, so the reader is parked once this one has run.
+    runOnLoop(() -> 0).get();
+    client.close();
+
+    assertThatThrownBy(read::get).hasCauseInstanceOf(IOException.class);
+    assertThat(server.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void failedLoginKeepsItsException() {
+    SQLException failure = new SQLException("refused", "57P03");
+    assertThatThrownBy(() ->
+            loop.connect(() -> {
+              throw failure;
+            }))
+        .isSameAs(failure);
+  }
+
+  private <T> Future<T> runOnLoop(Callable<T> task) {
+    FutureTask<T> future = new FutureTask<>(task);
+    loop.startThread(future);
+    return future;
+  }
+
+  private static Socket createSocket() {
+    try {
+      return new PolledSocketFactory().createSocket();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

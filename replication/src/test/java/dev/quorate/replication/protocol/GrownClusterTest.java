@@ -414,6 +414,26 @@ class GrownClusterTest {
   }
 
   @Test
+  @ExpectedToFail("Its inputs are those of a cluster of one after a reboot")
+  void oldDiskOfOnlyVoterElectsNoOneWithoutEvidence() {
+    firstNode.freezeCommandLine();
+    SimulatedDisk image = firstNode.getDisk().copy();
+    growth.growTo(5);
+    firstNode.cutPower();
+    firstNode.restoreDisk(image);
+    scenario.commitTransaction(scenario.waitForCoordinator(2, 3, 4, 5));
+    assertNoElectionWithout(2, 3, 4, 5);
+  }
+
+  @Test
+  @ExpectedToFail("Their inputs are those of a cluster of three after a power loss")
+  void oldDisksElectNoLaggardWithoutEvidence() {
+    restoreTwoDisksFromThreeVoterPeriod();
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).cutPower());
+    assertNoElectionWithout(4, 5);
+  }
+
+  @Test
   void emptyDiskWaitsForTheVotersInItsMark() {
     restoreTwoDisksFromThreeVoterPeriod();
     firstNode.wipeDisk();

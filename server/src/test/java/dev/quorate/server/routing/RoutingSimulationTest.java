@@ -21,10 +21,24 @@ class RoutingSimulationTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 16));
   }
 
+  static LongStream listSeedsWithMostFaults() {
+    return listSeeds().filter(seed -> seed % 4 == 3);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void historyIsStrictlySerializable(long seed) throws IOException {
-    Simulation simulation = new Simulation(seed);
+    runSimulation(new Simulation(seed), seed);
+  }
+
+  /** A median latency of over 8 ms makes {@code FlushSpacing} delay requests. */
+  @ParameterizedTest
+  @MethodSource("listSeedsWithMostFaults")
+  void historyIsStrictlySerializableWithDelayedRequests(long seed) throws IOException {
+    runSimulation(new Simulation(seed, 20_000), seed);
+  }
+
+  private void runSimulation(Simulation simulation, long seed) throws IOException {
     try {
       simulation.run(directory);
     } catch (AssertionError | RuntimeException failure) {

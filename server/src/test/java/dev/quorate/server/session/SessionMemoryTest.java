@@ -59,11 +59,23 @@ class SessionMemoryTest {
 
   @Test
   void portalsBeyondTheNodeLimitAreRefused() throws IOException {
+    assertThat(bindUntilRefused("DELETE FROM item WHERE payload = $1")).isEqualTo("E(53200) Z(E)");
+  }
+
+  /** A query starts at its Bind, which also takes from the budget that this process's nodes share. */
+  @Test
+  void suspendedQueriesBeyondTheNodeLimitAreRefused() throws IOException {
+    assertThat(bindUntilRefused("SELECT length($1::bytea)")).isIn("E(53200) Z(E)", "2 E(53200) Z(E)");
+  }
+
+  /** Returns the transcript of the first refused portal, and asserts that a rollback frees all. */
+  private String bindUntilRefused(String sql) throws IOException {
     byte[] value = "x".repeat(16 << 20).getBytes(StandardCharsets.UTF_8);
     long maxPortalCount = Runtime.getRuntime().maxMemory() / 8 / value.length;
     try (WireClient client = connect()) {
+      client.query("CREATE TABLE item (payload bytea)");
       client.query("BEGIN");
-      client.parse("s", "SELECT length($1::bytea)").sync();
+      client.parse("s", sql).sync();
       String transcript = "2 Z(T)";
       for (int count = 0; transcript.equals("2 Z(T)"); count++) {
         assertThat(count).isLessThanOrEqualTo((int) maxPortalCount);
@@ -71,10 +83,9 @@ class SessionMemoryTest {
         transcript = client.sync();
       }
 
-      // The nodes of this process share one budget, which can also run out as the portal starts.
-      assertThat(transcript).isIn("E(53200) Z(E)", "2 E(53200) Z(E)");
       client.query("ROLLBACK; DEALLOCATE s");
       assertThat(getUsedBytes()).isZero();
+      return transcript;
     }
   }
 

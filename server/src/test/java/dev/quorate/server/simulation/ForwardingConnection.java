@@ -23,7 +23,7 @@ public final class ForwardingConnection {
 
     private void send(Runnable delivery) {
       deliveries.add(delivery);
-      loop.runAfter(loop.random.nextInt(MAX_LATENCY_MICROS), this::deliverNext);
+      loop.runAfter(loop.random.nextInt(cluster.maxForwardingLatencyMicros), this::deliverNext);
     }
 
     private void deliverNext() {
@@ -35,7 +35,6 @@ public final class ForwardingConnection {
     }
   }
 
-  private static final int MAX_LATENCY_MICROS = 300;
   private static final int HEARTBEAT_BYTES = 9;
 
   public final Stream requests = new Stream();

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Three nodes and their committed log. Node 1 coordinates first. */
 public final class SimulatedCluster implements AutoCloseable {
   static final int NODE_COUNT = 3;
+  static final int DEFAULT_FORWARDING_LATENCY_MICROS = 300;
 
   public final SimulatedEventLoop loop;
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -29,6 +30,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** The version that decides the forwarding format. */
   public ClusterVersion version = ClusterVersion.NEWEST;
+
+  /** For each direction of a forwarding channel. */
+  int maxForwardingLatencyMicros = DEFAULT_FORWARDING_LATENCY_MICROS;
 
   /** Called when a frame is sent or an event is appended. It must only schedule tasks. */
   Runnable activityListener = () -> {};

@@ -73,8 +73,10 @@ public final class SimulatedEventLoop extends AbstractScheduledEventExecutor imp
     return (long) Math.pow((double) maxMicros, random.nextDouble());
   }
 
+  /** The deadline is a whole microsecond, or tasks of one {@link OrderedQueue} could swap. */
   void runAfter(long delayMicros, Runnable task) {
-    var _ = schedule(task, delayMicros, MICROSECONDS);
+    long deadlineNanos = MICROSECONDS.toNanos(readMicros() + delayMicros);
+    var _ = schedule(task, deadlineNanos - ticker.nanoTime(), NANOSECONDS);
   }
 
   /** Runs tasks until {@code condition} holds. It fails if a task throws, or time runs out. */

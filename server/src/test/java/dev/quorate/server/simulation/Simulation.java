@@ -30,15 +30,22 @@ public final class Simulation {
   public final Map<String, Double> replayCounts = new TreeMap<>();
 
   private final long seed;
+  private final int maxForwardingLatencyMicros;
   private final List<String> faults = new ArrayList<>();
 
   public Simulation(long seed) {
+    this(seed, SimulatedCluster.DEFAULT_FORWARDING_LATENCY_MICROS);
+  }
+
+  public Simulation(long seed, int maxForwardingLatencyMicros) {
     this.seed = seed;
+    this.maxForwardingLatencyMicros = maxForwardingLatencyMicros;
   }
 
   public void run(Path directory) throws IOException {
     try (SimulatedCluster cluster =
         new SimulatedCluster(Files.createDirectories(directory), seed)) {
+      cluster.maxForwardingLatencyMicros = maxForwardingLatencyMicros;
       SimulatedEventLoop loop = cluster.loop;
       ClientConnection setup = new ClientConnection(cluster, cluster.getNode(1));
       assertThat(setup.query(ModelState.SCHEMA)).isEqualTo("C(INSERT 0 3)");

@@ -11,9 +11,12 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.apply.OutcomeRetention;
 import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.versions.History;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Early lock release, outcomes and sequences, when commits are slow or lost. */
 class DurabilityTest extends TransactionFixture {
@@ -59,6 +62,40 @@ class DurabilityTest extends TransactionFixture {
     assertThat(readCommittedRows()).isEqualTo(Map.of(1, 10L));
     updater.rollback();
     reader.rollback();
+  }
+
+  /** The index of recent commits has 16,384 slots, which later commits reuse. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 16_383, 16_384, 40_000})
+  void lockHolderWaitsForThePreviousOneBehindLaterCommits(int laterCommitCount) {
+    commitValue(1, 10);
+    database.waitUntilApplied();
+    History history = database.getCoordinator().history;
+    database.setStalled(true);
+    Transaction previousHolder = begin();
+    add(previousHolder, 1, 1);
+    CompletableFuture<?> pendingCommit = previousHolder.commit();
+    long sequence = history.getLast().sequence;
+    for (int index = 0; index < laterCommitCount; index++) {
+      Transaction writer = begin();
+      put(writer, 2 + index, 0);
+      var _ = writer.commit();
+    }
+
+    long lastSequence = history.getLast().sequence;
+    assertThat(history.findCommitAtOrAfter(sequence).sequence)
+        .isEqualTo(laterCommitCount < 16_384 ? sequence : lastSequence);
+    assertThat(history.findCommitAtOrAfter(lastSequence + 1).sequence).isEqualTo(lastSequence);
+    Transaction holder = begin();
+    add(holder, 1, 1);
+    CompletableFuture<?> barrier = holder.getReplyBarrier();
+    assertThat(barrier).isNotDone();
+
+    database.restartTerm();
+    assertFails(Reason.TERM_ENDED, barrier::join);
+    assertFails(Reason.OUTCOME_UNKNOWN, pendingCommit::join);
+    holder.rollback();
+    assertThat(readCommittedRows()).isEqualTo(Map.of(1, 10L));
   }
 
   @Test

@@ -62,10 +62,13 @@ class SessionMemoryTest {
     assertThat(bindUntilRefused("DELETE FROM item WHERE payload = $1")).isEqualTo("E(53200) Z(E)");
   }
 
-  /** A query starts at its Bind, which also takes from the budget that this process's nodes share. */
+  /**
+   * A query starts at its Bind, which also takes from the budget that this process's nodes share.
+   */
   @Test
   void suspendedQueriesBeyondTheNodeLimitAreRefused() throws IOException {
-    assertThat(bindUntilRefused("SELECT length($1::bytea)")).isIn("E(53200) Z(E)", "2 E(53200) Z(E)");
+    assertThat(bindUntilRefused("SELECT length($1::bytea)"))
+        .isIn("E(53200) Z(E)", "2 E(53200) Z(E)");
   }
 
   /** Returns the transcript of the first refused portal, and asserts that a rollback frees all. */

@@ -6,6 +6,7 @@ import dev.quorate.replication.ObsoleteCommandLineException;
 import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
+import dev.quorate.server.bootstrap.FailoverPreparer;
 import dev.quorate.server.bootstrap.Node;
 import dev.quorate.server.peer.PeerDirectory;
 import java.io.IOException;
@@ -182,6 +183,7 @@ final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     NativeHeapTrimmer.start(memoryBytes);
+    FailoverPreparer.start(node);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {
       System.in.transferTo(OutputStream.nullOutputStream());

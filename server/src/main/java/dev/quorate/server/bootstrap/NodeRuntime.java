@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node's replica and SQL listener, from opening the storage to closing it. */
@@ -43,6 +44,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   private final LocalReplica replica;
   private final Administration administration;
   private final EventLoopGroup sqlLoops;
+  private IntSupplier sessionCounter = () -> 0;
 
   private NodeRuntime(
       NodeConfig config,
@@ -85,6 +87,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       SubscriptionLauncher subscriptions = new SubscriptionLauncher(replica, registry);
       extensions.add(new SubscriptionExtension(subscriptions));
       SqlServer server = resources.add(SqlServer.start(runtime, extensions));
+      runtime.sessionCounter = server::getSessionCount;
       logicalReplication.start(server.getEngine());
       registry.getPrometheusRegistry().register(server.getDiagnostics());
       resources.addAction(
@@ -101,6 +104,10 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       resources.close();
       throw e;
     }
+  }
+
+  int getSessionCount() {
+    return sessionCounter.getAsInt();
   }
 
   LocalReplica getReplica() {

@@ -1,5 +1,6 @@
 package dev.quorate.server.os;
 
+import static dev.quorate.server.os.Libc.callIntFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
@@ -41,19 +41,8 @@ public final class ThreadPolicy {
 
   private ThreadPolicy() {}
 
-  @SuppressWarnings("restricted") // The launcher enables native access.
   private static MethodHandle findFunction(String name, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
-  }
-
-  private static int call(MethodHandle function, Object... arguments) {
-    try {
-      return (int) function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call " + function, e);
-    }
+    return Libc.getFunction(name, FunctionDescriptor.of(JAVA_INT, parameters));
   }
 
   /**
@@ -73,18 +62,19 @@ public final class ThreadPolicy {
   }
 
   public static int getNice(int threadId) {
-    return call(GET_PRIORITY, PRIO_PROCESS, threadId);
+    return callIntFunction(GET_PRIORITY, PRIO_PROCESS, threadId);
   }
 
   public static boolean trySetNice(int threadId, int nice) {
-    return call(SET_PRIORITY, PRIO_PROCESS, threadId, nice) == 0;
+    return callIntFunction(SET_PRIORITY, PRIO_PROCESS, threadId, nice) == 0;
   }
 
   /** Does nothing if the thread has ended. */
   public static void setIdle(int threadId, boolean isIdle) {
     try (Arena arena = Arena.ofConfined()) {
       // The parameter is a static priority, which is 0 under both policies.
-      call(SET_SCHEDULER, threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, arena.allocate(JAVA_INT));
+      callIntFunction(
+          SET_SCHEDULER, threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, arena.allocate(JAVA_INT));
     }
   }
 
@@ -92,7 +82,7 @@ public final class ThreadPolicy {
   public static BitSet getAffinity(int threadId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment cpuSet = arena.allocate(CPU_SET_BYTES, Long.BYTES);
-      call(GET_AFFINITY, threadId, CPU_SET_BYTES, cpuSet);
+      callIntFunction(GET_AFFINITY, threadId, CPU_SET_BYTES, cpuSet);
       return BitSet.valueOf(cpuSet.toArray(JAVA_LONG));
     }
   }
@@ -101,7 +91,7 @@ public final class ThreadPolicy {
   public static void setAffinity(int threadId, BitSet cores) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment cpuSet = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
-      call(SET_AFFINITY, threadId, cpuSet.byteSize(), cpuSet);
+      callIntFunction(SET_AFFINITY, threadId, cpuSet.byteSize(), cpuSet);
     }
   }
 

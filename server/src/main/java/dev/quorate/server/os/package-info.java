@@ -1,4 +1,4 @@
-/** Calls into the Linux scheduler. */
+/** Calls into Linux: the scheduler, descriptor tables and the process's memory. */
 @NullMarked
 package dev.quorate.server.os;
 

@@ -1,8 +1,10 @@
 package dev.quorate.server.peer;
 
+import static dev.quorate.server.os.Libc.findFunction;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.quorate.server.os.DescriptorTable;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.UnixChannel;
@@ -24,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * journal/exit-signal.md.
  */
 final class ExitSignal {
-  private static final int CLOSE_RANGE_UNSHARE = 2;
   private static final int F_SETFL = 4;
   private static final int MSG_TRUNC = 0x20;
   private static final int MSG_WAITALL = 0x100;
@@ -32,8 +33,6 @@ final class ExitSignal {
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().name("exit-signal").daemon().factory();
 
-  private static final @Nullable MethodHandle CLOSE_RANGE =
-      findFunction("close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private static final @Nullable MethodHandle FCNTL =
       findFunction(
           "fcntl",
@@ -45,25 +44,12 @@ final class ExitSignal {
 
   private ExitSignal() {}
 
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  private static @Nullable MethodHandle findFunction(
-      String name, FunctionDescriptor descriptor, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker
-        .defaultLookup()
-        .find(name)
-        .map(address -> linker.downcallHandle(address, descriptor, options))
-        .orElse(null);
-  }
-
   /**
    * Returns true if the system has {@code close_range}: Linux 5.9 and glibc 2.34. It also links the
    * calls that follow it in {@link #holdSocket}, whose thread cannot read a class file.
    */
   static boolean isSupported() {
-    return CLOSE_RANGE != null
-        && discardInput(-1) < 0
-        && closeDescriptors(Integer.MAX_VALUE, Integer.MAX_VALUE, 0) == 0;
+    return DescriptorTable.canUnshare() && discardInput(-1) < 0;
   }
 
   /** Takes the socket of {@code channel}, on its event loop, and keeps it until the peer closes. */
@@ -94,10 +80,7 @@ final class ExitSignal {
   private static void holdSocket(int descriptor, Semaphore unshared) {
     boolean isPrivate;
     try {
-      isPrivate =
-          setBlocking(descriptor) == 0
-              && closeDescriptors(descriptor + 1, Integer.MAX_VALUE, CLOSE_RANGE_UNSHARE) == 0
-              && closeDescriptors(0, descriptor - 1, CLOSE_RANGE_UNSHARE) == 0;
+      isPrivate = setBlocking(descriptor) == 0 && DescriptorTable.tryUnshare(descriptor);
     } finally {
       unshared.release();
     }
@@ -111,14 +94,6 @@ final class ExitSignal {
       return (int) Objects.requireNonNull(FCNTL).invokeExact(descriptor, F_SETFL, 0);
     } catch (Throwable e) {
       throw new IllegalStateException("fcntl failed", e);
-    }
-  }
-
-  private static int closeDescriptors(int first, int last, int flags) {
-    try {
-      return (int) Objects.requireNonNull(CLOSE_RANGE).invokeExact(first, last, flags);
-    } catch (Throwable e) {
-      throw new IllegalStateException("close_range failed", e);
     }
   }
 

@@ -121,7 +121,7 @@ public final class SqlServer implements AutoCloseable {
           .baseUnit("seconds")
           .register(node.getMeterRegistry());
     }
-    Gauge.builder("quorate.sessions", () -> services.registry().getSessions().size())
+    Gauge.builder("quorate.sessions", this::getSessionCount)
         .description("Client sessions on this node")
         .register(node.getMeterRegistry());
   }
@@ -138,6 +138,10 @@ public final class SqlServer implements AutoCloseable {
   /** Returns the number of sessions that logged in with {@code quorate.avoid_coordinator}. */
   public int getAvoidingSessionCount() {
     return services.registry().getAvoidingSessionCount();
+  }
+
+  public int getSessionCount() {
+    return services.registry().getSessions().size();
   }
 
   public SqlEngine getEngine() {

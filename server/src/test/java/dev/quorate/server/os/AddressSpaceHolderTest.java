@@ -1,0 +1,118 @@
+package dev.quorate.server.os;
+
+import static dev.quorate.server.os.TestProcesses.runCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class AddressSpaceHolderTest {
+  private Process parent;
+  private ProcessHandle holder;
+  private Socket socket;
+
+  /** Accepts a connection, starts the holder, and echoes until the connection closes. */
+  static final class EchoServer {
+    static void main() throws IOException {
+      try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        System.out.println(listener.getLocalPort());
+        try (Socket client = listener.accept()) {
+          AddressSpaceHolder.startChild();
+          client.getInputStream().transferTo(client.getOutputStream());
+        }
+      }
+    }
+  }
+
+  @BeforeEach
+  void startParent() throws IOException {
+    assumeTrue(DescriptorTable.canUnshare());
+    parent = TestProcesses.startJvm(EchoServer.class);
+    socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(), Integer.parseInt(parent.inputReader().readLine()));
+    socket.setSoTimeout(30_000);
+    assertEcho();
+    holder = parent.children().findFirst().orElseThrow();
+  }
+
+  @AfterEach
+  void killProcesses() throws IOException {
+    if (parent != null) {
+      parent.children().forEach(ProcessHandle::destroyForcibly);
+      parent.destroyForcibly();
+    }
+    if (holder != null) {
+      holder.destroyForcibly();
+      socket.close();
+    }
+  }
+
+  @Test
+  void closesSocketsOfKilledProcessBeforeItsMemoryIsFreed() throws Exception {
+    runCommand("kill -STOP " + holder.pid());
+    parent.destroyForcibly();
+
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    assertThat(holderHasAddressSpace()).isTrue();
+
+    runCommand("kill -CONT " + holder.pid());
+    waitUntilHolderExits();
+  }
+
+  @Test
+  void exitsAfterNormalExitOfParent() throws Exception {
+    socket.close();
+
+    assertThat(parent.waitFor()).isZero();
+    waitUntilHolderExits();
+  }
+
+  @Test
+  void runsNoSignalHandlerOfParent() throws Exception {
+    runCommand("kill -TERM " + holder.pid() + " && kill -INT " + holder.pid());
+    Thread.sleep(200);
+
+    assertEcho();
+    assertThat(holderHasAddressSpace()).isTrue();
+  }
+
+  @Test
+  void leavesParentRunningWhenKilled() throws Exception {
+    holder.destroyForcibly();
+    waitUntilHolderExits();
+
+    assertEcho();
+  }
+
+  private void assertEcho() throws IOException {
+    socket.getOutputStream().write(7);
+    assertThat(socket.getInputStream().read()).isEqualTo(7);
+  }
+
+  private void waitUntilHolderExits() throws InterruptedException {
+    while (holderHasAddressSpace()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private boolean holderHasAddressSpace() {
+    try {
+      return Files.readString(Path.of("/proc/" + holder.pid() + "/status"), ISO_8859_1)
+          .contains("VmRSS");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

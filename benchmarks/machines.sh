@@ -44,6 +44,7 @@ wait_until_serving() { until [[ $(get_status_field "$1" ready) == true ]]; do sl
 run_clients() {
     local options
     read -ra options <<<"${BENCH_OPTIONS:-}"
+    [[ ${CLIENT_NODES:-} != learners ]] || nodes=("${nodes[@]:voter_count}")
     rm -f "$2.start"
     (until (($(date +%s) >= $1)); do sleep 0.02; done && touch "$2.start") &
     "$quorate" bench run --hosts "$(list_client_hosts "$(get_status_field 1 coordinator_id)")" --shared --skip-invariants --reconnect-idle \

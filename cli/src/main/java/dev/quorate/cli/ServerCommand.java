@@ -183,7 +183,7 @@ final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     NativeHeapTrimmer.start(memoryBytes);
-    FailoverPreparer.start(node);
+    FailoverPreparer.start(node, config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {
       System.in.transferTo(OutputStream.nullOutputStream());

@@ -1,5 +1,7 @@
 package dev.quorate.server.bootstrap;
 
+import dev.quorate.server.NodeConfig;
+import dev.quorate.server.loops.LoopCounts;
 import dev.quorate.server.os.AddressSpaceHolder;
 import dev.quorate.server.os.HeapPrefaulter;
 import java.io.IOException;
@@ -30,11 +32,14 @@ public final class FailoverPreparer implements Runnable {
     this.prefaulter = prefaulter;
   }
 
-  public static void start(Node node) throws IOException {
+  public static void start(Node node, NodeConfig config) throws IOException {
+    HeapPrefaulter prefaulter =
+        HeapPrefaulter.findForProcess(
+            LoopCounts.countNodesOnHost(config.cluster(), config.nodeId()) > 1);
     Thread.ofPlatform()
         .name("failover-preparer")
         .daemon()
-        .start(new FailoverPreparer(node::getSessionCount, HeapPrefaulter.findForProcess()));
+        .start(new FailoverPreparer(node::getSessionCount, prefaulter));
   }
 
   @Override

@@ -21,16 +21,19 @@ public final class LoopCounts {
     if (coreCount <= SMALL_HOST_CORE_COUNT) {
       return coreCount;
     }
-    InetSocketAddress own = cluster.get(nodeId);
-    long localCount =
-        own == null
-            ? 1
-            : cluster.values().stream()
-                .filter(address -> address.getHostString().equals(own.getHostString()))
-                .count();
     return Math.clamp(
-        coreCount / localCount,
+        coreCount / countNodesOnHost(cluster, nodeId),
         MIN_DIVIDED_COUNT,
         SMALL_HOST_CORE_COUNT + (coreCount - SMALL_HOST_CORE_COUNT) / 4);
+  }
+
+  /** Counts the members that have the host name of {@code nodeId}, including that node. */
+  public static long countNodesOnHost(Map<Integer, InetSocketAddress> cluster, int nodeId) {
+    InetSocketAddress own = cluster.get(nodeId);
+    return own == null
+        ? 1
+        : cluster.values().stream()
+            .filter(address -> address.getHostString().equals(own.getHostString()))
+            .count();
   }
 }

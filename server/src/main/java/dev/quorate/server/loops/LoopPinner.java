@@ -8,6 +8,7 @@ import dev.quorate.sql.executor.SchedulerStatistics;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -16,8 +17,8 @@ import java.util.regex.Pattern;
 /**
  * Pins each event loop's thread to its own core, while there is one loop for each core and the
  * loops are busy. A thread that wakes on a busy machine otherwise often queues behind another loop.
- * A pinned loop cannot move away from a background thread, so those get a lower priority meanwhile.
- * One thread at a time calls it. See journal/loop-affinity.md.
+ * A pinned loop cannot move away from a background thread, so those get a lower priority meanwhile,
+ * unless that starves them. One thread at a time calls it. See journal/loop-affinity.md.
  *
  * <p>On a pinned thread, {@link Runtime#availableProcessors} returns 1, so code that a loop can run
  * must use a count that was read at startup.
@@ -27,7 +28,7 @@ final class LoopPinner {
 
   static final int BACKGROUND_NICE_INCREMENT = 8;
 
-  /** No request waits for these, unless they fall so far behind that the loops become idle. */
+  /** No request waits for these while they keep up. */
   private static final Pattern BACKGROUND_THREAD_NAME =
       Pattern.compile("row-writer.*|rocksdb:high|ZWorker.*|C2 Compiler.*");
 
@@ -45,6 +46,7 @@ final class LoopPinner {
   private final int referenceThreadId;
   private final LongSupplier processCpuNanos;
   private final boolean canRestorePriority = ThreadPolicy.isReversible();
+  private final StarvationDetector starvationDetector = new StarvationDetector();
   private BitSet cores = new BitSet();
   private List<Path> loopThreads = List.of();
   private boolean isPinned;
@@ -52,6 +54,7 @@ final class LoopPinner {
   private long lastLoopNanos;
   private long lastProcessNanos;
   private Set<Path> knownThreads = Set.of();
+  private final Set<Path> backgroundThreads = new HashSet<>();
   private int remainingScanCount;
 
   /**
@@ -75,7 +78,13 @@ final class LoopPinner {
     } else if (threads.size() > 1
         && threads.size() == cores.cardinality()
         && nowNanos - lastSampleNanos >= LOAD_INTERVAL_NANOS) {
+      long intervalNanos = nowNanos - lastSampleNanos;
       setPinned(sampleLoad(nowNanos));
+      starvationDetector.sampleThreads(
+          isPinned ? List.copyOf(backgroundThreads) : List.of(), intervalNanos);
+      if (isPinned) {
+        backgroundThreads.forEach(this::updatePriority);
+      }
     }
     if (isPinned || remainingScanCount > 0) {
       remainingScanCount = isPinned ? SCANS_AFTER_UNPINNING : remainingScanCount - 1;
@@ -108,7 +117,8 @@ final class LoopPinner {
     if (shouldPin && remainingScanCount == 0) {
       knownThreads = Set.copyOf(ThreadPolicy.listThreads());
     }
-    knownThreads.stream().filter(LoopPinner::isBackground).forEach(this::updatePriority);
+    knownThreads.stream().filter(LoopPinner::isBackground).forEach(backgroundThreads::add);
+    backgroundThreads.forEach(this::updatePriority);
     int[] coreIds = cores.stream().toArray();
     for (int index = 0; index < loopThreads.size(); index++) {
       BitSet affinity = cores;
@@ -132,15 +142,20 @@ final class LoopPinner {
     for (Path thread : threads) {
       if (!knownThreads.contains(thread) && !loopIds.contains(getThreadId(thread))) {
         ThreadPolicy.setAffinity(getThreadId(thread), cores);
+        if (isBackground(thread)) {
+          backgroundThreads.add(thread);
+        }
         updatePriority(thread);
       }
     }
     knownThreads = Set.copyOf(threads);
+    backgroundThreads.retainAll(knownThreads);
   }
 
   private void updatePriority(Path thread) {
     if (canRestorePriority) {
-      int increment = isPinned && isBackground(thread) ? BACKGROUND_NICE_INCREMENT : 0;
+      boolean isLowered = isPinned && isBackground(thread) && !starvationDetector.isStarved(thread);
+      int increment = isLowered ? BACKGROUND_NICE_INCREMENT : 0;
       ThreadPolicy.trySetNice(
           getThreadId(thread), ThreadPolicy.getNice(referenceThreadId) + increment);
     }

@@ -3,13 +3,13 @@ package dev.quorate.server.os;
 import static dev.quorate.server.os.Libc.callFunction;
 import static dev.quorate.server.os.Libc.callIntFunction;
 import static dev.quorate.server.os.Libc.getFunction;
-import static java.lang.foreign.FunctionDescriptor.of;
 import static java.lang.foreign.MemorySegment.NULL;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class AddressSpaceHolder {
   private static final List<Integer> SYNCHRONOUS_SIGNALS = List.of(4, 7, 8, 11);
 
   private static final MethodHandle CLONE =
-      getFunction("clone", of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS));
+      getFunction("clone", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS));
 
   private AddressSpaceHolder() {}
 
@@ -46,7 +46,10 @@ public final class AddressSpaceHolder {
   public static void startChild() {
     MemorySegment pipe = Arena.global().allocate(JAVA_INT, 2);
     if (!DescriptorTable.canUnshare()
-        || callIntFunction(getFunction("pipe2", of(JAVA_INT, ADDRESS, JAVA_INT)), pipe, O_CLOEXEC)
+        || callIntFunction(
+                getFunction("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT)),
+                pipe,
+                O_CLOEXEC)
             != 0) {
       return;
     }
@@ -76,14 +79,15 @@ public final class AddressSpaceHolder {
     MemorySegment stream =
         (MemorySegment)
             callFunction(
-                getFunction("fdopen", of(ADDRESS, JAVA_INT, ADDRESS)),
+                getFunction("fdopen", FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS)),
                 readDescriptor,
                 Arena.global().allocateFrom("r"));
     if (stream.address() == 0) {
       return;
     }
     callFunction(
-        getFunction("setvbuf", of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG)),
+        getFunction(
+            "setvbuf", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG)),
         stream,
         Arena.global().allocate(BUFFER_BYTES),
         FULL_BUFFERING,
@@ -102,11 +106,12 @@ public final class AddressSpaceHolder {
   /** A signal to the process group must not run one of the JVM's handlers in the child. */
   private static void blockAsynchronousSignals() {
     MemorySegment signals = Arena.global().allocate(SIGNAL_SET_BYTES, Long.BYTES);
-    callFunction(getFunction("sigfillset", of(JAVA_INT, ADDRESS)), signals);
-    MethodHandle deleteSignal = getFunction("sigdelset", of(JAVA_INT, ADDRESS, JAVA_INT));
+    callFunction(getFunction("sigfillset", FunctionDescriptor.of(JAVA_INT, ADDRESS)), signals);
+    MethodHandle deleteSignal =
+        getFunction("sigdelset", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     SYNCHRONOUS_SIGNALS.forEach(signal -> callFunction(deleteSignal, signals, signal));
     callFunction(
-        getFunction("pthread_sigmask", of(JAVA_INT, JAVA_INT, ADDRESS, ADDRESS)),
+        getFunction("pthread_sigmask", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, ADDRESS)),
         SIG_BLOCK,
         signals,
         NULL);

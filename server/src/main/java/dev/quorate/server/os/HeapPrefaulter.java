@@ -26,15 +26,17 @@ public final class HeapPrefaulter {
 
   private final Path heapFile;
   private final long softMaxBytes;
+  private final boolean sharesHost;
   private long endOffset;
 
-  HeapPrefaulter(Path heapFile, long softMaxBytes) {
+  HeapPrefaulter(Path heapFile, long softMaxBytes, boolean sharesHost) {
+    this.sharesHost = sharesHost;
     this.heapFile = heapFile;
     this.softMaxBytes = softMaxBytes;
   }
 
   /** Returns null under another collector, and where small pages would displace huge ones. */
-  public static @Nullable HeapPrefaulter findForProcess() throws IOException {
+  public static @Nullable HeapPrefaulter findForProcess(boolean sharesHost) throws IOException {
     if (Files.exists(HUGE_PAGE_SETTING)
         && Files.readString(HUGE_PAGE_SETTING).contains("[advise]")) {
       return null;
@@ -48,7 +50,7 @@ public final class HeapPrefaulter {
       return descriptors
           .filter(HeapPrefaulter::isHeapFile)
           .findFirst()
-          .map(file -> new HeapPrefaulter(file, softMaxBytes))
+          .map(file -> new HeapPrefaulter(file, softMaxBytes, sharesHost))
           .orElse(null);
     }
   }
@@ -63,13 +65,14 @@ public final class HeapPrefaulter {
 
   /**
    * Allocates up to one chunk past {@code committedBytes}, and returns false if the reserve was
-   * complete. The reserve is half of the committed heap, once load has taken that to a third of its
-   * soft limit. It ends at twice that limit.
+   * complete. There is none until load has taken the heap to a third of its soft limit. It is then
+   * the rest of the heap, or a smaller part where several nodes would displace the page cache.
    */
   public boolean prefaultChunk(long committedBytes) throws IOException {
     long offset = Math.max(endOffset, committedBytes);
-    if (committedBytes < softMaxBytes / 3
-        || offset + CHUNK_BYTES > Math.min(committedBytes * 3 / 2, 2 * softMaxBytes)) {
+    long limitBytes =
+        sharesHost ? Math.min(committedBytes * 3 / 2, 2 * softMaxBytes) : Long.MAX_VALUE;
+    if (committedBytes < softMaxBytes / 3 || offset + CHUNK_BYTES > limitBytes) {
       return false;
     }
     try (FileChannel file = FileChannel.open(heapFile);

@@ -114,6 +114,42 @@ class LoopPinnerTest {
   }
 
   @Test
+  void restoresThePriorityOfABackgroundThreadWhileItIsStarved() throws Exception {
+    int normalNice = reference.getNice();
+    assumeTrue(ThreadPolicy.isReversible() && normalNice <= 0);
+    TestThread collector = startThread();
+    collector.executor().submit(() -> Thread.currentThread().setName("ZWorkerYoung#9")).get();
+    pinLoops();
+
+    for (int index = 0; index < StarvationDetector.MIN_SAMPLE_COUNT; index++) {
+      assertThat(collector.getNice()).isGreaterThan(normalNice);
+      stayRunnable(collector);
+      pinLoops();
+    }
+    assertThat(collector.getNice()).isEqualTo(normalNice);
+
+    pinLoops();
+    assertThat(collector.getNice()).isGreaterThan(normalNice);
+  }
+
+  private static void stayRunnable(TestThread thread) throws Exception {
+    long endNanos = readRunnableNanos(thread) + LoopPinner.LOAD_INTERVAL_NANOS;
+    thread
+        .executor()
+        .submit(() -> {
+          while (readRunnableNanos(thread) < endNanos) {
+            Thread.onSpinWait();
+          }
+        })
+        .get();
+  }
+
+  private static long readRunnableNanos(TestThread thread) {
+    SchedulerStatistics statistics = SchedulerStatistics.read(thread.directory());
+    return statistics.runNanos() + statistics.queuedNanos();
+  }
+
+  @Test
   void releasesLoopsThatStartToShareThreads() throws Exception {
     pinLoops();
     TestThread worker = loops.getFirst().executor().submit(this::startThread).get();

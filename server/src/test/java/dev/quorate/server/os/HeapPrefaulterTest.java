@@ -22,7 +22,7 @@ class HeapPrefaulterTest {
   static final class PrefaultingProcess {
     static void main() throws IOException {
       countChunks(
-          Objects.requireNonNull(HeapPrefaulter.findForProcess()),
+          Objects.requireNonNull(HeapPrefaulter.findForProcess(true)),
           Runtime.getRuntime().totalMemory());
       System.out.println("done");
       System.in.readAllBytes();
@@ -62,15 +62,22 @@ class HeapPrefaulterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 256, 0", "32, 256, 16", "112, 256, 16", "128, 256, 0", "64, 72, 8"})
+  @CsvSource({
+    "false, 16, 0",
+    "false, 32, 104",
+    "true, 16, 0",
+    "true, 32, 16",
+    "true, 112, 16",
+    "true, 128, 0"
+  })
   void limitsReserve(
-      long committedMebibytes, long maxMebibytes, long expectedMebibytes, @TempDir Path directory)
+      boolean sharesHost, long committedMebibytes, long expectedMebibytes, @TempDir Path directory)
       throws IOException {
     Path heapFile = directory.resolve("heap");
     try (RandomAccessFile file = new RandomAccessFile(heapFile.toFile(), "rw")) {
-      file.setLength(maxMebibytes * MEBIBYTE);
+      file.setLength(136 * MEBIBYTE);
     }
-    HeapPrefaulter prefaulter = new HeapPrefaulter(heapFile, 64 * MEBIBYTE);
+    HeapPrefaulter prefaulter = new HeapPrefaulter(heapFile, 64 * MEBIBYTE, sharesHost);
 
     assertThat(countChunks(prefaulter, committedMebibytes * MEBIBYTE) * HeapPrefaulter.CHUNK_BYTES)
         .isEqualTo(expectedMebibytes * MEBIBYTE);

@@ -7,6 +7,7 @@
 #   machines.sh run START_TIME OUTPUT_PREFIX HOST...    on each client machine: connects, and starts at that Unix time, with BENCH_OPTIONS
 #   machines.sh summarize OUTPUT_PREFIX...              anywhere: combines the clients' results
 #
+# CLIENT_NODES=followers keeps the clients off the coordinator, and CLIENT_NODES=learners off all voters.
 # Every step needs QUORATE_PASSWORD, and a node QUORATE_CLUSTER_SECRET. Node N listens on SQL_PORT (5441) + N - 1.
 set -euo pipefail
 benchmark_directory=$(dirname "$(readlink -f "$0")")

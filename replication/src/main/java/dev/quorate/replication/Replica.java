@@ -95,6 +95,9 @@ public interface Replica {
   /** Reports how many sessions of this node have asked for a node that does not coordinate. */
   void onAvoidingSessionCount(long sessionCount);
 
+  /** Reports whether this process is still compiling the code that a coordinator runs. */
+  void onWarmUpState(boolean isWarmingUp);
+
   /** Sets what this node reports to its peers, instead of {@link Placement#NONE}. */
   void setPlacement(Placement placement);
 

@@ -52,6 +52,7 @@ final class HealthMonitor {
   private long stallMillis;
   private long cpuPercent;
   private long avoidingSessionCount;
+  private boolean isWarmingUp;
   private long readySampleCount;
   private long bulkEndSampleIndex;
 
@@ -76,6 +77,10 @@ final class HealthMonitor {
 
   void setAvoidingSessionCount(long sessionCount) {
     avoidingSessionCount = sessionCount;
+  }
+
+  void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
   }
 
   void setCpuPercent(long percent) {
@@ -190,7 +195,9 @@ final class HealthMonitor {
             placement,
             majorityMillis,
             stallPercent,
-            avoidingSessionCount,
+            isWarmingUp && !(node.getRole() instanceof CoordinatorRole)
+                ? NodeHealth.COLD_SESSION_COUNT
+                : avoidingSessionCount,
             detector.isSlow(),
             readySampleCount >= MIN_READY_SAMPLES
                 && majorityMillis <= node.settings.electionTimeoutMillis() / 2,

@@ -316,6 +316,11 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public void onWarmUpState(boolean isWarmingUp) {
+    node.health.setWarmingUp(isWarmingUp);
+  }
+
+  @Override
   public void onCpuUsage(long percent) {
     node.health.setCpuPercent(percent);
   }

@@ -26,6 +26,24 @@ class AvoidingSessionsTest {
   }
 
   @Test
+  void voterTakesOverOnlyAfterItsWarmUp() {
+    scenario.getNode(4).submit(replica -> replica.onWarmUpState(true));
+    runWithSessionCounts(8_000, 8_000, 8_000, 0, 8_000);
+    assertThat(scenario.getElectionCount()).isOne();
+
+    scenario.getNode(4).submit(replica -> replica.onWarmUpState(false));
+    scenario.runFor(15_000);
+    assertThat(scenario.waitForCoordinator(ALL_NODES)).isEqualTo(4);
+  }
+
+  @Test
+  void coordinatorKeepsItsRoleDuringItsWarmUp() {
+    scenario.getNode(1).submit(replica -> replica.onWarmUpState(true));
+    runWithSessionCounts(0, 0, 0, 0, 0);
+    assertThat(scenario.getElectionCount()).isOne();
+  }
+
+  @Test
   void smallDifferenceCausesNoSwitchover() {
     runWithSessionCounts(8_000, 8_000, 8_000, 2_001, 8_000);
     runWithSessionCounts(99, 0, 0, 0, 0);

@@ -135,12 +135,15 @@ public final class Node implements AutoCloseable {
 
   private synchronized void openRuntime() throws IOException {
     if (!closed) {
-      runtime = NodeRuntime.start(config, directory, metrics.getRegistry(), this::handleFailure);
+      NodeRuntime started =
+          NodeRuntime.start(config, directory, metrics.getRegistry(), this::handleFailure);
+      runtime = started;
       if (warmUpResult == null) {
         warmUpResult =
             CompletableFuture.runAsync(
                 this::warmUp, Thread.ofPlatform().name("warm-up").daemon()::start);
       }
+      started.getReplica().setWarmUp(warmUpResult);
     }
   }
 

@@ -60,6 +60,7 @@ public final class LocalReplica {
   private final StorageWaitMonitor storageWaits;
   private final ReplicaDriver driver;
   private volatile IntSupplier avoidingSessionCounter = () -> 0;
+  private volatile CompletableFuture<?> warmUp = CompletableFuture.completedFuture(null);
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
   private volatile List<String> upgradeNotices = List.of();
 
@@ -161,6 +162,7 @@ public final class LocalReplica {
               protocolThread.submitInput(replica -> {
                 replica.onCpuUsage(percent);
                 replica.onAvoidingSessionCount(sessionCount);
+                replica.onWarmUpState(!warmUp.isDone());
               });
             },
             protocolThread::fail));
@@ -272,6 +274,11 @@ public final class LocalReplica {
   /** Returns whether this node coordinates, and another voter holds the recent commits. */
   public boolean coordinatesReadyNodes() {
     return driver.coordinatesReadyNodes();
+  }
+
+  /** Sets the source of {@link Replica#onWarmUpState}. */
+  public void setWarmUp(CompletableFuture<?> warmUp) {
+    this.warmUp = warmUp;
   }
 
   /** Sets the source of {@link Replica#onAvoidingSessionCount}. It must not block. */

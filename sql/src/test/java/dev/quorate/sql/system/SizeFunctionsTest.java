@@ -3,6 +3,7 @@ package dev.quorate.sql.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SizeFunctionsTest extends DatabaseTest {
@@ -23,8 +24,14 @@ class SizeFunctionsTest extends DatabaseTest {
     assertThat(querySize("pg_relation_size('t', 'main')")).isBetween(400_000L, 2_000_000L);
     assertThat(querySize("pg_relation_size('t_v')")).isBetween(400_000L, 2_000_000L);
     assertThat(querySize("pg_relation_size('t_pkey') + pg_relation_size('t', 'fsm')")).isZero();
-    assertThat(querySize("pg_total_relation_size('t')"))
-        .isGreaterThan(querySize("greatest(pg_table_size('t'), pg_indexes_size('t'))"));
+    // The estimates change between calls for as long as the write buffer drains.
+    String difference = "pg_total_relation_size('t') - pg_table_size('t') - pg_indexes_size('t')";
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (querySize(difference) != 0) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+    }
+    assertThat(querySize("least(pg_table_size('t'), pg_indexes_size('t'))"))
+        .isGreaterThan(400_000L);
     assertThat(querySize("pg_database_size(current_database())")).isGreaterThan(800_000L);
 
     session.execute("TRUNCATE t");

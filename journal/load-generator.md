@@ -25,6 +25,8 @@ and 4.1 when they blocked. Blocking adds no delay of its own, so it was kept. Th
 
 - **Logins stay on the JDK's scheduler.** One takes about 7 ms of CPU, for which a loop would delay all its other clients.
 - **The prototype ran at most 64 tasks between polls.** In a backlog, each poll then reported the same thousands of sockets again, which took a third of the loop, and the backlog never ended. A loop now runs all tasks.
+- **The first version deadlocked**, and a whole run committed nothing. Its virtual threads called `Selector.wakeup`, and so could queue for a monitor beside their own carrier. The JVM then wakes one waiter, which may be the one that needs the other. Only the carrier now uses the selector.
+- **Four loops limit a closed loop** to about 11,000 writes a second where each request wakes a node's thread. `freight.sh` has eight.
 
 ## The lookup of acknowledged transactions
 

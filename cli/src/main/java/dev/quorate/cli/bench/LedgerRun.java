@@ -153,9 +153,7 @@ final class LedgerRun {
       return sampleUntilDone(startWorkers(), progress, onWarmedUp);
     } finally {
       workers.forEach(worker -> worker.client().close());
-      for (ClientLoop loop : loops) {
-        loop.close();
-      }
+      loops.forEach(ClientLoop::close);
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.quorate.cli.bench.driver;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
-import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.sql.SQLException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -12,19 +15,25 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * One platform thread that polls the sockets of some clients and runs their virtual threads. A
  * reply then passes between no threads, whereas the JDK's scheduler wakes a poller and a carrier
  * for it. See journal/load-generator.md.
+ *
+ * <p>Its virtual threads must not use the selector. One that waited for the selector's monitors
+ * could be woken in preference to the carrier, which it needs in order to run.
  */
 public final class ClientLoop implements AutoCloseable {
   /** Its sockets come from {@link PolledSocketFactory}. */
-  static final ScopedValue<Selector> SELECTOR = ScopedValue.newInstance();
+  static final ScopedValue<ClientLoop> CURRENT = ScopedValue.newInstance();
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final ThreadFactory threadFactory = createThreadFactory(this::schedule);
   private final Selector selector = Selector.open();
+  private final AtomicBoolean mayBlock = new AtomicBoolean();
   private final Thread carrier =
       Thread.ofPlatform().name("client-loop").daemon().unstarted(this::runUntilClosed);
 
@@ -58,7 +67,7 @@ public final class ClientLoop implements AutoCloseable {
     CompletableFuture<T> result = new CompletableFuture<>();
     Thread.startVirtualThread(() -> {
       try {
-        result.complete(ScopedValue.where(SELECTOR, selector).call(login));
+        result.complete(ScopedValue.where(CURRENT, this).call(login));
       } catch (SQLException | RuntimeException | Error e) {
         result.completeExceptionally(e);
       }
@@ -73,23 +82,50 @@ public final class ClientLoop implements AutoCloseable {
     }
   }
 
+  /** Makes the loop call {@link PolledSocket#onReadable}, unless the channel is closed by then. */
+  void register(SocketChannel channel, PolledSocket socket) {
+    schedule(() -> {
+      try {
+        channel.register(selector, SelectionKey.OP_READ, socket);
+      } catch (ClosedChannelException _) {
+        // Its reader has been woken.
+      }
+    });
+  }
+
+  /** Closes a registered channel, or the selector, on the carrier. */
+  void closeLater(Closeable resource) {
+    schedule(() -> {
+      try {
+        resource.close();
+      } catch (IOException _) {
+        // The descriptor is released regardless.
+      }
+    });
+  }
+
   private void schedule(Runnable task) {
     tasks.add(task);
-    if (!Thread.currentThread().equals(carrier)) {
+    if (mayBlock.get() && mayBlock.compareAndSet(true, false)) {
       selector.wakeup();
     }
   }
 
   private void runUntilClosed() {
+    Consumer<SelectionKey> handler =
+        key -> {
+          mayBlock.set(false);
+          ((PolledSocket) key.attachment()).onReadable(key);
+        };
     try {
-      while (true) {
-        selector.select(key -> ((PolledSocket) key.attachment()).onReadable(key));
+      while (selector.isOpen()) {
+        mayBlock.set(true);
+        var _ = tasks.isEmpty() ? selector.select(handler) : selector.selectNow(handler);
+        mayBlock.set(false);
         for (Runnable task; (task = tasks.poll()) != null; ) {
           task.run();
         }
       }
-    } catch (ClosedSelectorException _) {
-      // Closed.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -97,7 +133,7 @@ public final class ClientLoop implements AutoCloseable {
 
   /** Close the loop's sockets first. */
   @Override
-  public void close() throws IOException {
-    selector.close();
+  public void close() {
+    closeLater(selector);
   }
 }

@@ -12,9 +12,7 @@ import java.net.SocketException;
 import java.net.SocketImpl;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
-import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -30,32 +28,30 @@ final class PolledSocket extends SocketImpl {
   /** Requests are small, so a full send buffer is rare enough to poll. */
   private static final long WRITE_RETRY_NANOS = MILLISECONDS.toNanos(1);
 
-  private final Selector selector;
+  private final ClientLoop loop;
   private final SocketChannel channel = SocketChannel.open();
   private final ByteBuffer input = ByteBuffer.allocate(INPUT_BYTES).flip();
   private volatile @Nullable Thread reader;
 
-  /** Whether the selector has reported the channel since the last read, or it is closed. */
+  /** Whether the selector has reported the channel since the last read. */
   private volatile boolean isReadable;
+
+  private volatile boolean isClosed;
 
   /** Whether the reader must register the channel before it waits. */
   private volatile boolean needsRegistration = true;
 
   private int timeoutMillis;
 
-  PolledSocket(Selector selector) throws IOException {
-    this.selector = selector;
+  PolledSocket(ClientLoop loop) throws IOException {
+    this.loop = loop;
   }
 
   /** Runs on the loop's thread. */
   void onReadable(SelectionKey key) {
     if (isReadable) {
       // Nothing has read since the last report, which the selector would repeat without a pause.
-      try {
-        key.interestOps(0);
-      } catch (CancelledKeyException _) {
-        // The socket is closed.
-      }
+      key.interestOps(0);
       needsRegistration = true;
     }
     wakeReader();
@@ -71,6 +67,9 @@ final class PolledSocket extends SocketImpl {
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
     while (!input.hasRemaining()) {
       awaitReadable(deadlineNanos);
+      if (isClosed) {
+        throw new SocketException("the socket is closed");
+      }
       isReadable = false;
       try {
         if (channel.read(input.clear()) < 0) {
@@ -86,11 +85,10 @@ final class PolledSocket extends SocketImpl {
   private void awaitReadable(long deadlineNanos) throws IOException {
     reader = Thread.currentThread();
     try {
-      while (!isReadable && channel.isOpen()) {
+      while (!isReadable && !isClosed) {
         if (needsRegistration) {
           needsRegistration = false;
-          channel.register(selector, SelectionKey.OP_READ, this);
-          selector.wakeup();
+          loop.register(channel, this);
         }
         if (timeoutMillis == 0) {
           LockSupport.park();
@@ -207,10 +205,9 @@ final class PolledSocket extends SocketImpl {
   }
 
   @Override
-  protected void close() throws IOException {
-    channel.close();
-    // The selector releases the descriptor.
-    selector.wakeup();
+  protected void close() {
+    isClosed = true;
+    loop.closeLater(channel);
     wakeReader();
   }
 

@@ -10,8 +10,8 @@ public final class PolledSocketFactory extends SocketFactory {
   /** A driver's own thread, such as that of {@code loginTimeout}, gets an ordinary socket. */
   @Override
   public Socket createSocket() throws IOException {
-    return ClientLoop.SELECTOR.isBound()
-        ? new Socket(new PolledSocket(ClientLoop.SELECTOR.get())) {}
+    return ClientLoop.CURRENT.isBound()
+        ? new Socket(new PolledSocket(ClientLoop.CURRENT.get())) {}
         : new Socket();
   }
 

@@ -14,12 +14,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientLoopTest {
   private ClientLoop loop;
   private Socket client;
@@ -88,6 +89,28 @@ class ClientLoopTest {
 
     assertThatThrownBy(read::get).hasCauseInstanceOf(IOException.class);
     assertThat(server.getInputStream().read()).isEqualTo(-1);
+  }
+
+  /** The loop deadlocked if one of its virtual threads waited for a monitor of the selector. */
+  @Test
+  void socketsOpenAndCloseWhileAnotherThreadWakesTheLoop() throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Future<?> connections =
+          runOnLoop(() -> {
+            for (int number = 0; number < 3_000; number++) {
+              try (Socket socket = loop.connect(ClientLoopTest::createSocket)) {
+                socket.connect(listener.getLocalSocketAddress());
+                listener.accept().close();
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+              }
+            }
+            return null;
+          });
+      while (!connections.isDone()) {
+        Stream.generate(() -> runOnLoop(() -> 0)).limit(100).toList().getLast().get();
+      }
+      connections.get();
+    }
   }
 
   @Test

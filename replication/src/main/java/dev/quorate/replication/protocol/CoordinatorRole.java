@@ -37,6 +37,9 @@ final class CoordinatorRole implements ReplicaRole {
   /** From this one, the coordinator resigns, which needs no successor and no drain. */
   static final long RESIGNATION_ID_COUNTER = TransactionIds.MAX_COUNTER / 8 * 7;
 
+  /** The clients' nodes learn of a takeover, send their writes, and a majority syncs them. */
+  private static final int FIRST_WRITE_ROUND_TRIPS = 3;
+
   private record Handover(int successorId, long deadlineMillis) {}
 
   final FollowerGroup followers;
@@ -67,6 +70,7 @@ final class CoordinatorRole implements ReplicaRole {
   /** Whether the opening event is committed and applied; nothing is served before. */
   private boolean ready;
 
+  private long readyMillis;
   private long nextHeartbeatMillis;
   private boolean applyLagExceeded;
   private @Nullable Handover handover;
@@ -274,6 +278,7 @@ final class CoordinatorRole implements ReplicaRole {
     updateApplyLag();
     if (!ready && node.applyFeed.getConsumedLsn() >= takeover.openingLsn()) {
       ready = true;
+      readyMillis = node.nowMillis;
       margin.update();
       node.effects.logNotice(takeover.describe());
       node.effects.onCoordinatorReady(term);
@@ -301,9 +306,7 @@ final class CoordinatorRole implements ReplicaRole {
     if (!node.state.isProven() && ownDurableLsn >= takeover.openingLsn()) {
       node.markProven("elected by every voter");
     }
-    long majorityLsn =
-        followers.getMajorityValue(
-            ownDurableLsn, stream -> stream.isProven() ? stream.getDurableLsn() : 0);
+    long majorityLsn = followers.getMajorityDurableLsn(ownDurableLsn);
     // Copies of an earlier term's events prove nothing: a later last term could still outrank them.
     if (majorityLsn >= takeover.openingLsn()) {
       node.advanceCommit(majorityLsn);
@@ -371,6 +374,14 @@ final class CoordinatorRole implements ReplicaRole {
   }
 
   int startHandover(int requestedId) throws RequestRefusedException {
+    if (node.log.getCommitLsn() == takeover.openingLsn()
+        && node.nowMillis - readyMillis
+            < FIRST_WRITE_ROUND_TRIPS * node.roundTrips.getElectionMillis()
+        && node.roundTrips.getElectionMillis() >= node.settings.getHeartbeatIntervalMillis()) {
+      // Over slow links, a series of terms without a write would exceed the outage bound.
+      throw new RequestRefusedException(
+          "node " + node.nodeId + " has just taken over, and first serves the waiting writes");
+    }
     FollowerStream successor =
         followers.getVoterStreams().stream()
             .filter(stream -> requestedId == Member.NO_NODE || stream.followerId == requestedId)

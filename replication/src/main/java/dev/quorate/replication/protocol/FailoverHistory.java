@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Remembers the coordinators and candidates that have failed since the last commit of a write, so
@@ -27,6 +29,9 @@ final class FailoverHistory {
 
   private final Map<Integer, Long> withdrawalTermsByNode = new HashMap<>();
 
+  /** The candidates of the current term that have not withdrawn. */
+  private final NavigableSet<Candidacy> candidacies = new TreeSet<>(Candidacy.ORDER);
+
   private long lastWriteMillis;
   private long contestedTerm;
 
@@ -46,10 +51,30 @@ final class FailoverHistory {
     if (wasCoordinator || (contestedTerm != term && !hasWithdrawn(nodeId, term))) {
       failureMillisByNode.put(nodeId, node.nowMillis);
     }
+    if (!wasCoordinator && term == node.state.getTerm() && node.getRole() instanceof Candidate) {
+      suspectOutrankedCandidates();
+    }
     if (wasCoordinator) {
       failedCoordinatorIds.add(nodeId);
       failureMillisByCoordinator.put(nodeId, node.nowMillis);
     }
+  }
+
+  /**
+   * Rivals that do not hear each other neither defer nor withdraw, so their voters choose one of
+   * them for the next term.
+   */
+  private void suspectOutrankedCandidates() {
+    candidacies.descendingSet().stream()
+        .map(Candidacy::nodeId)
+        .filter(id -> !isSuspected(id))
+        .skip(1)
+        .toList()
+        .forEach(id -> failureMillisByNode.put(id, node.nowMillis));
+  }
+
+  void onVoteRequest(Candidacy candidacy) {
+    candidacies.add(candidacy);
   }
 
   /** The successor's vote request overtook the resignation, so the coordinator has not failed. */
@@ -67,6 +92,7 @@ final class FailoverHistory {
   /** Records that a candidate of the current term has withdrawn, which ends a contest. */
   void onWithdrawal(int candidateId) {
     withdrawalTermsByNode.put(candidateId, node.state.getTerm());
+    candidacies.removeIf(candidacy -> candidacy.nodeId() == candidateId);
     contestedTerm = 0;
   }
 
@@ -75,6 +101,7 @@ final class FailoverHistory {
   }
 
   void onTermStarted() {
+    candidacies.clear();
     if (uncommittedTermCount++ == 0) {
       firstUncommittedTermMillis = node.nowMillis;
     }
@@ -104,6 +131,11 @@ final class FailoverHistory {
     }
   }
 
+  /** Returns true if a node has failed, and no write has committed since. */
+  boolean isOutageOpen() {
+    return !failureMillisByNode.isEmpty();
+  }
+
   boolean isSuspected(int nodeId) {
     Long failureMillis = failureMillisByNode.get(nodeId);
     return failureMillis != null && isRecent(failureMillis);
@@ -127,13 +159,14 @@ final class FailoverHistory {
   }
 
   /**
-   * Returns true if one coordinator has failed and used up most of the outage bound. Its successor
-   * then gets less time, which leaves the time for a second successor.
+   * Returns true if one coordinator or candidate has failed and used up most of the outage bound.
+   * Its successor then gets less time, which leaves the time for a second successor.
    */
   boolean isUrgent() {
     long timeoutMillis = node.settings.electionTimeoutMillis();
     long outageMillis = node.nowMillis - lastWriteMillis;
-    return failedCoordinatorIds.size() == 1
+    return isOutageOpen()
+        && failedCoordinatorIds.size() <= 1
         && outageMillis >= 3 * timeoutMillis
         && outageMillis < node.settings.stallTimeoutMillis() + 2 * timeoutMillis;
   }

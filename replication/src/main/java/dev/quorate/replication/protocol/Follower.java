@@ -30,6 +30,7 @@ final class Follower implements ReplicaRole {
   private final long term;
   private final String timeoutReason;
   private final ReadProber readProber;
+  private final ReorderBuffer reorderBuffer;
   private long deadlineMillis;
 
   /** The end of the prefix that is verified to equal the coordinator's log. */
@@ -55,6 +56,7 @@ final class Follower implements ReplicaRole {
     this.timeoutReason = timeoutReason;
     term = node.state.getTerm();
     readProber = new ReadProber(node, coordinatorId);
+    reorderBuffer = new ReorderBuffer(node.settings.maxInFlightBytes());
     deadlineMillis = node.drawElectionDeadline();
   }
 
@@ -168,7 +170,15 @@ final class Follower implements ReplicaRole {
     }
   }
 
-  private void onAppend(Append append) {
+  private void onAppend(Append received) {
+    for (Append append = received;
+        append != null;
+        append = reorderBuffer.pollContiguous(matchedLsn)) {
+      copyEvents(append);
+    }
+  }
+
+  private void copyEvents(Append append) {
     if (node.applyFeed.isInstalling()
         || isApplyBacklogAtDiskLimit()
         || (node.recovery != null && !node.recovery.isEvidenceDurable())) {
@@ -179,6 +189,9 @@ final class Follower implements ReplicaRole {
     if (!terms.contains(append.previous())) {
       long hintLsn = Math.max(terms.findMatchBound(append.previous()), terms.getBase().lsn());
       node.send(coordinatorId, new AppendRejection(append.streamId(), terms.getPosition(hintLsn)));
+      if (append.previous().lsn() > log.getLastLsn()) {
+        reorderBuffer.add(append);
+      }
       return;
     }
     for (LogEvent event : append.events()) {

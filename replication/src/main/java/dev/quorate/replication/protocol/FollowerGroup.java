@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's streams to the other members, and the quorum arithmetic over them. */
@@ -36,11 +37,16 @@ final class FollowerGroup {
       if (id == node.nodeId) {
         continue;
       }
-      FollowerStream stream = find(id);
+      FollowerStream previous = find(id);
       // What an earlier incarnation acknowledged may be gone.
-      boolean isCurrent = stream != null && stream.incarnation == node.getIncarnation(id);
-      if (stream == null || !isCurrent) {
-        stream = new FollowerStream(node, id, unanimous && member.voter());
+      FollowerStream stream =
+          previous != null && previous.incarnation == node.getIncarnation(id)
+              ? previous
+              : new FollowerStream(node, id, unanimous && member.voter());
+      if (member.voter() && previous != null && !voterStreams.contains(previous)) {
+        stream.onPromotionAppended(node.log.getIndex().getConfigurationLsn());
+      } else if (previous != null) {
+        stream.onPromotionAppended(previous.getPromotionLsn());
       }
       stream.setVoter(member.voter());
       rebuilt.add(stream);
@@ -76,6 +82,34 @@ final class FollowerGroup {
     values[values.length - 1] = ownValue;
     Arrays.sort(values);
     return values[values.length - getMajority()];
+  }
+
+  /**
+   * Returns the highest LSN that a majority has synced. The events before a pending promotion need
+   * only a majority of the earlier voters, as if the promotion had been appended after their
+   * commit.
+   */
+  long getMajorityDurableLsn(long ownDurableLsn) {
+    long majorityLsn = getMajorityValue(ownDurableLsn, FollowerGroup::getProvenDurableLsn);
+    for (FollowerStream promoted : voterStreams) {
+      if (promoted.isPromotionPending()) {
+        long[] earlierLsns =
+            LongStream.concat(
+                    LongStream.of(ownDurableLsn),
+                    voterStreams.stream()
+                        .filter(stream -> stream.followerId != promoted.followerId)
+                        .mapToLong(FollowerGroup::getProvenDurableLsn))
+                .sorted()
+                .toArray();
+        long earlierMajorityLsn = earlierLsns[(earlierLsns.length - 1) / 2];
+        return Math.max(majorityLsn, Math.min(earlierMajorityLsn, promoted.getPromotionLsn() - 1));
+      }
+    }
+    return majorityLsn;
+  }
+
+  private static long getProvenDurableLsn(FollowerStream stream) {
+    return stream.isProven() ? stream.getDurableLsn() : 0;
   }
 
   /**

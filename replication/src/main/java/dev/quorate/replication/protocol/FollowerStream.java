@@ -29,6 +29,10 @@ final class FollowerStream {
   private final long inheritedLsn;
 
   private boolean voter;
+
+  /** The LSN of the follower's promotion in this term, or 0. */
+  private long promotionLsn;
+
   private long streamId;
   private long matchedLsn;
   private long durableLsn;
@@ -54,6 +58,19 @@ final class FollowerStream {
 
   void setVoter(boolean voter) {
     this.voter = voter;
+  }
+
+  void onPromotionAppended(long lsn) {
+    promotionLsn = lsn;
+  }
+
+  /** Returns true while the events before the follower's promotion are not all committed. */
+  boolean isPromotionPending() {
+    return node.log.getCommitLsn() < promotionLsn - 1;
+  }
+
+  long getPromotionLsn() {
+    return promotionLsn;
   }
 
   boolean isProven() {
@@ -210,11 +227,13 @@ final class FollowerStream {
 
   /**
    * Sends what is due. A learner gets only committed events: with an uncommitted one it could
-   * outrank, and so refuse, a candidate that needs its vote, while being unable to campaign.
+   * outrank, and so refuse, a candidate that needs its vote, while being unable to campaign. So the
+   * first uncommitted event that it gets is its promotion.
    */
   void flush() {
     if (isStreaming()) {
-      cursor.feed(voter ? node.log.getWrittenLsn() : node.log.getCommitLsn());
+      cursor.feed(
+          voter && !isPromotionPending() ? node.log.getWrittenLsn() : node.log.getCommitLsn());
     } else if (isResponsive() && !isReceivingSnapshot() && node.nowMillis >= nextSnapshotMillis) {
       node.effects.logNotice(
           "sending a snapshot to node %d, which needs the trimmed LSN %d"

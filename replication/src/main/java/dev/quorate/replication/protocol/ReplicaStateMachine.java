@@ -164,7 +164,14 @@ public final class ReplicaStateMachine implements Replica {
       sendStaleNotice(message);
       return;
     }
+    boolean wasPreVoting = node.getRole() instanceof Candidate && !node.getRole().isEngaged();
     node.observeTerm(message.term());
+    if (wasPreVoting
+        && message.body() instanceof StaleNotice
+        && node.getRole() instanceof Follower follower) {
+      // The term may be that of a failed candidate. If it has a live one, its voters refuse.
+      follower.startElection("term " + message.term() + " has no coordinator", Member.NO_NODE);
+    }
     switch (message.body()) {
       case RecoveryRequest _ -> {
         RecoveryReply reply = new RecoveryReply(node.getBallot(), node.getConfiguration());

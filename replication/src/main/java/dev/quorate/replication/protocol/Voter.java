@@ -72,6 +72,7 @@ final class Voter {
     if (node.failover.hasWithdrawn(candidateId, node.state.getTerm())) {
       return;
     }
+    node.failover.onVoteRequest(new Candidacy(candidateId, request.logEnd()));
     withdrawIfOutranked(candidateId, request.logEnd());
     int votedFor = node.state.getVotedFor();
     if (votedFor != Member.NO_NODE && votedFor != candidateId) {

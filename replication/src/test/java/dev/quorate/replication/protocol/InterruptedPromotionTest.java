@@ -11,11 +11,10 @@ import dev.quorate.replication.simulation.Growth;
 import dev.quorate.replication.simulation.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Learner 4 of three voters receives uncommitted events, but not its promotion that follows them.
- * Then all nodes lose power, and the coordinator its disk.
+ * Learner 4 of three voters is promoted behind uncommitted events, and does not receive its
+ * promotion. Then all nodes lose power, and the coordinator its disk.
  */
 class InterruptedPromotionTest {
   private final Scenario scenario = new Scenario(0, Scenario.SMALL_LIMITS, 3);
@@ -37,7 +36,7 @@ class InterruptedPromotionTest {
       scenario.begin(1).write().commit();
     }
     scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
-    scenario.waitUntil(() -> scenario.getStatus(4).durableLsn() > scenario.getStatus(2).lastLsn());
+    scenario.runFor(200);
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
     scenario.getNode(1).wipeDisk();
     scenario.runFor(100);
@@ -45,8 +44,6 @@ class InterruptedPromotionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "the learner has the best log, so it confirms no candidate, and cannot stand itself")
   void votersElectACoordinator() {
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
 

@@ -3,10 +3,13 @@ package dev.quorate.replication.protocol;
 import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
 import dev.quorate.replication.simulation.SimulatedNetwork.Topology;
 import dev.quorate.replication.simulation.SimulatedNode;
 import dev.quorate.replication.simulation.Workload;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +71,21 @@ class SlowLinkTest {
     scenario.waitForCoordinator(2, 3, 4);
 
     assertThat(scenario.cluster.getNowMillis() - startMillis).isLessThan(60);
+  }
+
+  @Test
+  void catchUpKeepsTheAppendsThatFollowALostOne() {
+    Scenario scenario = Scenario.start(ReplicaSettings.DEFAULTS);
+    scenario.waitForConvergence(ALL_NODES);
+    List<Intercepted> appends =
+        scenario.network.intercept((recipientId, message) ->
+            recipientId == 5 && message.body() instanceof MessageBody.Append);
+    scenario.commitTransactions(1, 5);
+
+    scenario.network.deliver(appends.reversed());
+    scenario.runFor(10);
+
+    assertThat(scenario.getStatus(5).lastLsn()).isEqualTo(scenario.getStatus(1).lastLsn());
   }
 
   private static Scenario startUnderLoad(int seed, Topology topology) {

@@ -1,9 +1,14 @@
 package dev.quorate.replication.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.PeerMessage;
+import dev.quorate.replication.Replica;
+import dev.quorate.replication.ReplicaStatus.Role;
+import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.simulation.SimulatedNetwork.Intercepted;
 import dev.quorate.replication.simulation.SimulatedNetwork.Topology;
 import java.util.List;
@@ -94,6 +99,35 @@ class SplitVoteTest {
     assertThat(scenario.cluster.getNowMillis() - startMillis)
         .as(scenario.cluster::describe)
         .isLessThan(900);
+  }
+
+  @Test
+  void votersRefuseTheWorseOfTwoRivalsThatDoNotHearEachOther() {
+    PeerMessage heartbeat = interceptHeartbeat();
+    scenario.getNode(1).cutPower();
+    scenario.network.addCut((from, to, _) -> from * to == 2 * 3);
+    scenario.network.setDelays((from, to) -> from == 2 && to == 5 ? 85 : from == 2 ? 65 : 75);
+    scenario.restrictCandidacy(3);
+
+    startElection(2, heartbeat);
+    startElection(3, heartbeat);
+    scenario.waitUntil(
+        () -> scenario.getRole(4) == Role.CANDIDATE && scenario.getRole(5) == Role.CANDIDATE);
+    scenario.runFor(400);
+
+    assertThat(scenario.getStatus(3).term()).as(scenario.cluster::describe).isEqualTo(2);
+  }
+
+  @Test
+  void successorServesAWriteBeforeItHandsOver() throws RequestRefusedException {
+    scenario.getNode(1).kill();
+    int successorId = scenario.waitForCoordinator(2, 3, 4, 5);
+    Replica successor = scenario.getProcess(successorId).getReplica();
+
+    assertThatThrownBy(() -> successor.startHandover(Member.NO_NODE))
+        .hasMessageContaining("has just taken over");
+    scenario.commitTransaction(successorId);
+    assertThat(successor.startHandover(Member.NO_NODE)).isNotEqualTo(successorId);
   }
 
   private PeerMessage interceptHeartbeat() {

@@ -12,7 +12,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Holds the one true history, and checks every node's effects against it. It sees only what leaves
@@ -103,11 +105,14 @@ public final class SafetyChecker {
   }
 
   /** A commit is of the coordinator's term, was synced by a majority, and extends the history. */
-  void checkCommit(long term, Configuration configuration, EventList log, long from, long to) {
+  void checkCommit(long term, Configuration latest, EventList log, long from, long to) {
     check(log.get(to).getTerm() == term, "term %d commits the earlier %s", term, log.get(to));
-    int copyCount =
-        configuration.countVoters(
-            id -> highestSyncedLsns.getOrDefault(new SyncKey(id, term), 0L) >= to);
+    IntPredicate hasCopy = id -> highestSyncedLsns.getOrDefault(new SyncKey(id, term), 0L) >= to;
+    Configuration configuration =
+        !latest.hasMajority(hasCopy) && precedesPromotion(term, latest, log, to)
+            ? committedConfiguration
+            : latest;
+    int copyCount = configuration.countVoters(hasCopy);
     check(
         2 * copyCount > configuration.getVoterCount(),
         "%s is committed with %d synced copies",
@@ -131,6 +136,19 @@ public final class SafetyChecker {
         }
       }
     }
+  }
+
+  /**
+   * Returns true if {@code latest} adds a voter, and was appended in this term after {@code lsn}.
+   */
+  private boolean precedesPromotion(long term, Configuration latest, EventList log, long lsn) {
+    return latest.getVoterCount() == committedConfiguration.getVoterCount() + 1
+        && LongStream.rangeClosed(lsn + 1, log.getLastLsn())
+            .mapToObj(log::get)
+            .anyMatch(event ->
+                event.getTerm() == term
+                    && event.getStatus() == EventStatus.CONFIGURATION
+                    && Configuration.decode(event.getPayload()).equals(latest));
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogLookups;
+import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.StatementPlan;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
  * @param inlineExpression see {@link NestedStatement#findInlineExpression}
  * @param sizeBytes what planning allocated, which bounds what the plan retains
+ * @param lookups what planning has read of the catalog
  */
 record CompiledStatement(
     Catalog catalog,
@@ -37,4 +40,29 @@ record CompiledStatement(
     LengthPredictor lengthPredictor,
     StatementPlan plan,
     NestedStatement.@Nullable InlineExpression inlineExpression,
-    long sizeBytes) {}
+    long sizeBytes,
+    CatalogLookups lookups) {
+  /** Returns this plan for {@code other}, or null unless it is known to be valid there. */
+  @Nullable CompiledStatement tryReuseIn(Catalog other) {
+    if (!(plan instanceof DataPlan) || !lookups.areUnchanged(catalog, other)) {
+      return null;
+    }
+    return new CompiledStatement(
+        other,
+        environment,
+        description,
+        expiryTimestamp,
+        readIds,
+        tableOids,
+        effects,
+        rowEffects,
+        hasScans,
+        dependsOnConstants,
+        sessionLiterals,
+        lengthPredictor,
+        plan,
+        inlineExpression,
+        sizeBytes,
+        lookups);
+  }
+}

@@ -657,8 +657,10 @@ public final class SqlEngine {
             context.getPlanEnvironment(),
             context.getStatementTimestamp());
     if (plan == null) {
-
-      plan = new StatementCompiler(this, catalogStore, context, statement).compile();
+      plan = statement.tryReusePlan(context.getCatalog(), context.getPlanEnvironment());
+      if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
+        plan = new StatementCompiler(this, catalogStore, context, statement).compile();
+      }
       statementCache.addPlan(statement, plan);
     }
     return plan;

@@ -224,17 +224,30 @@ public final class SqlStatement {
   }
 
   @Nullable CompiledStatement findPlan(Catalog catalog, Settings.Environment environment) {
-    CompiledStatement[] candidates = plans;
-    WeakReference<CompiledStatement[]> evicted = evictedPlans;
-    if (candidates.length == 0 && evicted != null) {
-      candidates = Objects.requireNonNullElse(evicted.get(), NO_PLANS);
-    }
-    for (CompiledStatement plan : candidates) {
+    for (CompiledStatement plan : getCandidatePlans()) {
       if (plan.catalog() == catalog && plan.environment().equals(environment)) {
         return plan;
       }
     }
     return null;
+  }
+
+  /** Returns a plan of another catalog that is valid in {@code catalog}, for {@link #addPlan}. */
+  @Nullable CompiledStatement tryReusePlan(Catalog catalog, Settings.Environment environment) {
+    return Arrays.stream(getCandidatePlans())
+        .filter(plan -> plan.environment().equals(environment))
+        .map(plan -> plan.tryReuseIn(catalog))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private CompiledStatement[] getCandidatePlans() {
+    CompiledStatement[] candidates = plans;
+    WeakReference<CompiledStatement[]> evicted = evictedPlans;
+    return candidates.length == 0 && evicted != null
+        ? Objects.requireNonNullElse(evicted.get(), NO_PLANS)
+        : candidates;
   }
 
   /** Returns whether its newest plan on this node may write rows, which predicts its route. */
@@ -256,8 +269,12 @@ public final class SqlStatement {
   long addPlan(CompiledStatement plan) {
     Stream<CompiledStatement> kept =
         Arrays.stream(plans)
-            .filter(old ->
+            .map(old ->
                 old.catalog().getVersionKey().equals(plan.catalog().getVersionKey())
+                    ? old
+                    : old.tryReuseIn(plan.catalog().inDatabase(old.catalog().getDatabaseOid())))
+            .filter(old ->
+                old != null
                     && !(old.catalog() == plan.catalog()
                         && old.environment().equals(plan.environment())));
     plans =

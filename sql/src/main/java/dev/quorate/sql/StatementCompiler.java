@@ -9,6 +9,7 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.builtin.Notifications;
+import dev.quorate.sql.catalog.CatalogLookups;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.NameResolver;
@@ -65,6 +66,12 @@ final class StatementCompiler {
   }
 
   CompiledStatement compile() {
+    try (CatalogLookups.Recorder recorder = CatalogLookups.startRecording()) {
+      return compile(recorder);
+    }
+  }
+
+  private CompiledStatement compile(CatalogLookups.Recorder recorder) {
     context.chargeWork(statement.getText().length() / CHARACTERS_PER_WORK_UNIT);
     long startNanos = System.nanoTime();
     long startBytes = HeapMonitor.getAllocatedBytes();
@@ -120,7 +127,8 @@ final class StatementCompiler {
         // The plan also retains the session's temporary definitions.
         HeapMonitor.getAllocatedBytes()
             - startBytes
-            + context.getSession().getSessionSettings().temporaryObjects().getSizeBytes());
+            + context.getSession().getSessionSettings().temporaryObjects().getSizeBytes(),
+        recorder.getLookups());
   }
 
   /**

@@ -69,6 +69,71 @@ class PlanCacheTest extends DatabaseTest {
   }
 
   @Test
+  void planSurvivesChangesOfOtherTables() {
+    session.execute("CREATE TABLE p (a int PRIMARY KEY) PARTITION BY LIST (a); CREATE ROLE reader");
+    session.execute("GRANT SELECT ON t TO reader");
+    other.execute("SET ROLE reader");
+    List<?> columns = session.execute(QUERY).columns;
+    List<?> readerColumns = other.execute(QUERY).columns;
+    for (String change :
+        List.of(
+            "CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)",
+            "CREATE INDEX ON p (a)",
+            "TRUNCATE p",
+            "ALTER TABLE p DETACH PARTITION p1",
+            "ALTER TABLE p1 RENAME TO p2",
+            "DROP TABLE p2")) {
+      session.execute(change);
+      assertThat((Object) session.execute(QUERY).columns).as(change).isSameAs(columns);
+      assertThat((Object) other.execute(QUERY).columns).as(change).isSameAs(readerColumns);
+    }
+  }
+
+  @Test
+  void planEndsWithAChangeOfANameThatItLookedUp() {
+    session.execute("CREATE SCHEMA s; SET search_path = s, public");
+    String oidQuery = "SELECT relnamespace::regnamespace FROM pg_class WHERE oid = 't'::regclass";
+    String typeQuery = "SELECT to_json(NULL::t) IS NULL, to_json(ROW(3)::t)";
+    assertThat(session.query(QUERY)).containsExactly("1");
+    assertThat(session.query(oidQuery)).containsExactly("public");
+    assertThat(session.query(typeQuery)).containsExactly("t|{\"a\":3}");
+
+    session.execute("CREATE TABLE s.t AS SELECT 2 AS b");
+
+    assertThat(session.query(QUERY)).containsExactly("2");
+    assertThat(session.query(oidQuery)).containsExactly("s");
+    assertThat(session.query(typeQuery)).containsExactly("t|{\"b\":3}");
+  }
+
+  @Test
+  void planOfAPartitionedTableOrItsDefaultPartitionEndsWithANewPartition() {
+    session.execute(
+        """
+        CREATE TABLE p (a int, b int) PARTITION BY LIST (a);
+        CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1) PARTITION BY LIST (b);
+        CREATE TABLE p1_default PARTITION OF p1 DEFAULT\
+        """);
+    String insert = "INSERT INTO p1_default VALUES (1, 2)";
+    session.execute(insert);
+    session.execute("DELETE FROM p");
+    assertThat(session.query("SELECT b FROM p")).isEmpty();
+
+    session.execute("CREATE TABLE p12 PARTITION OF p1 FOR VALUES IN (2)");
+    session.execute("INSERT INTO p12 VALUES (1, 2)");
+
+    assertThat(session.query("SELECT b FROM p")).containsExactly("2");
+    assertThatThrownBy(() -> session.execute(insert)).hasMessageContaining("partition constraint");
+  }
+
+  @Test
+  void planOfASystemCatalogShowsNewTables() {
+    String query = "SELECT count(*) FROM information_schema.tables WHERE table_name LIKE 'new%'";
+    assertThat(session.query(query)).containsExactly("0");
+    session.execute("CREATE TABLE new_table ()");
+    assertThat(session.query(query)).containsExactly("1");
+  }
+
+  @Test
   void uncommittedSchemaChangeAffectsOnlyItsOwnTransaction() {
     session.execute("BEGIN; ALTER TABLE t ADD b int DEFAULT 2");
     assertThat(session.query(QUERY)).containsExactly("1|2");

@@ -106,6 +106,9 @@ public final class Catalog {
 
   /** Returns the stored schemas, roles, enums, tables, views or sequences. */
   public <T extends CatalogObject> List<T> list(Class<T> kind) {
+    if (kind.isAssignableFrom(Table.class)) {
+      CatalogLookups.record(CatalogLookups.ANY_TABLE, null);
+    }
     List<T> own = maps.list(kind);
     List<T> shared = sharedMaps.list(kind);
     return shared.isEmpty()
@@ -117,6 +120,7 @@ public final class Catalog {
 
   /** Is {@link #list} without the shared objects. */
   public List<CatalogObject> listOwnObjects() {
+    CatalogLookups.record(CatalogLookups.ANY_TABLE, null);
     return maps.list(CatalogObject.class);
   }
 
@@ -183,6 +187,7 @@ public final class Catalog {
   }
 
   public List<Comment> listComments() {
+    CatalogLookups.record(CatalogLookups.ANY_TABLE, null);
     return Stream.of(sharedMaps, maps)
         .flatMap(scope -> scope.commentsByObject.values().stream())
         .flatMap(List::stream)
@@ -190,6 +195,7 @@ public final class Catalog {
   }
 
   public List<Comment> getComments(int objectOid) {
+    CatalogLookups.record(CatalogLookups.ANY_TABLE, null);
     return (isShared(objectOid) ? sharedMaps : maps)
         .commentsByObject.getOrDefault(objectOid, List.of());
   }
@@ -200,6 +206,7 @@ public final class Catalog {
     if (object == null) {
       object = sharedMaps.objectsByOid.get(oid);
     }
+    CatalogLookups.record(oid, object);
     return kind.isInstance(object) ? kind.cast(object) : null;
   }
 
@@ -456,10 +463,13 @@ public final class Catalog {
 
   /** Returns the overloads of the routine {@code name} in the schema {@code schemaOid}. */
   public Collection<RoutineDefinition> findRoutines(int schemaOid, String name) {
-    return maps.routinesByName
-        .getOrDefault(
-            new CatalogMaps.NameKey(RoutineDefinition.class, schemaOid, name), TreePMap.empty())
-        .values();
+    Collection<RoutineDefinition> routines =
+        maps.routinesByName
+            .getOrDefault(
+                new CatalogMaps.NameKey(RoutineDefinition.class, schemaOid, name), TreePMap.empty())
+            .values();
+    routines.forEach(routine -> CatalogLookups.record(routine.oid(), routine));
+    return routines;
   }
 
   /** Returns the foreign keys that reference the table {@code tableOid}. */
@@ -478,6 +488,7 @@ public final class Catalog {
 
   /** Returns the direct partitions of {@code table}. */
   public List<Table> getPartitions(Table table) {
+    CatalogLookups.record(table.oid(), null);
     return List.copyOf(
         maps.partitionsByParent.getOrDefault(table.oid(), TreePMap.empty()).values());
   }
@@ -620,6 +631,7 @@ public final class Catalog {
             .withChange(
                 object == null ? isShared(oid) : CatalogVersion.isShared(object),
                 databaseOid,
+                version.tableChanges.append(this, find(CatalogObject.class, oid), object),
                 copy -> copy.store(oid, object))
             .getCatalog(databaseOid);
     if (object != null && !CatalogVersion.isShared(object)) {
@@ -634,6 +646,14 @@ public final class Catalog {
     if (!listUserTypes(user).isEmpty()) {
       maps.store(user.oid(), (CatalogObject) CatalogCodec.decode(CatalogCodec.encode(user), this));
     }
+  }
+
+  boolean isOverlay() {
+    return permanent != null;
+  }
+
+  TableChanges getTableChanges() {
+    return version.tableChanges;
   }
 
   RecordDigests getDigests() {
@@ -668,13 +688,18 @@ public final class Catalog {
     // A shared object can be removed before its comments.
     boolean isShared = isShared(objectOid) || sharedMaps.commentsByObject.containsKey(objectOid);
     return version
-        .withChange(isShared, databaseOid, copy -> copy.storeComments(objectOid, comments))
+        .withChange(
+            isShared,
+            databaseOid,
+            version.tableChanges,
+            copy -> copy.storeComments(objectOid, comments))
         .getCatalog(databaseOid);
   }
 
   <T> @Nullable T findByName(Class<T> kind, int schemaOid, String name) {
     CatalogMaps.NameKey key = new CatalogMaps.NameKey(kind, schemaOid, name);
     CatalogObject object = maps.objectsByName.get(key);
+    CatalogLookups.record(key.hashCode(), object);
     return kind.cast(
         object == null && schemaOid == CatalogMaps.GLOBAL_SCOPE
             ? sharedMaps.objectsByName.get(key)

@@ -15,6 +15,7 @@ final class CatalogVersion {
   final List<Relation> systemRelations;
   final CatalogMaps sharedMaps;
   final RecordDigests digests;
+  final TableChanges tableChanges;
 
   /** The maps of a database without objects: they have only the system relations. */
   private final CatalogMaps emptyMaps;
@@ -28,6 +29,7 @@ final class CatalogVersion {
     this.systemRelations = List.copyOf(systemRelations);
     sharedMaps = new CatalogMaps();
     digests = RecordDigests.EMPTY;
+    tableChanges = new TableChanges();
     emptyMaps = new CatalogMaps();
     systemRelations.forEach(relation -> emptyMaps.index(relation, true));
     mapsByDatabase = HashTreePMap.empty();
@@ -37,12 +39,14 @@ final class CatalogVersion {
       CatalogVersion base,
       CatalogMaps sharedMaps,
       PMap<Integer, CatalogMaps> mapsByDatabase,
-      RecordDigests digests) {
+      RecordDigests digests,
+      TableChanges tableChanges) {
     systemRelations = base.systemRelations;
     emptyMaps = base.emptyMaps;
     this.sharedMaps = sharedMaps;
     this.mapsByDatabase = mapsByDatabase;
     this.digests = digests;
+    this.tableChanges = tableChanges;
   }
 
   /** Returns whether {@code object} belongs to the cluster instead of one database. */
@@ -66,21 +70,23 @@ final class CatalogVersion {
   }
 
   /** Applies {@code change} to a copy of the shared maps, or else of those of the database. */
-  CatalogVersion withChange(boolean isShared, int databaseOid, Consumer<CatalogMaps> change) {
+  CatalogVersion withChange(
+      boolean isShared, int databaseOid, TableChanges newChanges, Consumer<CatalogMaps> change) {
     CatalogMaps maps = (isShared ? sharedMaps : getMaps(databaseOid)).copy();
     change.accept(maps);
     if (isShared) {
-      return new CatalogVersion(this, maps, mapsByDatabase, digests);
+      return new CatalogVersion(this, maps, mapsByDatabase, digests, newChanges);
     }
     boolean isEmpty = maps.storedObjects.isEmpty() && maps.commentsByObject.isEmpty();
     return new CatalogVersion(
         this,
         sharedMaps,
         isEmpty ? mapsByDatabase.minus(databaseOid) : mapsByDatabase.plus(databaseOid, maps),
-        digests);
+        digests,
+        newChanges);
   }
 
   CatalogVersion withDigests(RecordDigests newDigests) {
-    return new CatalogVersion(this, sharedMaps, mapsByDatabase, newDigests);
+    return new CatalogVersion(this, sharedMaps, mapsByDatabase, newDigests, tableChanges);
   }
 }

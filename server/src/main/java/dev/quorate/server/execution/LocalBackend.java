@@ -399,6 +399,7 @@ public final class LocalBackend implements Backend {
               : attempt.apply(statement);
         };
     running = createStatement(open, commitFollows, boundedAttempt);
+    running.setSource(source);
     return trackStatement(
         open,
         source.parsed() == null ? source.offset() : 0,

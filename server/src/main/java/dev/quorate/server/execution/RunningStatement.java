@@ -97,6 +97,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private @Nullable RuntimeException streamingError;
   private byte[] failureOutput = Reply.NO_OUTPUT;
 
+  /** Null unless it is an SQL statement. */
+  private @Nullable StatementSource source;
+
   /** With {@code commitFollows}, the commit stands in for the reply barrier of a success. */
   RunningStatement(
       Transaction transaction,
@@ -151,6 +154,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
 
   void setMayOnlyRead(boolean mayOnlyRead) {
     this.mayOnlyRead = mayOnlyRead;
+  }
+
+  void setSource(StatementSource source) {
+    this.source = source;
   }
 
   void forbidRefusal() {
@@ -413,7 +420,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
   private void moveToWorker(boolean isLong) {
     this.isLong = isLong;
     phase = Phase.QUEUED;
-    StartQueue.Slot slot = workers.getStartQueue().submit(this::startOnWorker, this::interrupt);
+    long queryId = isLong && source != null ? source.computeQueryId() : 0;
+    StartQueue.Slot slot =
+        workers.getStartQueue().submit(queryId, this::startOnWorker, this::interrupt);
     startSlot = slot;
     // Related DDL waits for a holder of the schema lock, as do the writers of its tables.
     if (!isLong || interruptReason != null || transaction.holdsSchemaLock()) {

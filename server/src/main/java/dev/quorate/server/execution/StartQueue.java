@@ -2,7 +2,10 @@ package dev.quorate.server.execution;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,9 +15,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts long statements a few at a time, in arrival order. {@link WorkerThrottle} charges work
- * after it is done, so it cannot keep hundreds that arrive together from all creating threads and
- * allocating at once. It is thread-safe. See journal/overload-pacing.md.
+ * Starts long statements a few at a time. Statements of one query ID start in arrival order, and
+ * the IDs take turns, so that a burst of one kind delays no other. {@link WorkerThrottle} charges
+ * work after it is done, so it cannot keep hundreds that arrive together from all creating threads
+ * and allocating at once. It is thread-safe. See journal/overload-pacing.md.
  */
 final class StartQueue {
   private static final int TICK_MILLIS = 5;
@@ -32,6 +36,7 @@ final class StartQueue {
 
   /** The position of one statement in the queue, and then its right to run. */
   final class Slot implements AutoCloseable {
+    private final long queryId;
     private final Consumer<Slot> start;
     private final Consumer<SqlException> onTimeout;
 
@@ -41,7 +46,8 @@ final class StartQueue {
     /** Confined to the statement's worker. */
     private boolean isClosed;
 
-    private Slot(Consumer<Slot> start, Consumer<SqlException> onTimeout) {
+    private Slot(long queryId, Consumer<Slot> start, Consumer<SqlException> onTimeout) {
+      this.queryId = queryId;
       this.start = start;
       this.onTimeout = onTimeout;
     }
@@ -72,6 +78,10 @@ final class StartQueue {
   // Guarded by this monitor. Both sets are in the order of their deadlines.
   private final SequencedSet<Slot> leases = new LinkedHashSet<>();
   private final SequencedSet<Slot> waiters = new LinkedHashSet<>();
+
+  /** The waiters again, by query ID. The first ID has the next turn. */
+  private final SequencedMap<Long, SequencedSet<Slot>> waitersByQueryId = new LinkedHashMap<>();
+
   private long currentTick;
   private long lastStartTick;
   private boolean isTickScheduled;
@@ -101,13 +111,14 @@ final class StartQueue {
    * Calls {@code start} once, now or on any thread. It must only hand the statement to a worker. If
    * the wait times out, {@code onTimeout} precedes it.
    */
-  Slot submit(Consumer<Slot> start, Consumer<SqlException> onTimeout) {
-    Slot slot = new Slot(start, onTimeout);
+  Slot submit(long queryId, Consumer<Slot> start, Consumer<SqlException> onTimeout) {
+    Slot slot = new Slot(queryId, start, onTimeout);
     boolean isFirst;
     synchronized (this) {
       isFirst = waiters.isEmpty();
       slot.deadlineTick = currentTick + TIMEOUT_TICKS;
       waiters.add(slot);
+      waitersByQueryId.computeIfAbsent(queryId, _ -> new LinkedHashSet<>()).add(slot);
     }
     // The caller is an event loop, which is not to create the threads of a backlog.
     if (isFirst) {
@@ -128,7 +139,7 @@ final class StartQueue {
     return hasWaiters() ? grantLease(isSuspended.getAsBoolean()) : null;
   }
 
-  /** Returns the first waiter if it may start. A tick is scheduled while any has to wait. */
+  /** Returns the next waiter if it may start. A tick is scheduled while any has to wait. */
   private synchronized @Nullable Slot grantLease(boolean isSuspendedNow) {
     if (waiters.isEmpty()) {
       return null;
@@ -143,7 +154,10 @@ final class StartQueue {
       return null;
     }
     lastStartTick = currentTick;
-    Slot slot = waiters.removeFirst();
+    Map.Entry<Long, SequencedSet<Slot>> turn = waitersByQueryId.firstEntry();
+    waitersByQueryId.putLast(turn.getKey(), turn.getValue());
+    Slot slot = turn.getValue().getFirst();
+    removeWaiter(slot);
     slot.deadlineTick = currentTick + LEASE_TICKS;
     leases.add(slot);
     return slot;
@@ -167,8 +181,8 @@ final class StartQueue {
   }
 
   private synchronized @Nullable Slot removeOverdueWaiter() {
-    boolean isOverdue = !waiters.isEmpty() && waiters.getFirst().deadlineTick <= currentTick;
-    return isOverdue ? waiters.removeFirst() : null;
+    Slot first = waiters.isEmpty() ? null : waiters.getFirst();
+    return first != null && first.deadlineTick <= currentTick && removeWaiter(first) ? first : null;
   }
 
   private synchronized boolean hasWaiters() {
@@ -176,6 +190,8 @@ final class StartQueue {
   }
 
   private synchronized boolean removeWaiter(Slot slot) {
+    waitersByQueryId.computeIfPresent(
+        slot.queryId, (_, group) -> group.remove(slot) && group.isEmpty() ? null : group);
     return waiters.remove(slot);
   }
 

@@ -3,6 +3,7 @@ package dev.quorate.server.execution;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.parser.StatementNormalizer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ public record StatementSource(
 
   static boolean commitsInSteps(SqlStatement statement) {
     return statement.getSyntacticEffects().contains(Effect.COMMITS_IN_STEPS);
+  }
+
+  long computeQueryId() {
+    return parsed != null ? parsed.getQueryId() : StatementNormalizer.computeQueryId(text);
   }
 
   SqlStatement resolve(SqlEngine engine) {

@@ -25,7 +25,7 @@ class SchemaLockHolderTest {
       // While the workers are saturated, one statement starts in 50 ms, so these take 50 s.
       workers.getThrottle().chargeTime(0, System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
       for (int index = 0; index < 1_000; index++) {
-        workers.getStartQueue().submit(_ -> {}, _ -> {});
+        workers.getStartQueue().submit(0, _ -> {}, _ -> {});
       }
 
       CompletableFuture<Reply> reply =

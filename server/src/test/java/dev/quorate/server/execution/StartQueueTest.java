@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartQueueTest {
   private final Queue<Runnable> scheduledTicks = new ArrayDeque<>();
@@ -18,7 +17,8 @@ class StartQueueTest {
       new StartQueue(2, () -> isSuspended, () -> isSaturated, scheduledTicks::add);
 
   private StartQueue.Slot submit(String name) {
-    return queue.submit(_ -> events.add(name), error -> events.add(error.getState().getCode()));
+    return queue.submit(
+        name.hashCode(), _ -> events.add(name), error -> events.add(error.getState().getCode()));
   }
 
   private void runTicks(int count) {
@@ -76,9 +76,6 @@ class StartQueueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the queue is in arrival order, and starts 20 statements a second on busy cores",
-      withExceptions = AssertionError.class)
   void batchBehindABurstOfLongStatementsStartsWithinASecond() {
     isSaturated = true;
     for (int index = 0; index < 300; index++) {

@@ -14,9 +14,7 @@ import dev.quorate.replication.PeerMessage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +35,8 @@ final class Candidate implements ReplicaRole {
   private record Response(
       Rank rank, boolean isProven, long receivedMillis, boolean isProvisional) {}
 
-  /**
-   * An election in the current term.
-   *
-   * @param voteVersion the metadata with the own vote
-   * @param provenIds the proven nodes that answered its pre-vote
-   */
-  private record Election(
-      Electorate electorate, Map<Integer, Vote> votes, long voteVersion, Set<Integer> provenIds) {}
+  /** An election in the current term; {@code voteVersion} is the metadata with the own vote. */
+  private record Election(Electorate electorate, Map<Integer, Vote> votes, long voteVersion) {}
 
   private final ReplicaContext node;
   private final String reason;
@@ -241,24 +233,16 @@ final class Candidate implements ReplicaRole {
 
   /**
    * Returns true if this node has yet to win its election, and a rival in it is better. The order
-   * has only what both know, so that they never both withdraw. A suspected rival counts only if
-   * this node needs its vote; two that suspect each other would otherwise split in every term.
+   * has only what both know, so that they never both withdraw. Suspicion does not count: a majority
+   * has granted the rival its pre-vote, and two that suspect each other would split in every term.
    */
   boolean shouldWithdrawFor(int rivalId, LogPosition rivalLogEnd) {
     return election != null
         && node.state.isProven()
         && !election.electorate().isQuorum()
-        && (!node.failover.isSuspected(rivalId) || needsVoteOf(election, rivalId))
         && Candidacy.ORDER.compare(
                 new Candidacy(rivalId, rivalLogEnd), new Candidacy(node.nodeId, node.log.getEnd()))
             > 0;
-  }
-
-  private boolean needsVoteOf(Election current, int rivalId) {
-    return current.provenIds().contains(rivalId)
-        && !node.getConfiguration()
-            .hasMajority(
-                id -> id == node.nodeId || (id != rivalId && current.provenIds().contains(id)));
   }
 
   /** Returns true if {@code candidateId} has just failed, and one that has not could win. */
@@ -299,10 +283,7 @@ final class Candidate implements ReplicaRole {
     if (node.log.getLastLsn() == 0) {
       node.state.setBootstrapVoter(true);
     }
-    Set<Integer> provenIds =
-        responses.keySet().stream().filter(this::mayBeProven).collect(Collectors.toSet());
-    election =
-        new Election(new Electorate(node), new TreeMap<>(), node.state.getVersion(), provenIds);
+    election = new Election(new Electorate(node), new TreeMap<>(), node.state.getVersion());
     responses.clear();
     preVoters = new Electorate(node);
     schedulePreVote(node.drawElectionDeadline());

@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.PeerMessage;
@@ -116,6 +117,33 @@ class SplitVoteTest {
     scenario.runFor(400);
 
     assertThat(scenario.getStatus(3).term()).as(scenario.cluster::describe).isEqualTo(2);
+  }
+
+  @Test
+  void worseCandidateAlsoWithdrawsForOneThatItSuspects() {
+    PeerMessage heartbeat = interceptHeartbeat();
+    scenario.getNode(1).cutPower();
+    scenario.getNode(5).cutPower();
+    scenario.network.intercept(
+        (_, message) -> message.body() instanceof MessageBody.PreVoteRequest);
+    PeerMessage resignation =
+        new PeerMessage(1, 1, heartbeat.incarnations(), new MessageBody.Resignation(2));
+    scenario.network.deliver(List.of(new Intercepted(3, resignation)));
+    scenario.waitUntil(() -> scenario.getRole(3) == Role.CANDIDATE);
+    scenario.network.heal();
+    scenario.restrictCandidacy(3);
+    scenario.waitUntil(() -> scenario.getStatus(3).term() == 2);
+    PeerMessage request =
+        new PeerMessage(
+            2,
+            2,
+            heartbeat.incarnations(),
+            new MessageBody.VoteRequest(new LogPosition(1, scenario.getStatus(2).lastLsn())));
+
+    scenario.network.deliver(List.of(new Intercepted(3, request)));
+    scenario.runFor(5);
+
+    assertThat(scenario.getRole(3)).isEqualTo(Role.FOLLOWER);
   }
 
   @Test

@@ -13,8 +13,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +34,6 @@ final class Switchover {
   private static final List<Integer> SHORT_DRAIN_TIMEOUTS_MILLIS =
       List.of(40, 40, 40, 40, 100, 100);
 
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
 
   private final int nodeId;
@@ -60,7 +57,7 @@ final class Switchover {
       return nodeId;
     }
     checkSuccessor(successorId);
-    if (!drainTransactions(coordinator, drainTimeoutsMillis)) {
+    if (!TransactionDrainer.tryDrain(coordinator, drainTimeoutsMillis)) {
       throw new AdminException(
           coordinator.getOpenTransactionCount()
               + " transactions or session-level advisory locks stay open, and a switchover would"
@@ -79,7 +76,7 @@ final class Switchover {
     }
     try {
       checkSuccessor(Member.NO_NODE);
-      if (!drainTransactions(coordinator, DRAIN_TIMEOUTS_MILLIS)) {
+      if (!TransactionDrainer.tryDrain(coordinator, DRAIN_TIMEOUTS_MILLIS)) {
         LOGGER.warn("{} open transactions will fail", coordinator.getOpenTransactionCount());
       }
       handOver(coordinator, Member.NO_NODE);
@@ -144,26 +141,6 @@ final class Switchover {
               ? "no other voter is available"
               : "node " + successorId + " is not an available voter");
     }
-  }
-
-  private static boolean drainTransactions(Coordinator coordinator, List<Integer> timeoutsMillis) {
-    for (int timeoutMillis : timeoutsMillis) {
-      if (awaitDrain(coordinator, timeoutMillis)) {
-        return true;
-      }
-      coordinator.resume();
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
-    }
-    return false;
-  }
-
-  /** Makes new transactions wait, and returns whether the open ones have ended in time. */
-  private static boolean awaitDrain(Coordinator coordinator, int timeoutMillis) {
-    return coordinator
-        .drain()
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
-        .join();
   }
 
   private int handOver(Coordinator coordinator, int successorId) {

@@ -38,6 +38,7 @@ import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.View;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -291,6 +292,10 @@ public final class Coordinator implements AutoCloseable {
         && (!transaction.memory.shedConsumer(reason) || transaction.isLoggingSpilledWrites())) {
       transaction.interrupt(reason);
     }
+  }
+
+  public Set<Long> listOpenTransactionIds() {
+    return Set.copyOf(transactions.keySet());
   }
 
   public int getOpenTransactionCount() {

@@ -47,3 +47,19 @@ could still miss one node that was not a learner. Now they may miss only a node 
 An image of a whole machine, with its old command line, from when the cluster had one or two voters is the old
 deployment. Images from before a promotion at cluster version 3 may lack the evidence too. `Version3Membership` keeps
 the earlier rules under test for those, in `GrownClusterTest` and the two older `reconfigure` modes.
+
+## An interrupted promotion
+
+A promoted learner was sent the uncommitted events before its promotion. If all nodes then lost power and the coordinator its disk, the learner had the best log, could
+not stand, and as a witness confirmed no one (1 of 20,000 seeds of `zones`).
+
+| Option | Why not, or why |
+|---|---|
+| Ignore a learner's better log | It is the only evidence of a commit after two of three voters lose their disks |
+| Send those events and the promotion in one message | A power loss tears the write |
+| Append the promotion only to an idle log | There is none under load |
+| Hold them back until they commit | With a dead voter of three, as when a spare replaces it, they need the learner to commit |
+| Hold them back, and commit them by the earlier majority | Chosen. It equals appending the promotion after their commit: a candidate with the promotion has them, and one without it needs an earlier majority |
+
+The simulator's checker accepts the earlier majority only for such events. A later term's opening event needs the new majority, so the window remains
+if a failover interrupts the promotion first.

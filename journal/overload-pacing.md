@@ -97,5 +97,9 @@ So large writes on a small node are 13 to 23% slower. Which change costs that wa
 
 - A burst of several hundred new sessions or pipelines still delays a loop's short statements, since each gets its first 400 rows there.
 - A refusal can come after 30 s, when a slow statement is shed late.
-- A batch waits in the queue like any long statement, up to 13.6 s in the mix, and gets 53000 after 15 s.
 - Forwarded frames and RocksDB's copies of a large row are in no budget. Blob files, or a limit on concurrent reads of large rows, are untried.
+
+## Turns
+
+The queue was in arrival order, so the ledger's batch waited behind 600 inserts. Priority for small statements would need their size in advance, and turns by
+session or role do not separate a burst from one application. The query IDs now take turns.

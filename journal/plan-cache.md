@@ -42,3 +42,17 @@ The SQL layer is within about a microsecond of the transaction layer, so no furt
 On five nodes, with eight pgbench clients at scale 20, TPC-B ran at 1,655 transactions a second, against
 5,660 on one PostgreSQL node with `fsync` off (one run). That is a comparison of a durable quorum commit with
 none, and says little about the executor.
+
+## Plans across schema changes
+
+With a partition added and dropped every two seconds, the ledger on four cores fell to 36-95% of its throughput. A profile at 800 writes a second showed planning at 4% of a node's CPU,
+over half of it for statements on other tables, and the JIT compilers at 24% instead of 7%, since the planner had become hot. Locks, catalog copies and
+replays were negligible: about 20 transactions were handed over for each rotation.
+
+| Option | Why not, or why |
+|---|---|
+| Compare the IDs by which reads are validated | They omit lookups by other resolvers, such as a `regclass` literal's |
+| Record every lookup, and repeat them after any change | A plan compiles foreign-key actions and partitions when it runs, with no record |
+| Record every lookup in the catalog itself, and keep plans only across changes of tables that nothing refers to | Chosen. Any other change still ends every plan |
+
+A plan that uses a user's routine is never kept. A walk of every data plan of the `sql` tests found no reference to a catalog, a resolver or a context.

@@ -75,3 +75,29 @@ hear shifts their waits by exactly one step. With three healthy nodes every spli
 At 5% loss, the log stalled for over a second, and the coordinator resigned. The presumed cause is TCP's minimum retransmission
 timeout of 200 ms, which doubles at each further loss. Longer stall timeouts would break the three seconds, so peer sockets set `TCP_RTO_MIN_US` to 50 ms.
 One run of 45 s at 400 writes a second then had no election, and a longest write of 1.1 s. It was not repeated without the option.
+
+## The tail
+
+After the above, about one seed in 20,000 of `slow-links` and of `zones` still exceeded 3 s. To see more of that tail, the search ran only the even seeds
+with 150 ms and frequent faults, among 30,000 of each mode from 300,000,000, and listed each outage over 2.5 s. Every change alters the random draws, so
+the counts are too small to give each change a gain; each was made for a trace.
+
+| Trace | Change |
+|---|---|
+| A voter gained only the events up to the next lost or reordered message in each round trip | `ReorderBuffer` keeps the appends behind a gap |
+| After a failed handover, no coordinator had "failed", so the timeouts were not halved | A failed candidate also makes a failover urgent |
+| A restarted candidate's term turned the pre-voting nodes into followers for 300 to 450 ms | A node that learns the term from a stale notice goes on pre-voting |
+| Two candidates that did not hear each other split five terms | Their voters suspect the worse one |
+| Two candidates that suspected each other split three terms | Suspicion no longer prevents a withdrawal |
+| An operator asked for three switchovers, each within 70 ms of a takeover | Over slow links, a new coordinator refuses one until it has served a write |
+
+| Build | Over 3 s, of both modes | Over 2.5 s |
+|---|---|---|
+| Before | 2 | 40 |
+| The first three changes (`slow-links` only) | 3 | 17 |
+| All | 1 | 27 |
+
+The first rule for mutual suspicion withdrew only if the rival's vote was needed. 20,000 fresh seeds of `zones` from 407,000,000 then failed once: a node that had
+been paused suspected a healthy rival, with a faulty sixth voter still answering. A candidate has had a majority's pre-votes, so one node's suspicion now counts for nothing there.
+
+The longest outages that remain are a stall and two takeovers, each of five round trips, at 2.7 to 2.8 s. One lost message in such a chain can pass 3 s.

@@ -17,7 +17,7 @@ The suite must pass on 2 cores, so below 8 the test keeps the memory, size facto
 
 **Cost.** None.
 
-**Test.** `scripts/resource-test`. `StartQueueTest.batchBehindABurstOfLongStatementsStartsWithinASecond`, for the wait of a batch, is expected to fail.
+**Test.** `scripts/resource-test`. `StartQueueTest.batchBehindABurstOfLongStatementsStartsWithinASecond`, for the wait of a batch, passes since the queue has turns.
 
 **Review.** An independent reviewer (a model) compared `MixIT` and `QueryLoads` with d28f5e9. The limit is a fifth, the loads are at least as large for the nodes' memory, and
 the test has the machine to itself. One check had become weaker: `LARGE_PARAMETERS` alone could supply the required 53200. It must again come from the other seven loads, four of

@@ -65,13 +65,16 @@ public final class ClientLoop implements AutoCloseable {
    */
   public <T> T connect(ScopedValue.CallableOp<T, SQLException> login) throws SQLException {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Thread.startVirtualThread(() -> {
-      try {
-        result.complete(ScopedValue.where(CURRENT, this).call(login));
-      } catch (SQLException | RuntimeException | Error e) {
-        result.completeExceptionally(e);
-      }
-    });
+    Runnable task =
+        () -> {
+          try {
+            result.complete(ScopedValue.where(CURRENT, this).call(login));
+          } catch (SQLException | RuntimeException | Error e) {
+            result.completeExceptionally(e);
+          }
+        };
+    // The carrier starts it, because a virtual thread passes its scheduler on to those it starts.
+    schedule(() -> Thread.startVirtualThread(task));
     try {
       return result.join();
     } catch (CompletionException e) {

@@ -12,6 +12,7 @@ import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -57,6 +58,27 @@ class ClientLoopTest {
     server.close();
 
     assertThat(received.get()).isEqualTo(bytes);
+  }
+
+  @Test
+  void loginOfOneClientDoesNotDelayAnother() throws Exception {
+    CompletableFuture<Void> loginStarted = new CompletableFuture<>();
+    CompletableFuture<Void> otherClientRan = new CompletableFuture<>();
+    Future<Boolean> login =
+        runOnLoop(() ->
+            loop.connect(() -> {
+              loginStarted.complete(null);
+              long deadlineNanos = System.nanoTime() + 20_000_000_000L;
+              while (!otherClientRan.isDone() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.onSpinWait();
+              }
+              return otherClientRan.isDone();
+            }));
+    loginStarted.get();
+
+    loop.startThread(() -> otherClientRan.complete(null));
+
+    assertThat(login.get()).isTrue();
   }
 
   @Test

@@ -57,6 +57,12 @@ public interface CoordinatedTransaction extends Transaction {
    */
   void expectCommit();
 
+  /**
+   * Lets the writes of many small statements share a log event. It suits a transaction that has no
+   * client to wait for between its statements.
+   */
+  void batchLogEvents();
+
   /** Lets the memory budget shed the transaction. It must precede the first statement. */
   void setMemoryConsumer(MemoryConsumer consumer);
 

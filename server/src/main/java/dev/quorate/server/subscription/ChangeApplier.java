@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeApplier {
   private final WorkerSession session;
   private final Subscription subscription;
+  private final RowPrefetcher prefetcher;
   private final IntPredicate needsChanges;
   private final Map<Integer, StreamMessage.Relation> relationsById = new HashMap<>();
   private final Map<Integer, Target> targetsById = new HashMap<>();
@@ -43,7 +44,8 @@ final class ChangeApplier {
   }
 
   /** {@code needsChanges} tests whether the table with an OID lacks the current transaction. */
-  ChangeApplier(WorkerSession session, Subscription subscription, IntPredicate needsChanges) {
+  ChangeApplier(WorkerSession session, Subscription subscription, RowPrefetcher prefetcher, IntPredicate needsChanges) {
+    this.prefetcher = prefetcher;
     this.session = session;
     this.subscription = subscription;
     this.needsChanges = needsChanges;
@@ -82,6 +84,7 @@ final class ChangeApplier {
   private void writeRow(ExecutionContext context, Target target, StreamMessage.RowChange change) {
     if (target.mapping == null) {
       target.mapping = new TableMapping(context, getRelation(change.relationId()), target.table);
+      prefetcher.setMapping(change.relationId(), target.mapping);
     }
     target.mapping.applyChange(context, change);
   }

@@ -41,6 +41,7 @@ final class StreamApplier {
   private final WorkerSession session;
   private final Subscription subscription;
   private final SubscriptionState state;
+  private final RowPrefetcher prefetcher;
   private final ChangeApplier changes;
   private final boolean isCopying;
   private final long isolatedLsn;
@@ -84,7 +85,8 @@ final class StreamApplier {
     this.isCopying = isCopying;
     this.isolatedLsn = isolatedLsn;
     state = new SubscriptionState(subscription.oid());
-    changes = new ChangeApplier(session, subscription, this::needsChanges);
+    prefetcher = new RowPrefetcher(session.getCoordinator());
+    changes = new ChangeApplier(session, subscription, prefetcher, this::needsChanges);
     allTables.forEach((oid, table) -> {
       if (table.phase() == Phase.COPIED && !isCopying) {
         laggingTables.put(oid, table.snapshotLsn());
@@ -108,7 +110,7 @@ final class StreamApplier {
       requireNoGap(publisher.readSlotLsn());
     }
     long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
-    try (StreamReceiver receiver = StreamReceiver.start(subscription, startLsn, cancellation)) {
+    try (StreamReceiver receiver = StreamReceiver.start(subscription, startLsn, prefetcher, cancellation)) {
       while (session.isInTransaction() || !laggingTables.isEmpty() || !shouldStop.getAsBoolean()) {
         List<StreamMessage> chunk = receiver.pollChunk();
         for (StreamMessage message : chunk) {

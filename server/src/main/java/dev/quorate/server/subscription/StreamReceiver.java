@@ -35,6 +35,7 @@ final class StreamReceiver implements AutoCloseable {
 
   private final Subscription subscription;
   private final Cancellation cancellation;
+  private final RowPrefetcher prefetcher;
   private final Publisher publisher;
   private final PGReplicationStream stream;
   private final BlockingQueue<List<StreamMessage>> chunks =
@@ -52,21 +53,23 @@ final class StreamReceiver implements AutoCloseable {
   private StreamReceiver(
       Subscription subscription,
       Cancellation cancellation,
+      RowPrefetcher prefetcher,
       Publisher publisher,
       PGReplicationStream stream) {
     this.subscription = subscription;
     this.cancellation = cancellation;
+    this.prefetcher = prefetcher;
     this.publisher = publisher;
     this.stream = stream;
   }
 
-  static StreamReceiver start(Subscription subscription, long startLsn, Cancellation cancellation)
+  static StreamReceiver start(Subscription subscription, long startLsn, RowPrefetcher prefetcher, Cancellation cancellation)
       throws SQLException {
     Publisher publisher = Publisher.connect(subscription, cancellation);
     try {
       StreamReceiver receiver =
           new StreamReceiver(
-              subscription, cancellation, publisher, publisher.startStream(startLsn));
+              subscription, cancellation, prefetcher, publisher, publisher.startStream(startLsn));
       Thread.ofPlatform().name("subscription-receiver").daemon().start(receiver::run);
       return receiver;
     } catch (SQLException | RuntimeException e) {
@@ -155,6 +158,10 @@ final class StreamReceiver implements AutoCloseable {
         LockSupport.parkNanos(idleNanos);
         idleNanos = Math.min(2 * idleNanos, MAX_IDLE_NANOS);
         continue;
+      }
+      // An applier that keeps up would read the same rows at the same time.
+      if (!chunks.isEmpty()) {
+        prefetcher.startPrefetch(chunk);
       }
       while (!isClosed && !chunks.offer(chunk, POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
         reportIfDue();

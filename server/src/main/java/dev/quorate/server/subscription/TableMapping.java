@@ -1,5 +1,7 @@
 package dev.quorate.server.subscription;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -94,6 +96,12 @@ final class TableMapping {
     }
   }
 
+  /** Returns the key of the row that {@code identity} names, or null. It is thread-safe. */
+  byte @Nullable [] findRowKey(Object[] identity) {
+    // This context runs no constraint of a domain.
+    return writer.findRowKey(parseRow(TypeContext.DEFAULT, identity, identityColumns));
+  }
+
   private BitSet findSentColumns(Object[] tuple) {
     BitSet columns = publishedColumns;
     for (int index = 0; index < tuple.length; index++) {
@@ -105,7 +113,7 @@ final class TableMapping {
     return columns;
   }
 
-  private Object[] parseRow(ExecutionContext context, Object[] tuple, BitSet columns) {
+  private Object[] parseRow(TypeContext context, Object[] tuple, BitSet columns) {
     if (tuple.length != positions.length) {
       throw StreamMessage.createViolation(
           "a tuple has %d columns; expected %d".formatted(tuple.length, positions.length));
@@ -116,7 +124,7 @@ final class TableMapping {
         switch (tuple[index]) {
           case String text -> row[positions[index]] = types[index].parseText(text, context);
           case ByteBuffer bytes ->
-              row[positions[index]] = types[index].parseBinary(bytes.rewind(), context);
+              row[positions[index]] = types[index].parseBinary(bytes.duplicate(), context);
           case null -> types[index].checkDomain(null, context);
           default -> {}
         }

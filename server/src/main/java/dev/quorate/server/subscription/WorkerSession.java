@@ -1,5 +1,7 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
@@ -59,6 +61,10 @@ final class WorkerSession implements AutoCloseable {
   /** Returns a session for the subscription's own state, which runs no code of users. */
   static WorkerSession createInternal(Scope scope) {
     return new WorkerSession(scope, Catalog.BOOTSTRAP_ROLE_NAME);
+  }
+
+  Coordinator getCoordinator() {
+    return scope.coordinator();
   }
 
   boolean isInTransaction() {
@@ -146,7 +152,11 @@ final class WorkerSession implements AutoCloseable {
     session.setSessionSettings(settings);
     session.beginTransaction(DateTimes.readClock());
     session.setTransactionModes("read committed", false, true);
-    Transaction begun = scope.coordinator().begin(Isolation.READ_COMMITTED);
+    Coordinator coordinator = scope.coordinator();
+    CoordinatedTransaction begun =
+        coordinator.begin(
+            coordinator.reserveTransactionIds(1), Isolation.READ_COMMITTED, new LockGroup());
+    begun.batchLogEvents();
     transaction = begun;
     return begun;
   }

@@ -46,6 +46,9 @@ public final class CopyFromPlan implements StatementPlan {
   /** The part of the transaction size limit at which COPY turns into a {@link BulkLoad}. */
   private static final double BULK_LOAD_SIZE_FRACTION = 0.5;
 
+  /** The same for a subscription's copy, in lines. No local writer should need its table. */
+  private static final long REPLICATED_BULK_LOAD_LINE_COUNT = 10_000;
+
   private final CatalogStore store;
   private final Table table;
   private final int[] positions;
@@ -286,9 +289,7 @@ public final class CopyFromPlan implements StatementPlan {
     }
 
     void addRow(Object[] row, byte @Nullable [] encodedRow, long lineNumber) {
-      if (bulkLoad == null
-          && mayBulkLoad
-          && context.getTransaction().getUsedSizeFraction() > BULK_LOAD_SIZE_FRACTION) {
+      if (bulkLoad == null && mayBulkLoad && isBulkLoadDue(lineNumber)) {
         mayBulkLoad = BulkLoad.tryLockLate(context, store, table);
         bulkLoad = mayBulkLoad ? new BulkLoad(context, store, table) : null;
       }
@@ -297,6 +298,12 @@ public final class CopyFromPlan implements StatementPlan {
       } else {
         bulkLoad.addRow(row, encodedRow, lineNumber);
       }
+    }
+
+    private boolean isBulkLoadDue(long lineNumber) {
+      return context.getTransaction().getUsedSizeFraction() > BULK_LOAD_SIZE_FRACTION
+          || (lineNumber > REPLICATED_BULK_LOAD_LINE_COUNT
+              && context.getSecurity().isReplicatedStatement());
     }
 
     void finish() {

@@ -70,7 +70,7 @@ final class IdentityLookup {
   /** Locks and returns one row that has the identity columns of {@code identity}, or null. */
   @Nullable LockedRow lockRow(Transaction transaction, Object[] identity, LockMode mode) {
     byte[] prefix = keyCodec.encodeRow(identity, keyPositions);
-    if (index != null && index.isPrimary() && index.isUnique()) {
+    if (usesPrimaryKey()) {
       byte[] value = transaction.findForUpdate(prefix, mode, ColumnMasks.NONE);
       return value == null ? null : new LockedRow(prefix, value);
     }
@@ -90,6 +90,15 @@ final class IdentityLookup {
       }
     }
     return null;
+  }
+
+  /** Returns null if the row's key is not in {@code identity}. It is thread-safe. */
+  byte @Nullable [] findRowKey(Object[] identity) {
+    return usesPrimaryKey() ? keyCodec.encodeRow(identity, keyPositions) : null;
+  }
+
+  private boolean usesPrimaryKey() {
+    return index != null && index.isPrimary() && index.isUnique();
   }
 
   private boolean hasIdentity(byte[] value, Object[] identity, byte[] prefix) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
@@ -30,7 +31,7 @@ public final class SubscribedTableWriter {
   private final RowDeleter deleter;
   private final Map<BitSet, RowUpdater> updatersByColumns = new HashMap<>();
   private final @Nullable PartitionRouter router;
-  private final Map<Integer, IdentityLookup> lookupsByTableOid = new HashMap<>();
+  private final Map<Integer, IdentityLookup> lookupsByTableOid = new ConcurrentHashMap<>();
 
   /** By position; null for the columns that the publisher supplies. */
   private final Scalar[] defaults;
@@ -85,6 +86,15 @@ public final class SubscribedTableWriter {
       deleter.delete(context, old.key(), old.value());
       context.runEndActions();
     }
+  }
+
+  /**
+   * Returns the key of the row that {@code identity} names, or null if that takes a search or no
+   * row has been looked up yet. Unlike the other methods, it is thread-safe.
+   */
+  public byte @Nullable [] findRowKey(Object[] identity) {
+    IdentityLookup lookup = lookupsByTableOid.get(table.oid());
+    return lookup == null ? null : lookup.findRowKey(identity);
   }
 
   private @Nullable LockedRow lockRow(ExecutionContext context, Object[] identity, LockMode mode) {

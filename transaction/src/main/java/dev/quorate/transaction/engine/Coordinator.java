@@ -238,6 +238,13 @@ public final class Coordinator implements AutoCloseable {
     sequences.cacheState(sequenceId, DiskPolicy.ALWAYS);
   }
 
+  /** Reads {@code keys} into the row cache, ahead of a transaction that will use them. */
+  public void cacheRows(List<byte[]> keys) {
+    try (View view = history.acquireView()) {
+      keys.forEach(view.rows::get);
+    }
+  }
+
   private CompletableFuture<long[]> readSequenceState(long sequenceId) {
     long[] encoded = SequenceState.encode(sequences.getState(sequenceId, _ -> {}));
     CompletableFuture<?> barrier = joinBarriers(log.confirmTerm(), history.getLast().durability);

@@ -265,6 +265,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public void batchLogEvents() {
+    statements.logger.enableBatching();
+  }
+
+  @Override
   public SnapshotReader openSnapshotReader() {
     return new FixedSnapshotReader(this);
   }

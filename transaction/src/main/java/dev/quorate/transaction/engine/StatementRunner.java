@@ -105,7 +105,7 @@ final class StatementRunner {
         // A load often follows a schema change, and a logged write would hold all of its log.
         if (!(replies.expectsCommit() || attempt.defersLogging || transaction.hasSchemaEdits())
             || memory.getUsedBytes() > WriteLogger.BULK_BYTES) {
-          logger.logWrites();
+          logger.logWritesIfDue();
         }
         if (writes.size() > statementStart) {
           replies.noteSuccessfulWrite();

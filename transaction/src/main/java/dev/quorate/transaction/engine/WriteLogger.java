@@ -23,6 +23,10 @@ final class WriteLogger {
   private final MemoryAccount memory;
   private final StatementControl control;
   private final LockOwner locks;
+  private boolean isBatching;
+
+  /** The transaction's memory at its last logging, which bounds the size of the unlogged writes. */
+  private long loggedMemoryBytes;
 
   WriteLogger(KeyAccessTransaction transaction) {
     coordinator = transaction.coordinator;
@@ -42,6 +46,20 @@ final class WriteLogger {
   void awaitLogCapacity() {
     awaitStoreCapacity();
     coordinator.awaitLogCapacity(control, isBulk());
+  }
+
+  void enableBatching() {
+    isBatching = true;
+  }
+
+  /** Logs the writes so far, unless they are batched and still fit in the commit record. */
+  void logWritesIfDue() {
+    // A rollback or a spill releases memory.
+    loggedMemoryBytes = Math.min(loggedMemoryBytes, memory.getUsedBytes());
+    if (!isBatching || memory.getUsedBytes() - loggedMemoryBytes > BULK_BYTES) {
+      logWrites();
+      loggedMemoryBytes = memory.getUsedBytes();
+    }
   }
 
   void logWrites() {

@@ -47,6 +47,9 @@ public final class Catalog {
   /** The search path of stored expressions. They qualify every name that is outside it. */
   public static final List<String> STORED_SEARCH_PATH = List.of("public");
 
+  private static final Acl INITIAL_SCHEMA_ACL =
+      Acl.ownedBy(BOOTSTRAP_ROLE_OID).grant(Acl.PUBLIC, Set.of(Privilege.USAGE));
+
   /** A foreign key together with the table that declares it. */
   public record Referrer(Table table, Constraint.ForeignKey foreignKey) {}
 
@@ -68,7 +71,6 @@ public final class Catalog {
 
   /** Returns the catalog of a new cluster. */
   public static Catalog createInitial(List<Relation> systemRelations) {
-    Acl usable = Acl.ownedBy(BOOTSTRAP_ROLE_OID).grant(Acl.PUBLIC, Set.of(Privilege.USAGE));
     Catalog catalog =
         new CatalogVersion(systemRelations).getCatalog(DatabaseDefinition.DEFAULT_OID);
     for (CatalogObject object :
@@ -96,9 +98,9 @@ public final class Catalog {
                 DatabaseDefinition.DEFAULT_NAME,
                 Acl.ownedBy(BOOTSTRAP_ROLE_OID),
                 null),
-            new Schema(PG_CATALOG_OID, "pg_catalog", usable),
-            new Schema(PUBLIC_SCHEMA_OID, "public", usable),
-            new Schema(INFORMATION_SCHEMA_OID, "information_schema", usable))) {
+            new Schema(PG_CATALOG_OID, "pg_catalog", INITIAL_SCHEMA_ACL),
+            new Schema(PUBLIC_SCHEMA_OID, "public", INITIAL_SCHEMA_ACL),
+            new Schema(INFORMATION_SCHEMA_OID, "information_schema", INITIAL_SCHEMA_ACL))) {
       catalog = catalog.withObject(object.oid(), object);
     }
     return catalog;
@@ -113,9 +115,21 @@ public final class Catalog {
     List<T> shared = sharedMaps.list(kind);
     return shared.isEmpty()
         ? own
-        : Stream.concat(shared.stream(), own.stream())
+        : Stream.concat(shared.stream().map(object -> kind.cast(adaptShared(object))), own.stream())
             .sorted(Comparator.comparingInt(CatalogObject::oid))
             .toList();
+  }
+
+  /** Gives a system schema the ACL that it has in this database. */
+  private @Nullable CatalogObject adaptShared(@Nullable CatalogObject object) {
+    if (databaseOid == DatabaseDefinition.DEFAULT_OID || !(object instanceof Schema schema)) {
+      return object;
+    }
+    Acl acl =
+        sharedMaps.objectsByOid.get(databaseOid) instanceof DatabaseDefinition database
+            ? database.getSystemSchemaAcls().getOrDefault(schema.oid(), INITIAL_SCHEMA_ACL)
+            : INITIAL_SCHEMA_ACL;
+    return acl.equals(schema.acl()) ? schema : new Schema(schema.oid(), schema.name(), acl);
   }
 
   /** Is {@link #list} without the shared objects. */
@@ -204,7 +218,7 @@ public final class Catalog {
   public <T extends CatalogObject> @Nullable T find(Class<T> kind, int oid) {
     CatalogObject object = maps.objectsByOid.get(oid);
     if (object == null) {
-      object = sharedMaps.objectsByOid.get(oid);
+      object = adaptShared(sharedMaps.objectsByOid.get(oid));
     }
     CatalogLookups.record(oid, object);
     return kind.isInstance(object) ? kind.cast(object) : null;
@@ -702,7 +716,7 @@ public final class Catalog {
     CatalogLookups.record(key.hashCode(), object);
     return kind.cast(
         object == null && schemaOid == CatalogMaps.GLOBAL_SCOPE
-            ? sharedMaps.objectsByName.get(key)
+            ? adaptShared(sharedMaps.objectsByName.get(key))
             : object);
   }
 }

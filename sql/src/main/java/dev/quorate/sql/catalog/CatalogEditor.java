@@ -168,6 +168,12 @@ public final class CatalogEditor {
 
   /** Adds or replaces {@code object}. Indexes and constraints are stored with their table. */
   public void put(CatalogObject object) {
+    if (object instanceof Schema schema
+        && schema.isSystem()
+        && catalog.getDatabaseOid() != DatabaseDefinition.DEFAULT_OID) {
+      put(catalog.getDatabase().withSystemSchema(schema));
+      return;
+    }
     boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     for (DataType type : object.listUsedTypes()) {
       if (type.needsVersion4()) {

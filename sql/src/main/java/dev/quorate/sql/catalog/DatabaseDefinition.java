@@ -4,19 +4,24 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A database. Its schemas and their objects are stored with its OID.
  *
  * @param options null for the defaults, which releases before cluster version 4 can read
+ * @param systemSchemaAcls by OID, the ACLs of pg_catalog and information_schema that have been set.
+ *     Those of the default database are in the schemas' shared records instead, as before version 4
  */
 public record DatabaseDefinition(
     int oid,
     String name,
     Acl acl,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Options options)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Options options,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Acl> systemSchemaAcls)
     implements CatalogObject {
   /** The database of a cluster before version 4, in which the operator's commands run. */
   public static final int DEFAULT_OID = 5;
@@ -34,6 +39,10 @@ public record DatabaseDefinition(
    */
   public record Options(boolean isTemplate, boolean allowsConnections, int connectionLimit) {
     public static final Options DEFAULT = new Options(false, true, -1);
+  }
+
+  public DatabaseDefinition(int oid, String name, Acl acl, @Nullable Options options) {
+    this(oid, name, acl, options, null);
   }
 
   public static Acl createDefaultAcl(int ownerOid) {
@@ -61,14 +70,24 @@ public record DatabaseDefinition(
   }
 
   public DatabaseDefinition withName(String newName) {
-    return new DatabaseDefinition(oid, newName, acl, options);
+    return new DatabaseDefinition(oid, newName, acl, options, systemSchemaAcls);
   }
 
   public DatabaseDefinition withAcl(Acl newAcl) {
-    return new DatabaseDefinition(oid, name, newAcl, options);
+    return new DatabaseDefinition(oid, name, newAcl, options, systemSchemaAcls);
   }
 
   public DatabaseDefinition withOptions(Options newOptions) {
-    return new DatabaseDefinition(oid, name, acl, newOptions);
+    return new DatabaseDefinition(oid, name, acl, newOptions, systemSchemaAcls);
+  }
+
+  Map<Integer, Acl> getSystemSchemaAcls() {
+    return systemSchemaAcls == null ? Map.of() : systemSchemaAcls;
+  }
+
+  DatabaseDefinition withSystemSchema(Schema schema) {
+    Map<Integer, Acl> acls = new TreeMap<>(getSystemSchemaAcls());
+    acls.put(schema.oid(), schema.acl());
+    return new DatabaseDefinition(oid, name, acl, options, acls);
   }
 }

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 record StoredRecord(int databaseOid, Object value) {
   /** Returns the object {@code oid} of {@code catalog}, or null if it has none. */
   static @Nullable StoredRecord findObject(Catalog catalog, int oid) {
-    CatalogObject object = catalog.find(CatalogObject.class, oid);
-    return object == null ? null : new StoredRecord(getDatabaseOid(catalog, oid), object);
+    int databaseOid = getDatabaseOid(catalog, oid);
+    CatalogObject object =
+        (catalog.isShared(oid) ? catalog.inDatabase(databaseOid) : catalog)
+            .find(CatalogObject.class, oid);
+    return object == null ? null : new StoredRecord(databaseOid, object);
   }
 
   /** Returns the comments of the object {@code oid}, or null if it has none. */

@@ -9,6 +9,7 @@ import dev.quorate.sql.catalog.IdTranslator;
 import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
@@ -59,6 +60,11 @@ final class DatabaseCopy {
     DatabaseCopy copy = new DatabaseCopy(context, objects);
     objects.forEach(
         object -> context.editor.put(copy.ids.translateObject(object, context.getCatalog())));
+    for (Schema schema : source.list(Schema.class)) {
+      if (schema.isSystem() && !schema.equals(context.getCatalog().findSchema(schema.name()))) {
+        context.editor.put(schema);
+      }
+    }
     copy.copyComments(source);
     context.editor.lockChanges();
     objects.forEach(copy::copyData);

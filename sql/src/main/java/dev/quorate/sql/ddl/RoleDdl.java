@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Roles and their memberships. */
@@ -71,7 +73,8 @@ final class RoleDdl {
       }
     }
     for (Catalog other : context.getCatalog().listDatabaseCatalogs()) {
-      if (other.listOwnObjects().stream()
+      // The system schemas are shared, but have their own privileges in each database.
+      if (Stream.concat(other.listOwnObjects().stream(), other.list(Schema.class).stream())
           .anyMatch(object -> findUse(other, object, role) != null)) {
         throw createInUseError(role, "objects in database " + other.getDatabase().name());
       }

@@ -19,9 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DatabaseTest {
+  private static final String HAS_SCHEMA_USAGE =
+      "SELECT has_schema_privilege('biller', 'information_schema', 'USAGE')";
+
   private TestDatabase database;
   private TestSession admin;
   private TestSession billing;
@@ -228,10 +230,33 @@ class DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("All databases share the records of the system schemas")
   void privilegesOfASystemSchemaBelongToOneDatabase() {
     admin.execute("REVOKE USAGE ON SCHEMA information_schema FROM PUBLIC");
     assertThat(billing.getSqlState("TABLE information_schema.tables")).isEqualTo("00000");
+
+    admin.execute("GRANT USAGE ON SCHEMA information_schema TO PUBLIC; CREATE ROLE auditor");
+    try (TestSession operator = database.connectTo("billing", "quorate")) {
+      operator.execute("REVOKE USAGE ON SCHEMA information_schema FROM PUBLIC");
+      operator.execute("GRANT USAGE ON SCHEMA information_schema TO auditor");
+      operator.execute("COMMENT ON SCHEMA information_schema IS 'restricted'");
+      admin.execute("ALTER DATABASE billing CONNECTION LIMIT 50");
+      assertThat(billing.getSqlState("TABLE information_schema.tables")).isEqualTo("42501");
+      assertThat(admin.query(HAS_SCHEMA_USAGE)).containsExactly("t");
+      assertThat(admin.getSqlState("DROP ROLE auditor")).isEqualTo("2BP01");
+      operator.execute("DROP OWNED BY auditor; DROP ROLE auditor");
+    }
+  }
+
+  @Test
+  void copyHasThePrivilegesOfItsTemplatesSystemSchemas() {
+    try (TestSession operator = database.connectTo("template1", "quorate")) {
+      operator.execute("REVOKE USAGE ON SCHEMA information_schema FROM PUBLIC");
+    }
+    admin.execute("CREATE DATABASE restricted");
+    try (TestSession operator = database.connectTo("restricted", "quorate")) {
+      assertThat(operator.query(HAS_SCHEMA_USAGE)).containsExactly("f");
+    }
+    assertThat(billing.query(HAS_SCHEMA_USAGE)).containsExactly("t");
   }
 
   @ParameterizedTest

@@ -11,11 +11,11 @@ import java.util.Map;
  * Decodes the messages of one {@code pgoutput} stream, without the values that vary between
  * servers.
  */
-final class PgOutputReader {
+public final class PgOutputReader {
   /**
    * @param oldRow null if the message has none
    */
-  record Message(
+  public record Message(
       char type, String table, List<String> oldRow, List<String> newRow, String detail) {}
 
   private record Relation(String name, String description, List<Integer> keyIndexes) {}

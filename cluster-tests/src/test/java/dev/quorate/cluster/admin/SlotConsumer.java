@@ -14,13 +14,18 @@ import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 
 /** A stream of the publication {@code everything}, through pgjdbc's replication API. */
-final class SlotConsumer implements AutoCloseable {
+public final class SlotConsumer implements AutoCloseable {
   private final Connection connection;
   private final PGReplicationStream stream;
   private final PgOutputReader reader = new PgOutputReader();
 
   SlotConsumer(LocalCluster cluster, int nodeId, String slotName) throws SQLException {
-    connection = connect(cluster, nodeId, "quorate");
+    this(getUrl(cluster, nodeId), slotName, 0);
+  }
+
+  /** A {@code startPosition} of 0 stands for the slot's confirmed position. */
+  public SlotConsumer(String url, String slotName, long startPosition) throws SQLException {
+    connection = connect(url, "quorate");
     try {
       stream =
           connection
@@ -29,6 +34,7 @@ final class SlotConsumer implements AutoCloseable {
               .replicationStream()
               .logical()
               .withSlotName(slotName)
+              .withStartPosition(LogSequenceNumber.valueOf(startPosition))
               .withSlotOption("proto_version", 1)
               .withSlotOption("publication_names", "everything")
               .withAutomaticFlush(false)
@@ -40,17 +46,24 @@ final class SlotConsumer implements AutoCloseable {
   }
 
   static Connection connect(LocalCluster cluster, int nodeId, String user) throws SQLException {
+    return connect(getUrl(cluster, nodeId), user);
+  }
+
+  private static String getUrl(LocalCluster cluster, int nodeId) {
+    return "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(nodeId) + "/quorate";
+  }
+
+  private static Connection connect(String url, String user) throws SQLException {
     Properties properties = new Properties();
     PGProperty.USER.set(properties, user);
     PGProperty.REPLICATION.set(properties, "database");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(properties, "10");
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
-    return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(nodeId) + "/quorate", properties);
+    return DriverManager.getConnection(url, properties);
   }
 
   /** Passes on the changes of the next transaction. */
-  void readTransaction(Consumer<PgOutputReader.Message> action) throws SQLException {
+  public void readTransaction(Consumer<PgOutputReader.Message> action) throws SQLException {
     while (true) {
       PgOutputReader.Message message = reader.readMessage(stream.read());
       if (message != null && message.type() == 'C') {
@@ -69,8 +82,13 @@ final class SlotConsumer implements AutoCloseable {
     return keys;
   }
 
+  /** Returns the position after the last transaction that has been read. */
+  public long getPosition() {
+    return reader.getEndPosition();
+  }
+
   /** Confirms the transactions that have been read, and returns the position after them. */
-  String confirm() throws SQLException {
+  public String confirm() throws SQLException {
     LogSequenceNumber position = LogSequenceNumber.valueOf(reader.getEndPosition());
     stream.setFlushedLSN(position);
     stream.forceUpdateStatus();

@@ -1,6 +1,6 @@
 package dev.quorate.cluster.faults;
 
-/** The clients of a run. By default, all groups but the last run together. */
+/** The clients of a run. By default, all groups before {@link #IMPLICIT_BLOCKS} run together. */
 enum ClientGroup {
   /** Writers and readers of contended lists, on each node and through the wrapper. */
   LISTS,
@@ -19,5 +19,9 @@ enum ClientGroup {
   /** Clients of lists and a probe, with the wrapper's defaults, which keep off the coordinator. */
   AVOIDERS,
   /** On each node, several instances of {@link ImplicitBlockClient}. */
-  IMPLICIT_BLOCKS
+  IMPLICIT_BLOCKS,
+  /** A {@link SlotFollower}. */
+  SLOT,
+  /** A {@link SubscriptionClient}, which needs PostgreSQL's programs. */
+  SUBSCRIPTION
 }

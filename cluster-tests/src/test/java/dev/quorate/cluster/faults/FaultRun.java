@@ -69,14 +69,15 @@ record FaultRun(Path directory, History history, String failure) {
       throws IOException, InterruptedException, SQLException {
     FaultShim shim = new FaultShim(directory, NODE_COUNT);
     try (PeerNetwork network = new PeerNetwork();
-        LocalCluster cluster = startCluster(directory, sqlPort, network, shim)) {
+        LocalCluster cluster = startCluster(directory, sqlPort, network, shim);
+        StreamClients streams = new StreamClients()) {
       SqlAddresses addresses = SqlAddresses.of(cluster);
       Workload workload = new Workload(addresses, history, seeds.split(), options.getCapacity());
       FaultInjector injector = new FaultInjector(cluster, network, shim, workload, history, seeds);
       try (workload) {
         cluster.waitUntilCaughtUp();
         history.initialTerm = injector.getHighestTerm();
-        workload.start(options.groups);
+        workload.start(options.groups, streams);
         for (Fault fault : faults) {
           logRound(directory, history, injector.runRound(fault));
         }
@@ -85,6 +86,7 @@ record FaultRun(Path directory, History history, String failure) {
           injector.deleteMemoryMark(nodeId);
         }
       }
+      streams.finishClients();
       FinalState.recordFinalState(addresses, history);
       CancelCheck.checkEachNode(addresses);
       history.finalTerm = injector.getHighestTerm();

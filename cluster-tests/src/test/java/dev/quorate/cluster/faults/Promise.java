@@ -38,6 +38,10 @@ enum Promise {
   ATOMIC_DDL,
   /** A session keeps its settings, prepared statements, temporary tables and held cursors. */
   SESSION_STATE,
+  /** A slot sends whole transactions in commit order, with no gap, and none before its start. */
+  STREAM_ORDER,
+  /** A subscription applies each of the publisher's transactions once, whole and in order. */
+  SUBSCRIPTION_EXACTLY_ONCE,
   /** A node without a quorum answers with an error 5 s after it notices. */
   BOUNDED_WAIT,
   /** With at most two faulty nodes, no client of another node or of the wrapper waits over 3 s. */

@@ -74,6 +74,15 @@ final class RemoteFaultRun implements Callable<Integer> {
     SqlAddresses addresses =
         new SqlAddresses(
             sqlAddresses, "user=quorate&password=" + URLEncoder.encode(password, UTF_8));
+    try (StreamClients streams = new StreamClients()) {
+      runWorkload(addresses, streams, history);
+      streams.finishClients();
+    }
+    FinalState.recordFinalState(addresses, history);
+  }
+
+  private void runWorkload(SqlAddresses addresses, StreamClients streams, History history)
+      throws IOException, InterruptedException, SQLException {
     long epochNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
     try (ScheduledExecutorService pollers = Executors.newScheduledThreadPool(httpAddresses.size());
         Workload workload =
@@ -84,7 +93,7 @@ final class RemoteFaultRun implements Callable<Integer> {
             pollers.scheduleWithFixedDelay(
                 () -> pollTerm(address), 0, TERM_POLL_MILLIS, TimeUnit.MILLISECONDS);
       }
-      workload.start(workloadOptions.groups);
+      workload.start(workloadOptions.groups, streams);
       System.out.println("The clients are running.");
       Thread.sleep(Duration.ofSeconds(durationSeconds));
       workload.waitForProgress(Set.of());
@@ -93,7 +102,6 @@ final class RemoteFaultRun implements Callable<Integer> {
     for (History.Round round : history.rounds) {
       FaultRun.logRound(outputDirectory, history, round);
     }
-    FinalState.recordFinalState(addresses, history);
   }
 
   private void pollTerm(String httpAddress) {

@@ -1,5 +1,6 @@
 package dev.quorate.cluster.faults;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -65,7 +66,8 @@ final class Workload implements AutoCloseable {
   }
 
   /** Creates the tables, starts the clients, and returns once each writer has committed. */
-  void start(Set<ClientGroup> groups) throws SQLException {
+  void start(Set<ClientGroup> groups, StreamClients streams)
+      throws SQLException, IOException, InterruptedException {
     try (Connection connection = addresses.connect(1);
         Statement statement = connection.createStatement()) {
       statement.execute(RecordingSession.SCHEMA);
@@ -77,6 +79,10 @@ final class Workload implements AutoCloseable {
       if (groups.contains(ClientGroup.ROUTINES)) {
         statement.execute(RecordingSession.ROUTINE_SCHEMA);
       }
+    }
+    // The slot must precede the first write.
+    if (groups.contains(ClientGroup.SLOT)) {
+      streams.startClient(new SlotFollower(addresses, history, seeds.split()));
     }
     startClient(Attempt.WRAPPER, writerLists::runBatch);
     for (ClientGroup group : groups.stream().sorted().toList()) {
@@ -109,6 +115,9 @@ final class Workload implements AutoCloseable {
         }
         case AVOIDERS -> startAvoidingClients();
         case IMPLICIT_BLOCKS -> addresses.getNodeIds().forEach(this::startImplicitBlockClients);
+        case SLOT -> {}
+        case SUBSCRIPTION ->
+            streams.startClient(new SubscriptionClient(addresses, history, seeds.split()));
       }
     }
     waitForProgress(Set.of());

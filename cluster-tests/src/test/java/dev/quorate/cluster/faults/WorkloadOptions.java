@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The options that choose the clients of a run. */
 final class WorkloadOptions {
   @Option(names = "--clients", split = ",", description = "The client groups.")
-  Set<ClientGroup> groups = EnumSet.complementOf(EnumSet.of(ClientGroup.IMPLICIT_BLOCKS));
+  Set<ClientGroup> groups = EnumSet.range(ClientGroup.LISTS, ClientGroup.AVOIDERS);
 
   @Option(
       names = "--cores",

@@ -260,6 +260,11 @@ final class SubscriptionIT {
     executeOnBoth("CREATE TABLE item (id int PRIMARY KEY)");
     subscribe("FOR ALL TABLES", "");
     waitUntilCaughtUp();
+    execute(
+        target,
+        "CREATE SUBSCRIPTION idle CONNECTION '%s' PUBLICATION pub WITH (enabled = false)"
+            .formatted(postgres.getConnectionString()),
+        "SELECT pg_create_logical_replication_slot('outbound', 'pgoutput')");
     String backup = directory.resolve("backup").toString();
     CommandResult.runQuorate(
             "backup", backup, "--hosts=" + String.join(",", cluster.getSqlAddresses()))
@@ -273,6 +278,11 @@ final class SubscriptionIT {
     try (LocalCluster restored =
             LocalCluster.builder(restoredDirectory).nodeCount(1).memory("512m").start();
         Connection copy = restored.connect(1)) {
+      execute(copy, "DROP SUBSCRIPTION idle");
+      assertThat(queryRows(source, "SELECT slot_name FROM pg_replication_slots"))
+          .containsExactly("idle", "sub");
+      execute(target, "DROP SUBSCRIPTION idle", "SELECT pg_drop_replication_slot('outbound')");
+      assertThat(queryRows(copy, "TABLE pg_replication_slots")).isEmpty();
       waitForRows(copy, "SELECT subenabled FROM pg_subscription", "f");
       assertThat(queryRows(copy, "TABLE item")).isEmpty();
       execute(target, "ALTER SUBSCRIPTION sub ENABLE");

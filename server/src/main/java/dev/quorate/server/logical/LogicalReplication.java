@@ -104,7 +104,7 @@ public final class LogicalReplication implements AutoCloseable {
   }
 
   public long getClusterId() {
-    return registry.replica.requestReplicaStatus().join().clusterId();
+    return registry.replica.getClusterId();
   }
 
   /** Returns a position that follows every acknowledged commit. */

@@ -244,6 +244,11 @@ public final class LocalReplica {
     upgradeNotices = notices;
   }
 
+  /** Returns the ID that this node has stored, which it has before it applies any event. */
+  public long getClusterId() {
+    return storage.metadata().getClusterId();
+  }
+
   public LogHold getLogHold() {
     return driver.getLogHold();
   }

@@ -44,7 +44,11 @@ final class ChangeApplier {
   }
 
   /** {@code needsChanges} tests whether the table with an OID lacks the current transaction. */
-  ChangeApplier(WorkerSession session, Subscription subscription, RowPrefetcher prefetcher, IntPredicate needsChanges) {
+  ChangeApplier(
+      WorkerSession session,
+      Subscription subscription,
+      RowPrefetcher prefetcher,
+      IntPredicate needsChanges) {
     this.prefetcher = prefetcher;
     this.session = session;
     this.subscription = subscription;

@@ -110,7 +110,8 @@ final class StreamApplier {
       requireNoGap(publisher.readSlotLsn());
     }
     long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
-    try (StreamReceiver receiver = StreamReceiver.start(subscription, startLsn, prefetcher, cancellation)) {
+    try (StreamReceiver receiver =
+        StreamReceiver.start(subscription, startLsn, prefetcher, cancellation)) {
       while (session.isInTransaction() || !laggingTables.isEmpty() || !shouldStop.getAsBoolean()) {
         List<StreamMessage> chunk = receiver.pollChunk();
         for (StreamMessage message : chunk) {

@@ -63,7 +63,8 @@ final class StreamReceiver implements AutoCloseable {
     this.stream = stream;
   }
 
-  static StreamReceiver start(Subscription subscription, long startLsn, RowPrefetcher prefetcher, Cancellation cancellation)
+  static StreamReceiver start(
+      Subscription subscription, long startLsn, RowPrefetcher prefetcher, Cancellation cancellation)
       throws SQLException {
     Publisher publisher = Publisher.connect(subscription, cancellation);
     try {

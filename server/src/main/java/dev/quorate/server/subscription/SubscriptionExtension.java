@@ -82,6 +82,11 @@ public record SubscriptionExtension(SubscriptionLauncher launcher)
   }
 
   @Override
+  public long getClusterId() {
+    return launcher.getClusterId();
+  }
+
+  @Override
   public void stopWorker(int subscriptionOid) {
     launcher.stopWorker(subscriptionOid);
   }

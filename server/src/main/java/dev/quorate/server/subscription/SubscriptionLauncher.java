@@ -45,6 +45,10 @@ public final class SubscriptionLauncher implements AutoCloseable {
     thread = Thread.ofPlatform().name("subscriptions").daemon().start(() -> run(engine));
   }
 
+  long getClusterId() {
+    return replica.getClusterId();
+  }
+
   void stopWorker(int subscriptionOid) {
     SubscriptionWorker worker = workersByOid.get(subscriptionOid);
     if (worker != null) {
@@ -93,7 +97,7 @@ public final class SubscriptionLauncher implements AutoCloseable {
             new SubscriptionWorker(
                 engine,
                 coordinator,
-                replica.requestReplicaStatus().join().clusterId(),
+                getClusterId(),
                 catalog.getDatabaseOid(),
                 subscription,
                 errorCounter::increment);

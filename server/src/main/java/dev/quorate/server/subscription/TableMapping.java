@@ -1,7 +1,5 @@
 package dev.quorate.server.subscription;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
@@ -12,10 +10,12 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.TypeContext;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the tuples of a published relation to rows of the local table. Columns match by name.

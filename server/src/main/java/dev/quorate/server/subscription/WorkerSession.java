@@ -1,7 +1,5 @@
 package dev.quorate.server.subscription;
 
-import dev.quorate.transaction.locks.LockGroup;
-import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
@@ -19,11 +17,13 @@ import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.engine.Coordinator;
+import dev.quorate.transaction.locks.LockGroup;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;

@@ -100,13 +100,14 @@ public record SubscriptionState(int subscriptionOid) {
   public boolean tryClaimSlot(Transaction transaction, long clusterId) {
     byte[] value = lockValue(transaction, CONSUMER_ID);
     if (value == null) {
-      writeValue(transaction, CONSUMER_ID, allocateValue(Long.BYTES).putLong(clusterId));
+      assignSlot(transaction, clusterId);
     }
     return value == null || openValue(value).getLong() == clusterId;
   }
 
-  public void releaseSlot(Transaction transaction) {
-    transaction.delete(createKey(CONSUMER_ID));
+  /** Makes {@code clusterId} the slot's consumer, in place of any other. */
+  public void assignSlot(Transaction transaction, long clusterId) {
+    writeValue(transaction, CONSUMER_ID, allocateValue(Long.BYTES).putLong(clusterId));
   }
 
   public Errors readErrors(KeyReader reader) {

@@ -83,7 +83,8 @@ final class SubscriptionDdl {
           refresh(old, new SubscriptionOptions(refresh.options(), Set.of(), "copy_data"));
       case SubscriptionStatement.SetEnabled(_, boolean isEnabled) -> {
         if (isEnabled && !old.enabled()) {
-          new SubscriptionState(old.oid()).releaseSlot(context.transaction);
+          new SubscriptionState(old.oid())
+              .assignSlot(context.transaction, getHost().getClusterId());
         }
         store(old.withEnabled(isEnabled));
       }
@@ -148,6 +149,8 @@ final class SubscriptionDdl {
             stored,
             0);
     context.editor.put(subscription);
+    new SubscriptionState(subscription.oid())
+        .assignSlot(context.transaction, getHost().getClusterId());
     if (!connects) {
       addWarning(
           "tables were not subscribed, you will have to run ALTER SUBSCRIPTION ... REFRESH PUBLICATION to subscribe the tables");
@@ -272,9 +275,16 @@ final class SubscriptionDdl {
       execution.requireNoTransactionBlock("DROP SUBSCRIPTION");
     }
     context.editor.remove(subscription.oid());
-    new SubscriptionState(subscription.oid()).discard(context.transaction);
+    SubscriptionState state = new SubscriptionState(subscription.oid());
+    boolean ownsSlot = state.tryClaimSlot(context.transaction, getHost().getClusterId());
+    state.discard(context.transaction);
     getHost().stopWorker(subscription.oid());
-    if (slotName != null) {
+    if (slotName != null && !ownsSlot) {
+      addWarning(
+          ("replication slot \"%s\" stays on the publisher, since the cluster from which this one"
+                  + " was restored may use it; drop it there if that cluster is gone")
+              .formatted(slotName));
+    } else if (slotName != null) {
       execution.startUnrepeatableEffect();
       try {
         getHost().dropSlot(execution, subscription);

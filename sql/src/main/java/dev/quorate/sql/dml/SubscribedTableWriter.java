@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -19,6 +19,9 @@ public interface SubscriptionHost {
 
   void dropSlot(ExecutionContext context, Subscription subscription);
 
+  /** Returns the ID of this cluster, which a restore or a disaster recovery replaces. */
+  long getClusterId();
+
   /** Ends the worker's transactions and connections. It starts again if it is still enabled. */
   void stopWorker(int subscriptionOid);
 }

@@ -1,7 +1,5 @@
 package dev.quorate.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.quorate.cli.local.Launcher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +21,10 @@ public record CommandResult(int exitCode, String output) {
 
   /** Asserts that the exit code is 0, and returns the output. */
   public String assertSuccess() {
-    assertThat(exitCode).as(output).isZero();
+    // scripts/fault-test runs without AssertJ.
+    if (exitCode != 0) {
+      throw new AssertionError("exit code " + exitCode + "; expected 0. Output:\n" + output);
+    }
     return output;
   }
 }

@@ -331,7 +331,25 @@ public final class WriteTarget {
    * Returns the checks of the row that ON CONFLICT or MERGE changes, over the statement's frame.
    */
   public List<RowCheck> bindExistingRowChecks(Command command, String rowName) {
-    return createRowSecurity().bindExistingRowChecks(listCommands(command), rowName);
+    List<RowCheck> checks =
+        new ArrayList<>(createRowSecurity().bindExistingRowChecks(listCommands(command), rowName));
+    // A barrier also hides the rows that the views below it omit. The lowest condition runs first.
+    int policyCount = checks.size();
+    ViewDefinition barrier = null;
+    for (int index = 0; index < stack.getViewCount(); index++) {
+      barrier = stack.getView(index).isSecurityBarrier() ? stack.getView(index) : barrier;
+      Scalar condition = binding.conditions().get(index);
+      if (barrier != null && !condition.equals(Constant.TRUE)) {
+        checks.add(
+            policyCount,
+            new RowCheck(
+                statement.binder.compile(condition, Clause.WHERE),
+                "the conflicting row is hidden by security barrier view \""
+                    + barrier.name()
+                    + "\""));
+      }
+    }
+    return checks;
   }
 
   private RowSecurity createRowSecurity() {

@@ -57,6 +57,24 @@ class RowSecurityTest extends DatabaseTest {
     assertThat(error).hasMessageNotContaining("secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITH CHECK OPTION"})
+  void upsertThroughABarrierViewRefusesAHiddenRow(String checkOption) {
+    session.execute(
+        """
+        CREATE TABLE own_site AS SELECT 1 AS site;
+        CREATE VIEW own_stock AS SELECT * FROM stock WHERE site IN (TABLE own_site);
+        CREATE VIEW shielded WITH (security_barrier) AS SELECT * FROM own_stock WHERE item::int > 0 %s;
+        GRANT ALL ON shielded TO tenant
+        """
+            .formatted(checkOption));
+    String upsert =
+        "INSERT INTO shielded VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET amount = shielded.item::int RETURNING amount";
+
+    assertThat(other.query(upsert.formatted(1))).containsExactly("1");
+    assertThat(other.getSqlState(upsert.formatted(2))).isEqualTo("42501");
+  }
+
   @Test
   void errorShowsNoColumnThatTheRoleCannotRead() {
     session.execute(

@@ -13,6 +13,8 @@ import java.util.Map;
  */
 public final class PgOutputReader {
   /**
+   * One change, or the start or the end of a transaction.
+   *
    * @param oldRow null if the message has none
    */
   public record Message(

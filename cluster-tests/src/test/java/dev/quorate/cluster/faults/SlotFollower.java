@@ -122,7 +122,7 @@ final class SlotFollower implements StreamClient {
     if (!history.disasterRecoveries.isEmpty()) {
       Timing.waitUntil(
           "the recovered cluster reports that it has no slot",
-          () -> lastError instanceof SQLException error && "42704".equals(error.getSQLState()));
+          () -> lastError != null && "42704".equals(lastError.getSQLState()));
       return;
     }
     try (Connection connection = addresses.connect(1)) {

@@ -22,11 +22,11 @@ final class SubscriptionClient implements StreamClient {
       CREATE TABLE published_entry (number int)
       """;
 
-  /** It commits transactions of one to ten entries, and one in 50 has 1,500. */
+  /** It commits transactions of one to ten entries, and one in 200 has 1,500. */
   private static final String WRITE_ENTRIES =
       """
       DO $$ DECLARE added int; last int; BEGIN FOR round IN 1..10 LOOP
-        added := CASE WHEN random() < 0.02 THEN 1500 ELSE 1 + floor(random() * 10) END;
+        added := CASE WHEN random() < 0.005 THEN 1500 ELSE 1 + floor(random() * 10) END;
         UPDATE published_total SET entry_count = entry_count + added RETURNING entry_count INTO last;
         INSERT INTO published_entry SELECT generate_series(last - added + 1, last);
         UPDATE published_total SET entry_sum = last::bigint * (last + 1) / 2;

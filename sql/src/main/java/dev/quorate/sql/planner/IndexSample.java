@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class IndexSample {
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final int MAX_COUNTED_ENTRY_COUNT = 256;
+
+  /** About twenty blocks, which bounds the bytes that are read of a table of very large rows. */
+  private static final int MAX_COUNTED_ESTIMATE = 4_000;
+
   /** By index identity. */
   private static final Cache<Index, IndexSample> SAMPLES = Caffeine.newBuilder().weakKeys().build();
 
@@ -38,7 +43,7 @@ final class IndexSample {
       long[] counts = new long[keys.size()];
       for (int i = 0; i < counts.length; i++) {
         byte[] prefix = index.codec().truncate(keys.get(i), column + 1);
-        counts[i] = reader.estimateKeyCount(prefix, KeyCodec.getSuccessor(prefix));
+        counts[i] = countEntries(reader, prefix);
       }
       Arrays.sort(counts);
       entryCounts[column] = counts[counts.length / 2];
@@ -58,9 +63,26 @@ final class IndexSample {
     }
   }
 
-  /** May return 0 for a group that is smaller than one block of a file. */
+  /** Returns 0 for an empty index. */
   long getEntryCount(int columnCount) {
     return entryCounts[columnCount - 1];
+  }
+
+  /** The row store's estimate is in whole blocks, so a small group is read instead. */
+  private static long countEntries(KeyReader reader, byte[] prefix) {
+    byte[] end = KeyCodec.getSuccessor(prefix);
+    long estimate = reader.estimateKeyCount(prefix, end);
+    if (estimate > MAX_COUNTED_ESTIMATE) {
+      return estimate;
+    }
+    try (KeyCursor entries = reader.scanWithoutValidation(prefix, end, false)) {
+      for (int count = 0; count < MAX_COUNTED_ENTRY_COUNT; count++) {
+        if (!entries.next()) {
+          return count;
+        }
+      }
+    }
+    return Math.max(estimate, MAX_COUNTED_ENTRY_COUNT);
   }
 
   /** Returns the first and last keys, and three that divide the key space between them evenly. */

@@ -142,7 +142,10 @@ final class LookupPlanner {
       Lookup lookup, List<Compare> equalities, @Nullable Plan direct, PlanRequirements request) {
     Plan build = lookup.build();
     double rowCount = build.rowCount();
-    if (!equalities.isEmpty()) {
+    if (!equalities.isEmpty() && direct != null && seeksByAll(direct, equalities)) {
+      // Both return the same rows, and the index has been sampled.
+      rowCount = direct.rowCount();
+    } else if (!equalities.isEmpty()) {
       rowCount = Math.min(rowCount * Costs.EQUALITY_SELECTIVITY, Costs.MAX_DUPLICATES);
       rowCount = direct == null ? rowCount : Math.min(rowCount, direct.rowCount());
     }

@@ -1,5 +1,6 @@
 package dev.quorate.pgwire;
 
+import java.nio.ByteBuffer;
 import dev.quorate.pgwire.FrontendMessage.Signal;
 import dev.quorate.pgwire.FrontendMessage.Target;
 import io.netty.buffer.ByteBuf;
@@ -83,6 +84,28 @@ public final class FrontendDecoder {
     } finally {
       input.setIndex(end, writerIndex);
     }
+  }
+
+  /**
+   * Removes the whole, valid CopyData messages among the first {@code maxBytes} of {@code input},
+   * up to any other message, and returns their data.
+   */
+  public static byte[] readCopyData(ByteBuf input, int maxBytes) {
+    byte[] bytes = ByteBufUtil.getBytes(input, input.readerIndex(), Math.min(maxBytes, input.readableBytes()));
+    ByteBuffer frames = ByteBuffer.wrap(bytes);
+    int offset = 0;
+    int dataLength = 0;
+    while (bytes.length - offset >= HEADER_BYTES && bytes[offset] == 'd') {
+      int length = frames.getInt(offset + 1);
+      if (length < Integer.BYTES || length >= bytes.length - offset) {
+        break;
+      }
+      System.arraycopy(bytes, offset + HEADER_BYTES, bytes, dataLength, length - Integer.BYTES);
+      dataLength += length - Integer.BYTES;
+      offset += 1 + length;
+    }
+    input.skipBytes(offset);
+    return Arrays.copyOf(bytes, dataLength);
   }
 
   /**

@@ -149,6 +149,21 @@ final class ClientInput {
     return message;
   }
 
+  /**
+   * Removes the undecoded CopyData messages that are next, up to {@code maxBytes}, and returns
+   * their data. A client may send a message for each row, so none becomes an object.
+   */
+  byte[] takeCopyData(int maxBytes) {
+    byte[] data = FrontendDecoder.readCopyData(decoded.isEmpty() ? buffer : Unpooled.EMPTY_BUFFER, maxBytes);
+    if (data.length > 0) {
+      memory.recordProgress();
+      if (buffer.readableBytes() < ALLOWANCE_BYTES) {
+        prepareForMore();
+      }
+    }
+    return data;
+  }
+
   /** Waits for more bytes in the middle of a step, when no whole message is left. */
   CompletableFuture<?> awaitArrival() {
     prepareForMore();

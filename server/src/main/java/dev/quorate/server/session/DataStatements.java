@@ -383,17 +383,13 @@ final class DataStatements {
 
   /** Sends the CopyData messages that have arrived as one request. */
   private CompletableFuture<Reply> relayCopyData() {
-    ByteArrayOutputStream batch = new ByteArrayOutputStream();
-    while (batch.size() < COPY_BATCH_BYTES
-        && session.input.peekOrResumeReading() instanceof FrontendMessage.CopyData copyData) {
-      batch.writeBytes(copyData.data());
-      session.input.poll();
-    }
-    if (batch.size() > 0) {
-      return session.transaction.submit(new Request.CopyData(batch.toByteArray()));
+    byte[] data = session.input.takeCopyData(COPY_BATCH_BYTES);
+    if (data.length > 0) {
+      return session.transaction.submit(new Request.CopyData(data));
     }
     return switch (session.input.poll()) {
       case null -> session.input.awaitArrival().thenCompose(_ -> relayCopyData());
+      case FrontendMessage.CopyData(byte[] decoded) -> session.transaction.submit(new Request.CopyData(decoded));
       case FrontendMessage.Signal.COPY_DONE -> session.transaction.submit(Step.COPY_DONE);
       case FrontendMessage.Signal.SYNC, FrontendMessage.Signal.FLUSH ->
           session.output.drain().thenCompose(_ -> relayCopyData());

@@ -95,10 +95,7 @@ final class LineParser {
   /** Adds the field at {@code start}, and returns the offset of its end. */
   private int addField(int start) {
     int special = isCsv ? options.quote : '\\';
-    int end = start;
-    while (end < lineEnd && bytes[end] != options.delimiter && bytes[end] != special) {
-      end++;
-    }
+    int end = ByteSearch.findAny(bytes, start, lineEnd, options.delimiter, special, special);
     boolean isPlain = end == lineEnd || bytes[end] == options.delimiter;
     if (!isPlain) {
       field.length = 0;

@@ -54,12 +54,7 @@ final class LineReader {
     int special = isCsv ? options.quote : '\\';
     while (true) {
       int start = position;
-      while (position < limit
-          && buffer[position] != special
-          && buffer[position] != '\n'
-          && buffer[position] != '\r') {
-        position++;
-      }
+      position = ByteSearch.findAny(buffer, start, limit, special, '\n', '\r');
       line.add(buffer, start, position);
       int next = read();
       if (next == END) {

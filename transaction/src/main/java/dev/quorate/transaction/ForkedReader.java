@@ -14,6 +14,9 @@ public interface ForkedReader extends KeyReader, AutoCloseable {
   /** Returns how many threads of one statement have the memory to hold the widest stored row. */
   int getMaxThreadCount();
 
+  /** Keeps the later scans of the statement from evicting cached blocks. No fork may be running. */
+  void bypassBlockCache();
+
   /** Closes this reader's cursors. */
   @Override
   void close();

@@ -11,6 +11,9 @@ public interface StorageLoader {
   /** Writes {@code key}, which the transaction must not have locked or written. */
   void put(byte[] key, byte[] value);
 
+  /** Is {@link #put(byte[], byte[])} for a key and a value that are adjacent in {@code bytes}. */
+  void put(byte[] bytes, int keyStart, int valueStart, int valueEnd);
+
   /**
    * Makes the keys so far visible to the statement, and moves its snapshot to the last commit. The
    * statement must have read all its input, which at READ COMMITTED then needs no validation.

@@ -51,6 +51,11 @@ public enum KeySpace {
   }
 
   public static int getId(byte[] key) {
-    return ByteBuffer.wrap(key).getInt(1);
+    return getId(key, 0);
+  }
+
+  /** Returns the ID of the key that starts at {@code keyStart}. */
+  public static int getId(byte[] bytes, int keyStart) {
+    return ByteBuffer.wrap(bytes).getInt(keyStart + 1);
   }
 }

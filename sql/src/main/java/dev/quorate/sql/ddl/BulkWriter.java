@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills the new storage of a table or of its indexes with any amount of data, in bounded memory.
  *
- * <p>An entry whose key is above all earlier ones of its index is written at once, so ordered input
- * is never sorted, and replicas apply it while the rest is read. The other entries are sorted and
+ * <p>Once an index's entries have proved to arrive in order, each one above all earlier ones is
+ * written at once, and replicas apply it while the rest is read. The other entries are sorted and
  * written at the end, where their duplicates are adjacent to them or to a written entry.
  *
- * <p>The first entries are written by the statement's transaction. The rest go through a {@link
+ * <p>A few entries are written by the statement's transaction. More go through a {@link
  * StorageLoader}, after a side transaction has recorded the storage as pending. The statement's
  * transaction deletes that record. So if it does not commit, the next schema change finds the
  * record and frees the storage. A temporary table's storage is claimed for its session instead.
@@ -55,7 +55,7 @@ final class BulkWriter {
     void add(byte[] key, byte[] value, long lineNumber);
   }
 
-  /** What the statement's transaction writes before a loader takes over. */
+  /** With more entries than this, a loader writes them. */
   private static final int MAX_TRANSACTIONAL_BYTES = 2 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
@@ -69,19 +69,18 @@ final class BulkWriter {
   private final List<IndexWriter> secondaryIndexes;
   private final List<Integer> storageIds;
 
-  /** The highest key written so far for each of {@link #storageIds}. */
-  private final byte[][] highestKeys;
+  /** One for each of {@link #storageIds}. */
+  private final List<InputOrder> inputOrders;
 
   private final EntrySorter sorter;
 
   private final EntryConsumer entryConsumer = this::addEntry;
-  private final EntryBlock.Writer unorderedEntries = new EntryBlock.Writer();
 
   private ProgressRegistry.@Nullable Task loadProgress;
   private long sortedEntryCount;
   private long nextRowId;
   private long rowIdLimit;
-  private long transactionalBytes;
+  private long addedBytes;
   private @Nullable StorageLoader loader;
 
   private BulkWriter(DdlContext ddl, Table table, List<Index> indexes, List<Integer> storageIds) {
@@ -98,7 +97,7 @@ final class BulkWriter {
             .map(index -> new IndexWriter(expressions, index))
             .toList();
     this.storageIds = storageIds;
-    highestKeys = new byte[storageIds.size()][0];
+    inputOrders = storageIds.stream().map(_ -> new InputOrder()).toList();
     sorter = new EntrySorter(context);
   }
 
@@ -171,16 +170,21 @@ final class BulkWriter {
 
   /** Adds the entries of an {@link EntryBlock}. */
   void addBlock(byte[] block) {
+    if (inputOrders.stream().allMatch(InputOrder::isUnordered)) {
+      sortedEntryCount += EntryBlock.countEntries(block);
+      sorter.addBlock(block);
+      return;
+    }
+    EntryBlock.Writer unorderedEntries = new EntryBlock.Writer(0);
     for (EntryBlock.Reader entry = new EntryBlock.Reader(block); entry.next(); ) {
-      byte[] key = entry.getKey();
-      if (raiseHighestKey(key)) {
-        write(key, entry.getValue());
+      if (admitEntry(entry.getKey(), entry.getValueLength())) {
+        write(entry);
       } else {
         unorderedEntries.add(entry);
         sortedEntryCount++;
       }
     }
-    sorter.addBlock(unorderedEntries.takeBlock());
+    sorter.addBlock(unorderedEntries.toBlock());
   }
 
   /** Is {@link #finish} for the build of an index, which reports to {@code progress}. */
@@ -210,25 +214,19 @@ final class BulkWriter {
   }
 
   private void addEntry(byte[] key, byte[] value, long lineNumber) {
-    if (raiseHighestKey(key)) {
+    if (admitEntry(key, value.length)) {
       write(key, value);
     } else {
       sorter.add(key, value, lineNumber);
     }
   }
 
-  /** Returns false if {@code key} is not above all earlier keys of its index. */
-  private boolean raiseHighestKey(byte[] key) {
-    int storageId = KeySpace.getId(key);
+  private InputOrder getInputOrder(int storageId) {
     int number = 0;
     while (storageIds.get(number) != storageId) {
       number++;
     }
-    boolean isHighest = Arrays.compareUnsigned(key, highestKeys[number]) > 0;
-    if (isHighest) {
-      highestKeys[number] = key;
-    }
-    return isHighest;
+    return inputOrders.get(number);
   }
 
   /** Writes the sorted entries of {@code first}'s index, and returns the entry after them. */
@@ -242,30 +240,29 @@ final class BulkWriter {
             .findFirst()
             .orElse(null);
     // Only a unique index has equal keys to look for among the entries that are already written.
-    byte[] to = index != null && index.isUnique() ? KeySpace.DATA.getPrefix(storageId + 1) : from;
+    boolean isUnique = index != null && index.isUnique();
+    byte[] to = isUnique ? KeySpace.DATA.getPrefix(storageId + 1) : from;
     flush();
     try (KeyCursor written = transaction.scanWithoutValidation(from, to, false)) {
       boolean hasWritten = written.next();
       byte[] previousKey = null;
       EntryBlock.Reader entry = first;
-      while (entry != null) {
-        byte[] key = entry.getKey();
-        if (KeySpace.getId(key) != storageId) {
-          break;
+      for (; entry != null && entry.getStorageId() == storageId; entry = sorter.takeEntry()) {
+        if (isUnique) {
+          byte[] key = entry.getKey();
+          while (hasWritten && Arrays.compareUnsigned(written.getKey(), key) < 0) {
+            hasWritten = written.next();
+          }
+          if (Arrays.equals(key, previousKey)
+              || (hasWritten && Arrays.equals(key, written.getKey()))) {
+            throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
+          }
+          previousKey = key;
         }
-        while (hasWritten && Arrays.compareUnsigned(written.getKey(), key) < 0) {
-          hasWritten = written.next();
-        }
-        if (Arrays.equals(key, previousKey)
-            || (hasWritten && Arrays.equals(key, written.getKey()))) {
-          throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
-        }
-        write(key, entry.getValue());
+        write(entry);
         if (loadProgress != null) {
           loadProgress.addRows(1);
         }
-        previousKey = key;
-        entry = sorter.takeEntry();
       }
       return entry;
     }
@@ -319,18 +316,31 @@ final class BulkWriter {
         context, new IndexWriter(expressions, index), row, entry.getLineNumber());
   }
 
+  private void write(EntryBlock.Reader entry) {
+    if (loader == null) {
+      write(entry.getKey(), entry.getValue());
+    } else {
+      entry.writeTo(loader);
+    }
+  }
+
   private void write(byte[] key, byte[] value) {
     if (loader == null) {
-      transactionalBytes += ENTRY_OVERHEAD_BYTES + key.length + value.length;
-      if (transactionalBytes <= MAX_TRANSACTIONAL_BYTES) {
-        transaction.put(key, value, ColumnMasks.ALL);
-        return;
-      }
+      transaction.put(key, value, ColumnMasks.ALL);
+    } else {
+      loader.put(key, value);
+    }
+  }
+
+  /** Counts an entry, and returns whether it is to be written at once instead of being sorted. */
+  private boolean admitEntry(byte[] key, int valueLength) {
+    addedBytes += (long) ENTRY_OVERHEAD_BYTES + key.length + valueLength;
+    if (loader == null && addedBytes > MAX_TRANSACTIONAL_BYTES) {
       loader = transaction.createLoader();
       storageIds.forEach(id -> PendingStorage.lock(transaction, id));
       SideTransactions.run(context, this::markStorageAsPending);
     }
-    loader.put(key, value);
+    return getInputOrder(KeySpace.getId(key)).addEntry(key, valueLength);
   }
 
   private int markStorageAsPending(Transaction side) {

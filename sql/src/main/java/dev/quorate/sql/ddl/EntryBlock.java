@@ -1,5 +1,10 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.transaction.StorageLoader;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +17,24 @@ import java.util.List;
  */
 final class EntryBlock {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private EntryBlock() {}
+
+  static int countEntries(byte[] block) {
+    int entryCount = 0;
+    for (int offset = 0; offset < block.length; offset = findEntryEnd(block, offset)) {
+      entryCount++;
+    }
+    return entryCount;
+  }
+
+  private static int findEntryEnd(byte[] block, int offset) {
+    int keyLength = (int) INT.get(block, offset);
+    int valueLength = (int) INT.get(block, offset + Integer.BYTES);
+    return offset + HEADER_BYTES + (keyLength < 0 ? Long.BYTES + ~keyLength : keyLength) + valueLength;
+  }
 
   /** Collects entries in any order, up to an amount that sorts within a core's cache. */
   static final class Builder {
@@ -36,9 +57,11 @@ final class EntryBlock {
 
     /** Returns the block, and starts a new one. Line numbers must have been added in order. */
     byte[] takeBlock() {
-      entries.sort((left, right) -> Arrays.compareUnsigned(left.key, right.key));
+      byte[][] keys = new byte[entries.size()][];
+      Arrays.setAll(keys, index -> entries.get(index).key);
       ByteBuffer block = ByteBuffer.allocate(sizeBytes);
-      for (Entry entry : entries) {
+      for (int index : KeyOrder.sortIndexes(keys)) {
+        Entry entry = entries.get(index);
         if (entry.lineNumber == 0) {
           block.putInt(entry.key.length).putInt(entry.value.length);
         } else {
@@ -52,10 +75,57 @@ final class EntryBlock {
     }
   }
 
+  /** The entries of a block from offset {@code start} up to {@code end}, which are at least one. */
+  record Slice(byte[] bytes, int start, int end) {
+    /**
+     * Divides {@code block} into slices of up to {@code maxBytes}. A larger entry is a slice of its own.
+     */
+    static List<Slice> divideBlock(byte[] block, int maxBytes) {
+      List<Slice> slices = new ArrayList<>();
+      int start = 0;
+      for (int offset = 0; offset < block.length; ) {
+        int end = findEntryEnd(block, offset);
+        if (end - start > maxBytes && offset > start) {
+          slices.add(new Slice(block, start, offset));
+          start = offset;
+        }
+        offset = end;
+      }
+      if (start < block.length) {
+        slices.add(new Slice(block, start, block.length));
+      }
+      return slices;
+    }
+
+    /** Returns the offset of the first entry above {@code limit}, or else {@link #end}. */
+    int findEntryAbove(Reader limit) {
+      for (Reader entry = new Reader(bytes, start, end); entry.next(); ) {
+        if (entry.compareTo(limit) > 0) {
+          return entry.start;
+        }
+      }
+      return end;
+    }
+
+    int getSizeBytes() {
+      return end - start;
+    }
+
+    Reader readFirstEntry() {
+      Reader reader = new Reader(bytes, start, end);
+      var _ = reader.next();
+      return reader;
+    }
+  }
+
   /** Collects entries that are already in order. */
   static final class Writer {
-    private byte[] bytes = new byte[256];
+    private byte[] bytes;
     private int sizeBytes;
+
+    Writer(int expectedBytes) {
+      bytes = new byte[expectedBytes];
+    }
 
     void add(Reader entry) {
       int entryBytes = entry.end - entry.start;
@@ -66,22 +136,15 @@ final class EntryBlock {
       sizeBytes += entryBytes;
     }
 
-    int getSizeBytes() {
-      return sizeBytes;
-    }
-
-    /** Returns the block, and starts a new one. */
-    byte[] takeBlock() {
-      byte[] block = Arrays.copyOf(bytes, sizeBytes);
-      sizeBytes = 0;
-      return block;
+    byte[] toBlock() {
+      return sizeBytes == bytes.length ? bytes : Arrays.copyOf(bytes, sizeBytes);
     }
   }
 
   /** A position in a block, which starts before the first entry. */
   static final class Reader {
     private final byte[] bytes;
-    private final ByteBuffer buffer;
+    private final int limit;
     private int start;
     private int keyStart;
     private int valueStart;
@@ -93,35 +156,29 @@ final class EntryBlock {
     private long lowWord;
 
     Reader(byte[] block) {
+      this(block, 0, block.length);
+    }
+
+    private Reader(byte[] block, int startOffset, int endOffset) {
       bytes = block;
-      buffer = ByteBuffer.wrap(block);
+      end = startOffset;
+      limit = endOffset;
     }
 
     /** Moves to the next entry, or returns false if there is none. */
     boolean next() {
-      if (end == bytes.length) {
+      if (end == limit) {
         return false;
       }
       start = end;
-      int keyLength = buffer.getInt(start);
-      lineNumber = keyLength < 0 ? buffer.getLong(start + HEADER_BYTES) : 0;
+      int keyLength = (int) INT.get(bytes, start);
+      lineNumber = keyLength < 0 ? (long) LONG.get(bytes, start + HEADER_BYTES) : 0;
       keyStart = start + HEADER_BYTES + (keyLength < 0 ? Long.BYTES : 0);
       valueStart = keyStart + (keyLength < 0 ? ~keyLength : keyLength);
-      end = valueStart + buffer.getInt(start + Integer.BYTES);
-      highWord = readKeyWord(keyStart);
-      lowWord = readKeyWord(keyStart + Long.BYTES);
+      end = valueStart + (int) INT.get(bytes, start + Integer.BYTES);
+      highWord = KeyOrder.readWord(bytes, keyStart, valueStart);
+      lowWord = KeyOrder.readWord(bytes, keyStart + Long.BYTES, valueStart);
       return true;
-    }
-
-    private long readKeyWord(int offset) {
-      if (offset + Long.BYTES <= valueStart) {
-        return buffer.getLong(offset);
-      }
-      long word = 0;
-      for (int index = offset; index < valueStart; index++) {
-        word |= (bytes[index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index - offset + 1));
-      }
-      return word;
     }
 
     byte[] getKey() {
@@ -132,21 +189,34 @@ final class EntryBlock {
       return Arrays.copyOfRange(bytes, valueStart, end);
     }
 
+    int getValueLength() {
+      return end - valueStart;
+    }
+
     long getLineNumber() {
       return lineNumber;
     }
 
-    boolean precedes(Reader other) {
+    int getStorageId() {
+      return KeySpace.getId(bytes, keyStart);
+    }
+
+    /** Compares the keys, and then the line numbers. */
+    int compareTo(Reader other) {
       if (highWord != other.highWord) {
-        return Long.compareUnsigned(highWord, other.highWord) < 0;
+        return Long.compareUnsigned(highWord, other.highWord);
       }
       if (lowWord != other.lowWord) {
-        return Long.compareUnsigned(lowWord, other.lowWord) < 0;
+        return Long.compareUnsigned(lowWord, other.lowWord);
       }
       int order =
           Arrays.compareUnsigned(
               bytes, keyStart, valueStart, other.bytes, other.keyStart, other.valueStart);
-      return order != 0 ? order < 0 : lineNumber < other.lineNumber;
+      return order != 0 ? order : Long.compare(lineNumber, other.lineNumber);
+    }
+
+    void writeTo(StorageLoader loader) {
+      loader.put(bytes, keyStart, valueStart, end);
     }
   }
 }

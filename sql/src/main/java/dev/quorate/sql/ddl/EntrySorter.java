@@ -32,19 +32,16 @@ final class EntrySorter implements AutoCloseable {
   /** The runs of one length share a file, and are merged together. */
   private record Level(TemporaryFile file, List<Run> runs) {}
 
-  /** {@code block} is null if no helper was free to sort {@code entries}. */
-  private record BlockSort(
-      EntryBlock.Builder entries, CompletableFuture<byte @Nullable []> block) {}
-
   private final ExecutionContext context;
   private final Workspace.Reservation memory;
   private final Workspace.Reservation mergeMemory;
   private final List<byte[]> blocks = new ArrayList<>();
   private final List<Level> levels = new ArrayList<>();
   private EntryBlock.Builder unsorted = new EntryBlock.Builder();
-  private @Nullable BlockSort runningSort;
+  private HelperThreads.@Nullable Task<byte[]> runningSort;
   private long blockBytes;
-  private @Nullable Merge finalMerge;
+  private @Nullable EntryMerge finalMerge;
+  private EntryBlock.Reader finalBlock = new EntryBlock.Reader(new byte[0]);
 
   EntrySorter(ExecutionContext context) {
     this.context = context;
@@ -58,16 +55,16 @@ final class EntrySorter implements AutoCloseable {
     unsorted.add(key, value, lineNumber);
     if (unsorted.isFull()) {
       finishRunningSort();
-      runningSort = new BlockSort(unsorted, HelperThreads.trySupply(unsorted::takeBlock));
+      runningSort = HelperThreads.startTask(unsorted::takeBlock);
       unsorted = new EntryBlock.Builder();
     }
   }
 
   private void finishRunningSort() {
-    BlockSort sort = runningSort;
+    HelperThreads.Task<byte[]> sort = runningSort;
     runningSort = null;
     if (sort != null) {
-      addBlock(Objects.requireNonNullElseGet(sort.block.join(), sort.entries::takeBlock));
+      addBlock(sort.getResult());
     }
   }
 
@@ -78,12 +75,12 @@ final class EntrySorter implements AutoCloseable {
     blocks.add(block);
     blockBytes += BLOCK_OVERHEAD_BYTES + block.length;
     if (!memory.tryCover(blockBytes)) {
-      writeRun(0, new Merge(blocks, List.of()));
+      writeRun(0, startMerge(blocks, List.of()));
       blocks.clear();
       blockBytes = 0;
       for (int number = 0; levels.get(number).runs.size() == MERGE_WIDTH; number++) {
         Level level = levels.get(number);
-        writeRun(number + 1, new Merge(List.of(), level.runs));
+        writeRun(number + 1, startMerge(List.of(), level.runs));
         mergeMemory.release();
         level.runs.clear();
         level.file.clear();
@@ -100,27 +97,42 @@ final class EntrySorter implements AutoCloseable {
       finishRunningSort();
       addBlock(unsorted.takeBlock());
       finalMerge =
-          new Merge(blocks, levels.stream().flatMap(level -> level.runs.stream()).toList());
+          startMerge(blocks, levels.stream().flatMap(level -> level.runs.stream()).toList());
       blocks.clear();
     }
-    return finalMerge.takeEntry();
+    while (!finalBlock.next()) {
+      byte[] block = finalMerge.takeBlock();
+      if (block == null) {
+        return null;
+      }
+      finalBlock = new EntryBlock.Reader(block);
+    }
+    return finalBlock;
   }
 
-  private void writeRun(int levelNumber, Merge input) {
+  private EntryMerge startMerge(List<byte[]> memoryBlocks, List<Run> runs) {
+    // A run has the rest of one block in memory, and the next block.
+    mergeMemory.require(runs.stream().mapToLong(run -> (long) FILE_BLOCK_BYTES + run.maxBlockBytes).sum());
+    return new EntryMerge(
+        context,
+        Stream.<Iterator<byte[]>>concat(
+                memoryBlocks.stream().map(block -> List.of(block).iterator()),
+                runs.stream().map(RunBlocks::new))
+            .toList());
+  }
+
+  private void writeRun(int levelNumber, EntryMerge input) {
     if (levelNumber == levels.size()) {
       levels.add(new Level(context.getWorkspace().createFile(), new ArrayList<>()));
     }
     TemporaryFile file = levels.get(levelNumber).file;
     long startOffset = file.getSizeBytes();
     int maxBlockBytes = 0;
-    EntryBlock.Writer output = new EntryBlock.Writer();
-    for (EntryBlock.Reader entry = input.takeEntry(); entry != null; ) {
-      output.add(entry);
-      entry = input.takeEntry();
-      if (entry == null || output.getSizeBytes() >= FILE_BLOCK_BYTES) {
-        maxBlockBytes = Math.max(maxBlockBytes, output.getSizeBytes());
-        file.append(ByteBuffer.allocate(Integer.BYTES).putInt(0, output.getSizeBytes()));
-        file.append(ByteBuffer.wrap(output.takeBlock()));
+    for (byte[] block = input.takeBlock(); block != null; block = input.takeBlock()) {
+      for (EntryBlock.Slice slice : EntryBlock.Slice.divideBlock(block, FILE_BLOCK_BYTES)) {
+        maxBlockBytes = Math.max(maxBlockBytes, slice.getSizeBytes());
+        file.append(ByteBuffer.allocate(Integer.BYTES).putInt(0, slice.getSizeBytes()));
+        file.append(ByteBuffer.wrap(block, slice.start(), slice.getSizeBytes()));
       }
     }
     levels
@@ -156,77 +168,6 @@ final class EntrySorter implements AutoCloseable {
       int length = ByteBuffer.wrap(run.file.readBytes(offset, Integer.BYTES)).getInt();
       offset += Integer.BYTES + length;
       return run.file.readBytes(offset - length, length);
-    }
-  }
-
-  /** The current entry of a sequence of blocks, none of which is empty. */
-  private static final class Source {
-    final Iterator<byte[]> laterBlocks;
-    EntryBlock.Reader entry;
-
-    Source(byte[] firstBlock, Iterator<byte[]> laterBlocks) {
-      this.laterBlocks = laterBlocks;
-      entry = new EntryBlock.Reader(firstBlock);
-      var _ = entry.next();
-    }
-
-    boolean advance() {
-      while (!entry.next()) {
-        if (!laterBlocks.hasNext()) {
-          return false;
-        }
-        entry = new EntryBlock.Reader(laterBlocks.next());
-      }
-      return true;
-    }
-  }
-
-  /** A binary heap. PriorityQueue cannot replace its first element in one pass. */
-  private final class Merge {
-    private final Source[] heap;
-    private int size;
-    private boolean isStarted;
-
-    Merge(List<byte[]> memoryBlocks, List<Run> runs) {
-      mergeMemory.require(runs.stream().mapToLong(Run::maxBlockBytes).sum());
-      heap =
-          Stream.concat(
-                  memoryBlocks.stream()
-                      .map(block -> new Source(block, Collections.emptyIterator())),
-                  runs.stream().map(RunBlocks::new).map(input -> new Source(input.next(), input)))
-              .toArray(Source[]::new);
-      size = heap.length;
-      for (int index = size / 2 - 1; index >= 0; index--) {
-        siftDown(index);
-      }
-    }
-
-    EntryBlock.@Nullable Reader takeEntry() {
-      context.chargeWork(1);
-      if (isStarted && size > 0) {
-        if (!heap[0].advance()) {
-          heap[0] = heap[--size];
-        }
-        siftDown(0);
-      }
-      isStarted = true;
-      return size == 0 ? null : heap[0].entry;
-    }
-
-    private void siftDown(int startIndex) {
-      Source moved = heap[startIndex];
-      int index = startIndex;
-      for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
-        if (child + 1 < size && heap[child + 1].entry.precedes(heap[child].entry)) {
-          child++;
-        }
-        if (!heap[child].entry.precedes(moved.entry)) {
-          break;
-        }
-        heap[index] = heap[child];
-        index = child;
-      }
-      heap[index] = moved;
     }
   }
 }

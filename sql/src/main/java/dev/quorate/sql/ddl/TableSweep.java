@@ -68,6 +68,9 @@ final class TableSweep {
 
   private static final int MIN_PARALLEL_KEY_COUNT = 10 * PARTITION_KEY_COUNT;
 
+  /** Gives each helper a few partitions in a batch, so that they finish at about the same time. */
+  private static final long MAX_BUILD_BUFFER_BYTES = 64 << 20;
+
   private TableSweep() {}
 
   static void visitAllColumns(DdlContext context, Table table, Visitor visitor) {
@@ -92,7 +95,7 @@ final class TableSweep {
       slots.add(new Slot(getPartSlot(table, part), Types.BYTEA, ""));
     }
     TableScan scan = planScan(table, columns, part);
-    Operator plan = parallelize(execution, table, scan, scan, slots, PARTITION_KEY_COUNT);
+    Operator plan = parallelize(execution, table, scan, scan, slots, PARTITION_KEY_COUNT, 0);
     try (Cursor rows = plan.open(frame, execution)) {
       for (long rowCount = 1; rows.next(); rowCount++) {
         refreshPeriodically(context, rowCount);
@@ -125,9 +128,10 @@ final class TableSweep {
     progress.startPhase(ProgressRegistry.SCANNING_PHASE, estimateRowCount(execution, table));
     List<Slot> slots = List.of(new Slot(blocks.getBlockSlot(), Types.BYTEA, ""));
     // Small blocks of index entries would make the merge wide. Rows are mostly in order.
-    int keyCount = part == EncodedPart.KEY ? 4 * PARTITION_KEY_COUNT : 2 * PARTITION_KEY_COUNT;
+    int keyCount = part == EncodedPart.KEY ? 8 * PARTITION_KEY_COUNT : 4 * PARTITION_KEY_COUNT;
+    long memoryBytes = Math.min(MAX_BUILD_BUFFER_BYTES, execution.getSession().getSettings().getMaintenanceMemoryBytes());
     Operator plan =
-        isParallelSafe ? parallelize(execution, table, blocks, scan, slots, keyCount) : blocks;
+        isParallelSafe ? parallelize(execution, table, blocks, scan, slots, keyCount, memoryBytes) : blocks;
     try (Cursor cursor = plan.open(frame, execution)) {
       while (cursor.next()) {
         context.transaction.refreshSerializableSnapshot();
@@ -262,12 +266,12 @@ final class TableSweep {
       Operator input,
       TableScan scan,
       List<Slot> slots,
-      int partitionKeyCount) {
+      int partitionKeyCount, long buildMemoryBytes) {
     long keyCount = estimateRowCount(context, table);
     int helperCount = context.getSession().getSettings().getMaxHelperCount();
     return keyCount < MIN_PARALLEL_KEY_COUNT || helperCount == 0
         ? input
         : new Gather(
-            input, scan, new RowLayout(slots), helperCount, keyCount / partitionKeyCount, false);
+            input, scan, new RowLayout(slots), helperCount, keyCount / partitionKeyCount, false, buildMemoryBytes);
   }
 }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param helperCount the most threads to use besides the statement's own
  * @param hasPartialResults whether {@code input} reduces a partition to a result that does not
  *     shrink with it, such as its groups
+ * @param buildMemoryBytes 0 for a query. For a build, which reads each row once and so does not fill
+ *     the block cache, the limit that replaces {@code work_mem}
  */
 public record Gather(
     Operator input,
@@ -26,7 +28,8 @@ public record Gather(
     RowLayout layout,
     int helperCount,
     long partitionCount,
-    boolean hasPartialResults)
+    boolean hasPartialResults,
+    long buildMemoryBytes)
     implements Operator {
   /** The first batch is one partition with at most this share of the keys. */
   private static final int FIRST_PARTITION_DIVISOR = 256;
@@ -69,7 +72,12 @@ public record Gather(
       reader = context.getReader().fork();
       partitioner = new SpanPartitioner(spans, gather.scan.isReverse(), reader);
       partitionKeyCount = 1 + partitioner.getTotalKeyCount() / gather.partitionCount;
-      memory = context.getWorkspace().createReservation();
+      if (gather.buildMemoryBytes > 0) {
+        reader.bypassBlockCache();
+        memory = context.getWorkspace().createReservation(gather.buildMemoryBytes);
+      } else {
+        memory = context.getWorkspace().createReservation();
+      }
     }
 
     @Override

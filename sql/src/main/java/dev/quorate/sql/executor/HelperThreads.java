@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import java.util.Objects;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
@@ -89,6 +90,31 @@ public final class HelperThreads {
           }
         },
         THREADS);
+  }
+
+  /** Is {@link #trySupply}, but the caller runs {@code task} later if no helper is free. */
+  public static <T> Task<T> startTask(Supplier<T> task) {
+    return new Task<>(task, trySupply(task));
+  }
+
+  /** A short task whose result is not null. */
+  public static final class Task<T> {
+    private final Supplier<T> work;
+    private final CompletableFuture<@Nullable T> result;
+
+    private Task(Supplier<T> work, CompletableFuture<@Nullable T> result) {
+      this.work = work;
+      this.result = result;
+    }
+
+    /** Returns whether no helper was free, so that {@link #getResult} runs the task. */
+    public boolean isDeferred() {
+      return result.isDone() && result.join() == null;
+    }
+
+    public T getResult() {
+      return Objects.requireNonNullElseGet(result.join(), work);
+    }
   }
 
   private static void runAndRelease(Runnable task, @Nullable MemoryConsumer consumer) {

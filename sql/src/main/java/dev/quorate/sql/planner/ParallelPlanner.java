@@ -61,7 +61,7 @@ final class ParallelPlanner {
     RowLayout layout = planner.createLayout(List.of(), node, request);
     return planner.measure(
         plan.extend(
-            new Gather(plan.operator(), scan, layout, helperCount, partitionCount, false), 1));
+            new Gather(plan.operator(), scan, layout, helperCount, partitionCount, false, 0), 1));
   }
 
   /** Returns whether {@code operator} only combines partitions, of which some run in parallel. */
@@ -95,7 +95,7 @@ final class ParallelPlanner {
             layout,
             gather.helperCount(),
             Math.min(gather.partitionCount(), maxCount),
-            isReducing);
+            isReducing, 0);
       }
       case FullJoin join -> new FullJoin(push.apply(join.input()), join.inner(), join.bitmapSlot());
       case Append append -> new Append(append.inputs().stream().map(push).toList());

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import org.rocksdb.RocksDB;
@@ -19,6 +20,9 @@ final class BufferDrainer implements AutoCloseable {
    * A staged batch is ingested if it is this many times the retained size, a sixteenth of memory.
    */
   private static final int INGESTION_FACTOR = 2;
+
+  /** Fewer keys of a load go through the memtable, and so to {@link Level0Merger}. */
+  private static final int MIN_INGESTED_KEY_COUNT = 16_384;
 
   private final RocksDB rocksDb;
   private final FileIngester ingester;
@@ -40,14 +44,15 @@ final class BufferDrainer implements AutoCloseable {
     this.maxRetainedBytes = maxRetainedBytes;
   }
 
-  /** Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. */
-  void drain(WriteBuffer buffer) throws RocksDBException, IOException, InterruptedException {
+  /**
+   * Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. If it {@code
+   * isPartOfLoad}, its large parts become table files.
+   */
+  void drain(WriteBuffer buffer, boolean isPartOfLoad) throws RocksDBException, IOException, InterruptedException {
     if (buffer.sortedFiles != null
         || (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes)) {
       List<RowBatch.KeyRange> deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
-      ingester.ingestRuns(buffer.sortedFiles, buffer.getRuns(), deletedRanges);
-      PendingDeletions.applyRecord(rocksDb);
-      separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
+      ingest(buffer.sortedFiles, buffer.getRuns(), deletedRanges);
       return;
     }
 
@@ -57,15 +62,12 @@ final class BufferDrainer implements AutoCloseable {
       if (boundary.isObsolete()) {
         continue;
       }
-      for (SortedRun changes : boundary.collectChanges(previous)) {
-        addChanges(changes, boundary.deletedRanges());
+      List<SortedRun> changes = boundary.collectChanges(previous);
+      if (isPartOfLoad && changes.stream().mapToLong(run -> run.size).sum() >= MIN_INGESTED_KEY_COUNT) {
+        ingest(null, changes.toArray(SortedRun[]::new), boundary.deletedRanges());
+      } else {
+        writeToMemtable(changes, boundary.deletedRanges());
       }
-      for (RowBatch.KeyRange range : boundary.deletedRanges()) {
-        writeBatch.deleteRange(range.from(), range.to());
-      }
-      separators.writePendingRows(rocksDb);
-      writeAndClear();
-      separators.writeRowsAfterDeletion(rocksDb, boundary.deletedRanges());
       if (boundary.snapshot() != null) {
         try (StoredSnapshot stored = new StoredSnapshot(rocksDb, exceedsBlockCache)) {
           boundary.snapshot().setLayers(WriteBuffer.NO_RUNS, stored);
@@ -73,6 +75,25 @@ final class BufferDrainer implements AutoCloseable {
       }
       previous = boundary;
     }
+  }
+
+  private void ingest(@Nullable SortedFiles earlier, SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException, IOException, InterruptedException {
+    ingester.ingestRuns(earlier, runs, deletedRanges);
+    PendingDeletions.applyRecord(rocksDb);
+    separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
+  }
+
+  private void writeToMemtable(List<SortedRun> runs, List<RowBatch.KeyRange> deletedRanges) throws RocksDBException {
+    for (SortedRun changes : runs) {
+      addChanges(changes, deletedRanges);
+    }
+    for (RowBatch.KeyRange range : deletedRanges) {
+      writeBatch.deleteRange(range.from(), range.to());
+    }
+    separators.writePendingRows(rocksDb);
+    writeAndClear();
+    separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
   }
 
   private void addChanges(SortedRun changes, List<RowBatch.KeyRange> deletedRanges)

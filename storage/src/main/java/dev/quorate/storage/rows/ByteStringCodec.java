@@ -36,15 +36,24 @@ public final class ByteStringCodec {
   }
 
   public static int getEncodedSize(byte[] bytes) {
-    return (38 - Integer.numberOfLeadingZeros(bytes.length | 1)) / 7 + bytes.length;
+    return getEncodedSize(bytes.length);
+  }
+
+  public static int getEncodedSize(int length) {
+    return (38 - Integer.numberOfLeadingZeros(length | 1)) / 7 + length;
   }
 
   public static void write(ByteBuffer buffer, byte[] bytes) {
-    int length = bytes.length;
+    write(buffer, bytes, 0, bytes.length);
+  }
+
+  /** Writes the bytes from {@code start} up to {@code end}. */
+  public static void write(ByteBuffer buffer, byte[] bytes, int start, int end) {
+    int length = end - start;
     for (; length >= 0x80; length >>>= 7) {
       buffer.put((byte) (length | 0x80));
     }
-    buffer.put((byte) length).put(bytes);
+    buffer.put((byte) length).put(bytes, start, end - start);
   }
 
   /**

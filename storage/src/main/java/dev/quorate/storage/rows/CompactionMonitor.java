@@ -19,12 +19,16 @@ final class CompactionMonitor implements AutoCloseable {
   /** Of the base level's target. Above 100, so that a compaction is always due. */
   private static final int MAX_BASE_LEVEL_PERCENT = 150;
 
+  /** Leaves the files that each ingestion adds to level 0 to the {@link Level0Merger}. */
+  private static final int LOAD_LEVEL0_FILE_COUNT = 20;
+
   /** The lines of {@code rocksdb.levelstats} before that of level 0. */
   private static final int HEADER_LINE_COUNT = 2;
 
   private final RocksDB rocksDb;
   private final RowStoreOptions options;
   private CompactionLimits limits;
+  private boolean wasLoading;
   private volatile @Nullable CompletableFuture<Void> backpressure;
 
   CompactionMonitor(RocksDB rocksDb, RowStoreOptions options) {
@@ -39,7 +43,7 @@ final class CompactionMonitor implements AutoCloseable {
   }
 
   /** One thread calls this, several times a second. */
-  void checkLevels() throws RocksDBException {
+  void checkLevels(boolean isLoading) throws RocksDBException {
     if (!isBaseLevelOverfull()) {
       close();
     } else if (backpressure == null) {
@@ -47,11 +51,12 @@ final class CompactionMonitor implements AutoCloseable {
     }
     CompactionLimits newLimits = options.computeLimits(StoredSnapshot.getFileBytes(rocksDb));
     // Each change writes a file, so a size near a threshold must not alternate between two.
-    if (newLimits.exceeds(limits)) {
-      limits = newLimits;
+    if (newLimits.exceeds(limits) || isLoading != wasLoading) {
+      limits = newLimits.exceeds(limits) ? newLimits : limits;
+      wasLoading = isLoading;
       rocksDb.setOptions(
           MutableColumnFamilyOptions.builder()
-              .setLevel0FileNumCompactionTrigger(limits.level0FileCount())
+              .setLevel0FileNumCompactionTrigger(Math.max(limits.level0FileCount(), isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
               .setTargetFileSizeBase(limits.baseFileBytes())
               .setMaxCompactionBytes(limits.getMaxCompactionBytes())
               .build());

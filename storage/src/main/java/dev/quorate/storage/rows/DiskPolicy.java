@@ -29,6 +29,11 @@ public interface DiskPolicy {
     return false;
   }
 
+  /** Returns whether the blocks that a scan reads from files should enter the block cache. */
+  default boolean fillsBlockCache() {
+    return true;
+  }
+
   /** Throws the reader's own exception if it is to stop waiting. */
   default void checkInterrupt() {}
 

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.nio.ByteBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -76,6 +77,21 @@ final class EntryPages {
   byte[] getValue(long address) {
     int start = getOffset(address) + HEADER_BYTES + getKeyLength(address);
     return Arrays.copyOfRange(getPage(address), start, start + getValueLength(address));
+  }
+
+  /**
+   * Makes {@code key} and {@code value} hold the entry, unless it is a deletion or exceeds their capacity.
+   */
+  boolean tryCopyPut(long address, ByteBuffer key, ByteBuffer value) {
+    int keyLength = getKeyLength(address);
+    int valueLength = getValueLength(address);
+    if (valueLength == DELETION_LENGTH || keyLength > key.capacity() || valueLength > value.capacity()) {
+      return false;
+    }
+    int start = getOffset(address) + HEADER_BYTES;
+    key.clear().put(0, getPage(address), start, keyLength).limit(keyLength);
+    value.clear().put(0, getPage(address), start + keyLength, valueLength).limit(valueLength);
+    return true;
   }
 
   int compareKey(long address, byte[] key) {

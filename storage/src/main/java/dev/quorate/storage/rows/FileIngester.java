@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.nio.ByteBuffer;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,6 +95,9 @@ final class FileIngester {
         IngestExternalFileOptions ingestion = new IngestExternalFileOptions().setMoveFiles(true)) {
       // The files are durable at once, and a crash must leave a prefix of the batches.
       rocksDb.flush(flush);
+      if (earlier == null) {
+        Level0Merger.mergeSmallFiles(rocksDb);
+      }
       rocksDb.ingestExternalFile(files, ingestion);
     }
     DurableFiles.deleteRecursively(directory);
@@ -117,7 +121,7 @@ final class FileIngester {
         Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().name("row-writer-", 1).daemon().factory())) {
       List<RangeWriter> writers =
-          planner.planRanges(runs).stream()
+          planner.planRanges(runs, THREAD_COUNT).stream()
               .map(range -> new RangeWriter(runs, range, deletedRanges))
               .toList();
       for (Future<List<String>> result : threads.invokeAll(writers)) {
@@ -154,13 +158,22 @@ final class FileIngester {
   private final class RangeWriter implements Callable<List<String>> {
     private static final int SIZE_CHECK_INTERVAL_BYTES = 1 << 20;
 
+    /** No value of this size needs separators. */
+    private static final int NARROW_BYTES = 2 << 10;
+
     private final SortedRun[] runs;
     private final List<RowBatch.KeyRange> deletedRanges;
     private final RunCursor cursor;
     private final byte[] separatorLimit;
 
-    /** The highest key in the files so far, or the start of the range. */
-    private byte[] lastKey;
+    // JNI reads these in place, and would copy an array to memory that it allocates.
+    private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(NARROW_BYTES);
+    private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(NARROW_BYTES);
+
+    /**
+     * The highest key in the files so far, or the start of the range. Null if {@link #keyBuffer} has it.
+     */
+    private byte @Nullable [] lastKey;
 
     RangeWriter(SortedRun[] runs, RowBatch.KeyRange range, List<RowBatch.KeyRange> deletedRanges) {
       this.runs = runs;
@@ -193,13 +206,20 @@ final class FileIngester {
 
     /** Returns the size of the entry. */
     private int copyEntry(SstFileWriter writer) throws RocksDBException {
+      if (cursor.tryCopyPut(runs, keyBuffer, valueBuffer)) {
+        writer.put(keyBuffer, valueBuffer);
+        lastKey = null;
+        cursor.advance(runs);
+        return keyBuffer.limit() + valueBuffer.limit();
+      }
       byte[] key = cursor.getKey(runs);
       byte[] value = cursor.getValue(runs);
       if (BlockSeparators.isWide(value)) {
         separators.onWideRow(key);
         byte[] tableStart = Keys.encodeTablePrefix(Keys.getTablePrefix(key));
+        byte[] previousKey = getLastKey();
         writeSeparator(
-            writer, Arrays.compareUnsigned(lastKey, tableStart) < 0 ? tableStart : lastKey, key);
+            writer, Arrays.compareUnsigned(previousKey, tableStart) < 0 ? tableStart : previousKey, key);
       }
       if (value == null) {
         writer.delete(key);
@@ -212,6 +232,14 @@ final class FileIngester {
         writeSeparator(writer, key, cursor.hasEntry() ? cursor.getKey(runs) : separatorLimit);
       }
       return key.length + (value == null ? 0 : value.length);
+    }
+
+    private byte[] getLastKey() {
+      if (lastKey == null) {
+        lastKey = new byte[keyBuffer.limit()];
+        keyBuffer.get(0, lastKey);
+      }
+      return lastKey;
     }
 
     /** The batch must have no key between {@code lowerKey} and {@code upperKey}. */

@@ -18,8 +18,10 @@ final class FileRangePlanner {
   /** Fewer keys of a table share a file with their neighbors. */
   private static final int MIN_RANGE_KEY_COUNT = 16_384;
 
-  /** More keys are divided among threads. */
-  private static final int MAX_RANGE_KEY_COUNT = 1 << 20;
+  /** The bounds on the share of one thread. A table with more keys is divided. */
+  private static final int MIN_SHARE_KEY_COUNT = 1 << 17;
+
+  private static final int MAX_SHARE_KEY_COUNT = 1 << 20;
 
   private static final int SAMPLE_INTERVAL = 4_096;
 
@@ -30,7 +32,9 @@ final class FileRangePlanner {
   private Map<Long, byte[]> endKeysByPrefix = Map.of();
 
   /** Returns adjacent ranges that cover every key of {@code runs}, in key order. */
-  List<RowBatch.KeyRange> planRanges(SortedRun[] runs) {
+  List<RowBatch.KeyRange> planRanges(SortedRun[] runs, int threadCount) {
+    long totalKeyCount = Arrays.stream(runs).mapToLong(run -> run.size).sum();
+    int shareKeyCount = Math.clamp(Math.ceilDiv(totalKeyCount, threadCount), MIN_SHARE_KEY_COUNT, MAX_SHARE_KEY_COUNT);
     NavigableSet<byte[]> bounds = new TreeSet<>(Arrays::compareUnsigned);
     Map<Long, byte[]> newEndKeys = new HashMap<>();
     // The first byte of a table's key is never 0xFF, so each has a next prefix.
@@ -44,8 +48,8 @@ final class FileRangePlanner {
         // The table's own bounds leave room for the separators of its wide rows.
         byte[] tableStart = Keys.getMin(start, Keys.encodeTablePrefix(prefix));
         byte[] previousEnd = endKeysByPrefix.getOrDefault(prefix, tableStart);
-        addBounds(runs, tableStart, previousEnd, bounds);
-        addBounds(runs, previousEnd, end, bounds);
+        addBounds(runs, tableStart, previousEnd, shareKeyCount, bounds);
+        addBounds(runs, previousEnd, end, shareKeyCount, bounds);
         RunCursor appended = new RunCursor(runs, previousEnd, end, true);
         newEndKeys.put(
             prefix, appended.hasEntry() ? Keys.getSuccessor(appended.getKey(runs)) : previousEnd);
@@ -63,14 +67,14 @@ final class FileRangePlanner {
   }
 
   private static void addBounds(
-      SortedRun[] runs, byte[] from, byte[] to, NavigableSet<byte[]> bounds) {
+      SortedRun[] runs, byte[] from, byte[] to, int shareKeyCount, NavigableSet<byte[]> bounds) {
     long keyCount = countKeys(runs, from, to);
     if (keyCount < MIN_RANGE_KEY_COUNT) {
       return;
     }
     bounds.add(from);
     bounds.add(to);
-    long rangeCount = Math.ceilDiv(keyCount, MAX_RANGE_KEY_COUNT);
+    long rangeCount = Math.ceilDiv(keyCount, shareKeyCount);
     List<byte[]> samples = rangeCount > 1 ? sampleKeys(runs, from, to) : List.of();
     for (long number = 1; number < rangeCount; number++) {
       bounds.add(samples.get((int) (number * samples.size() / rangeCount)));

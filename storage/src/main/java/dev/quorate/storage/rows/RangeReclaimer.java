@@ -16,6 +16,9 @@ import org.rocksdb.RocksDBException;
  * push the tombstone through every level. See journal/bulk-loads.md.
  */
 final class RangeReclaimer implements AutoCloseable {
+  /** About two minutes. A longer restore needs the space of the tables that it has rewritten. */
+  private static final int MAX_POSTPONEMENT_COUNT = 16;
+
   private final RocksDB rocksDb;
   private final WritePipeline pipeline;
   private final Duration minDelay;
@@ -33,7 +36,16 @@ final class RangeReclaimer implements AutoCloseable {
   }
 
   void addDeletedRanges(List<RowBatch.KeyRange> ranges) {
-    ranges.forEach(range -> schedule(() -> compactIfLarge(range)));
+    ranges.forEach(range -> schedule(() -> compactAfterLoad(range, MAX_POSTPONEMENT_COUNT)));
+  }
+
+  /** The compaction would send the files of a running load to level 0. See {@link Level0Merger}. */
+  private void compactAfterLoad(RowBatch.KeyRange range, int remainingCount) {
+    if (remainingCount > 0 && pipeline.isIngestingLoad()) {
+      schedule(() -> compactAfterLoad(range, remainingCount - 1));
+    } else {
+      compactIfLarge(range);
+    }
   }
 
   private void compactIfLarge(RowBatch.KeyRange range) {

@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -59,6 +60,9 @@ public final class RowBatch {
   /** The size of the widest row of each table that has a wide one in {@link #writes}. */
   private final Map<Long, Integer> wideRowBytesByPrefix = new HashMap<>();
 
+  /** The {@link RowCache#getTableSlot slots} of the tables that the row cache forgets, if any. */
+  @Nullable BitSet uncachedTableSlots;
+
   private long sizeBytes;
   private int bulkWriteCount;
 
@@ -94,6 +98,15 @@ public final class RowBatch {
     if (value.length >= WideRows.MIN_WIDE_BYTES) {
       wideRowBytesByPrefix.merge(Keys.getTablePrefix(key), value.length, Math::max);
     }
+  }
+
+  /** Is {@link #put}, but the row cache forgets the key's table instead of storing the value. */
+  public void putUncached(byte[] key, byte[] value) {
+    put(key, value);
+    if (uncachedTableSlots == null) {
+      uncachedTableSlots = new BitSet(RowCache.TABLE_SLOT_COUNT);
+    }
+    uncachedTableSlots.set(RowCache.getTableSlot(writes.getLast().high));
   }
 
   public void delete(byte[] key) {

@@ -2,6 +2,7 @@ package dev.quorate.storage.rows;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.util.BitSet;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -137,7 +138,15 @@ final class RowCache implements AutoCloseable {
             getTableSlot(ByteStringCodec.readWord(range.firstKey, 0)), batchNumber);
       }
     }
-    update(batch.writes, batchNumber);
+    BitSet uncachedSlots = batch.uncachedTableSlots;
+    if (uncachedSlots == null) {
+      update(batch.writes, batchNumber);
+      return;
+    }
+    uncachedSlots.stream().forEach(slot -> lastInvalidations.set(slot, batchNumber));
+    update(
+        batch.writes.stream().filter(write -> !uncachedSlots.get(getTableSlot(write.high))).toList(),
+        batchNumber);
   }
 
   void update(List<RowBatch.Write> writes, long batchNumber) {

@@ -173,7 +173,7 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** The iterator must not be used after {@code policy} has changed. */
   public RowIterator iterate(byte[] from, byte[] to, boolean reverse, DiskPolicy policy) {
-    return iterate(from, to, reverse, policy, true);
+    return iterate(from, to, reverse, policy, policy.fillsBlockCache());
   }
 
   private RowIterator iterate(

@@ -191,7 +191,7 @@ public final class RowStore extends ReferenceCounted {
   /** Calls {@link CompactionMonitor#checkLevels}. */
   public void checkCompaction() {
     try {
-      compactionMonitor.checkLevels();
+      compactionMonitor.checkLevels(pipeline.isIngestingLoad());
     } catch (RocksDBException e) {
       throw new RowStoreException(e);
     }

@@ -1,5 +1,9 @@
 package dev.quorate.storage.rows;
 
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import java.time.Duration;
+import java.util.Properties;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -118,7 +122,7 @@ final class RowStoreOptions implements AutoCloseable {
     maxOpenFiles = computeMaxOpenFiles();
     initialLimits = computeLimits(storedBytes);
     options =
-        new Options()
+        createBaseOptions()
             .setCreateIfMissing(true)
             .setTableFormatConfig(tableConfig)
             .setSstPartitionerFactory(partitioner)
@@ -160,6 +164,19 @@ final class RowStoreOptions implements AutoCloseable {
     fileOptions = new Options(options).setCompressionPerLevel(COMPRESSION_PER_LEVEL.subList(0, 1));
   }
 
+  /**
+   * RocksDB rewrites each file that is ingested into the last level, only to clear its sequence
+   * numbers, which doubles the work of a load. The Java interface has no setter for that delay.
+   */
+  private static Options createBaseOptions() {
+    Properties properties = new Properties();
+    properties.setProperty("bottommost_file_compaction_delay", Long.toString(Duration.ofDays(1).toSeconds()));
+    try (DBOptions database = new DBOptions();
+        ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      return new Options(database, family);
+    }
+  }
+
   /** Client connections may take three quarters of the process's limit, and the log needs some. */
   private static int computeMaxOpenFiles() {
     long processLimit =
@@ -182,10 +199,10 @@ final class RowStoreOptions implements AutoCloseable {
 
   /**
    * Returns the options of a file to ingest. It may go straight to the last level, so it is
-   * compressed as that level is in a store of {@code storedBytes}.
+   * compressed as that level is in a store of {@code storedBytes}, unless memory holds the store.
    */
   Options getFileOptions(long storedBytes) {
-    return storedBytes > options.maxBytesForLevelBase() ? options : fileOptions;
+    return storedBytes > Math.max(options.maxBytesForLevelBase(), cacheBytes) ? options : fileOptions;
   }
 
   /** Returns the options of a {@link ScratchStore}, which the caller must close. */

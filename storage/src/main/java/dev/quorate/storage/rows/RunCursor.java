@@ -1,5 +1,6 @@
 package dev.quorate.storage.rows;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,12 @@ final class RunCursor {
   /** Returns null for a deletion. */
   byte @Nullable [] getValue(SortedRun[] runs) {
     return runs[runNumbers[current]].getValue(indexes[current]);
+  }
+
+  /** See {@link EntryPages#tryCopyPut}. */
+  boolean tryCopyPut(SortedRun[] runs, ByteBuffer key, ByteBuffer value) {
+    SortedRun run = runs[runNumbers[current]];
+    return run.pages.tryCopyPut(run.getAddress(indexes[current]), key, value);
   }
 
   /** Returns a negative number if the entry comes before {@code key} in the scan's direction. */

@@ -17,6 +17,9 @@ final class SortedRun {
   private static final int LENGTH_BITS = 5;
   private static final int LONG_KEY_LENGTH = SearchKey.INLINE_BYTES + 1;
 
+  /** A merge searches past a longer sequence of older keys, such as those of a load. */
+  private static final int MAX_LINEAR_STEP_COUNT = 32;
+
   final EntryPages pages;
   final int size;
   final long firstBatchNumber;
@@ -68,7 +71,7 @@ final class SortedRun {
       int end = index;
       int order = 1;
       while (end < size && (order = compare(end, newer, newerIndex)) < 0) {
-        end++;
+        end = end - index < MAX_LINEAR_STEP_COUNT ? end + 1 : skipLower(end, newer, newerIndex);
       }
       copyElements(index, merged, mergedSize, end - index);
       mergedSize += end - index;
@@ -78,6 +81,24 @@ final class SortedRun {
     copyElements(index, merged, mergedSize, size - index);
     return new SortedRun(
         pages, merged, mergedSize + size - index, firstBatchNumber, newer.lastBatchNumber);
+  }
+
+  /**
+   * Returns the index of the first key at or above that of {@code other} at {@code otherIndex}. The
+   * key at {@code lowerIndex} must be below it. It is an exponential search.
+   */
+  private int skipLower(int lowerIndex, SortedRun other, int otherIndex) {
+    int index = lowerIndex;
+    int step = 1;
+    for (; index + step < size && compare(index + step, other, otherIndex) < 0; step *= 2) {
+      index += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (index + step < size && compare(index + step, other, otherIndex) < 0) {
+        index += step;
+      }
+    }
+    return index + 1;
   }
 
   /** Returns the entries that were written at {@code minAddress} or later. */

@@ -60,6 +60,7 @@ final class WriteBuffer {
   private long lastBatchNumber;
   private long sizeBytes;
   private long bulkBytes;
+  private long loadedBytes;
   private boolean isStaged;
 
   /** Changes that precede the runs. No reader sees the buffer before they are in RocksDB. */
@@ -99,6 +100,7 @@ final class WriteBuffer {
     lastBatchNumber = batchNumber;
     sizeBytes += batch.getRunBytes();
     bulkBytes += batch.isBulk() ? batch.getRunBytes() : 0;
+    loadedBytes += batch.uncachedTableSlots != null ? batch.getRunBytes() : 0;
     if (batch.hasRangeDeletion()) {
       // A boundary keeps its runs alive after they have been merged.
       sizeBytes += (long) run.size * SortedRun.ELEMENT_BYTES;
@@ -122,6 +124,11 @@ final class WriteBuffer {
   /** Returns the part of its size that is from {@link RowBatch#isBulk bulk} batches. */
   long getBulkBytes() {
     return bulkBytes;
+  }
+
+  /** Returns whether most of it fills new storage, which {@link RowBatch#putUncached} does. */
+  boolean isMostlyLoaded() {
+    return 2 * loadedBytes > sizeBytes;
   }
 
   /** Returns whether RocksDB must pass through a state inside it, or at its end. */

@@ -33,6 +33,9 @@ final class WritePipeline implements AutoCloseable {
   /** A load has ended when no bulk batch has arrived for this long. */
   private static final long LOAD_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The pause between the statements of a restore, or while a build sorts, is often shorter. */
+  private static final long LOAD_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** A snapshot that is freed signals nothing. */
   private static final long GROUP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -70,6 +73,8 @@ final class WritePipeline implements AutoCloseable {
 
   private volatile @Nullable Throwable failure;
 
+  private volatile long lastLoadedNanos = System.nanoTime() - LOAD_PAUSE_NANOS;
+
   WritePipeline(
       RocksDB rocksDb,
       FileIngester ingester,
@@ -98,6 +103,9 @@ final class WritePipeline implements AutoCloseable {
       checkNoFailure();
       if (batch.isBulk()) {
         lastBulkNanos = System.nanoTime();
+      }
+      if (batch.uncachedTableSlots != null) {
+        lastLoadedNanos = System.nanoTime();
       }
       if (batch.hasStagedWrites()) {
         sealActive();
@@ -140,6 +148,11 @@ final class WritePipeline implements AutoCloseable {
   /** Returns null, or a future for the end of a backlog that more staged writes would overfill. */
   @Nullable CompletableFuture<?> getBackpressure() {
     return backpressure;
+  }
+
+  /** Returns whether recent batches have filled new storage, which arrives as table files. */
+  boolean isIngestingLoad() {
+    return groupBytes >= minGroupBytes && System.nanoTime() - lastLoadedNanos < LOAD_PAUSE_NANOS;
   }
 
   /** Returns the number of buffers sealed so far, which identifies the active one. */
@@ -320,7 +333,7 @@ final class WritePipeline implements AutoCloseable {
       return 0;
     }
     if (sumSizes(group) < minGroupBytes || !isMostlyBulk(group)) {
-      drainer.drain(first);
+      drainer.drain(first, groupBytes >= minGroupBytes && first.isMostlyLoaded());
       return 1;
     }
     ingester.ingestRuns(

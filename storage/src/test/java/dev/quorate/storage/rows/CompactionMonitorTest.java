@@ -37,16 +37,16 @@ class CompactionMonitorTest {
         CompactionMonitor monitor = new CompactionMonitor(rocksDb, options)) {
       writeToLevel(rocksDb, 8, LAST_LEVEL);
       writeToLevel(rocksDb, 1, LAST_LEVEL - 1);
-      monitor.checkLevels();
+      monitor.checkLevels(false);
       assertThat((Object) monitor.getBackpressure()).isNull();
 
       writeToLevel(rocksDb, 5, LAST_LEVEL - 1);
-      monitor.checkLevels();
+      monitor.checkLevels(false);
       CompletableFuture<?> backpressure = monitor.getBackpressure();
       assertThat(backpressure).isNotDone();
 
       rocksDb.compactRange();
-      monitor.checkLevels();
+      monitor.checkLevels(false);
       assertThat(backpressure).isCompleted();
       assertThat((Object) monitor.getBackpressure()).isNull();
     }
@@ -58,10 +58,10 @@ class CompactionMonitorTest {
         RocksDB rocksDb = openWithoutCompaction(options);
         CompactionMonitor monitor = new CompactionMonitor(rocksDb, options)) {
       writeToLevel(rocksDb, 1, LAST_LEVEL);
-      monitor.checkLevels();
+      monitor.checkLevels(false);
       assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=4");
       writeToLevel(rocksDb, 9, LAST_LEVEL);
-      monitor.checkLevels();
+      monitor.checkLevels(false);
       assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=6");
     }
   }

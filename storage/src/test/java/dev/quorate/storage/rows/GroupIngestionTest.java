@@ -2,6 +2,9 @@ package dev.quorate.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -17,7 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A store with no memory budget has 1 MiB write buffers, and ingests them in groups of 2 MiB. */
 class GroupIngestionTest {
@@ -29,6 +32,8 @@ class GroupIngestionTest {
   @TempDir Path directory;
 
   private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  private boolean isLoad;
 
   private RowStore openStore() {
     return RowStore.open(directory, 0, 1 << 20, () -> {});
@@ -52,7 +57,11 @@ class GroupIngestionTest {
       } else {
         byte[] value = new byte[random.nextInt(100_000) == 0 ? 300_000 : random.nextInt(20)];
         random.nextBytes(value);
-        batch.put(key, value);
+        if (isLoad) {
+          batch.putUncached(key, value);
+        } else {
+          batch.put(key, value);
+        }
         rows.put(key, value);
       }
     }
@@ -64,8 +73,9 @@ class GroupIngestionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void readsEverySnapshotAsWritten(int seed) {
+  @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+  void readsEverySnapshotAsWritten(int seed, boolean isLoad) {
+    this.isLoad = isLoad;
     Random random = new Random(seed);
     List<Expectation> open = new ArrayList<>();
     try (RowStore store = openStore()) {
@@ -109,6 +119,55 @@ class GroupIngestionTest {
   }
 
   @Test
+  void uncachedPutHidesTheCachedValue() {
+    try (RowStore store = openStore()) {
+      RowBatch cached = new RowBatch();
+      cached.put(encodeKey(1, 1), new byte[] {1});
+      store.write(cached);
+      RowBatch uncached = new RowBatch();
+      uncached.putUncached(encodeKey(1, 1), new byte[] {2});
+      store.write(uncached);
+
+      try (RowSnapshot snapshot = store.createSnapshot()) {
+        assertThat(snapshot.get(encodeKey(1, 1))).containsExactly(2);
+      }
+    }
+  }
+
+  @Test
+  void orderedLoadOfTwoTablesIsNotCompacted() throws IOException {
+    Set<Path> loadedFiles = new HashSet<>();
+    try (RowStore store = openStore()) {
+      for (int round = 0; round < 12; round++) {
+        RowBatch batch = new RowBatch();
+        for (long number = round * 40_000L; number < (round + 1) * 40_000L; number++) {
+          batch.putUncached(encodeKey(1 + (int) (number % 2), number), new byte[8]);
+        }
+        batch.endTransaction(0);
+        store.write(batch);
+        store.checkCompaction();
+        store.pipeline.drain();
+        // These span both tables, as the applied state and the catalog do.
+        RowBatch spanning = new RowBatch();
+        spanning.put(BATCH_NUMBER_KEY, new byte[] {(byte) round});
+        spanning.put(new byte[] {2, 0}, new byte[] {(byte) round});
+        store.write(spanning);
+        store.flush();
+        loadedFiles.addAll(listLargeFiles());
+      }
+      assertThat(loadedFiles).hasSize(24).isEqualTo(listLargeFiles());
+    }
+  }
+
+  private Set<Path> listLargeFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.toString().endsWith(".sst") && file.toFile().length() > 20_000)
+          .collect(Collectors.toSet());
+    }
+  }
+
+  @Test
   void dividesLargeTableIntoAdjacentRanges() {
     RowBatch batch = new RowBatch();
     for (int number = 0; number < 1_100_000; number++) {
@@ -116,7 +175,7 @@ class GroupIngestionTest {
     }
     SortedRun[] runs = {SortedRun.create(batch.writes, new EntryPages(), 1)};
 
-    assertThat(new FileRangePlanner().planRanges(runs))
+    assertThat(new FileRangePlanner().planRanges(runs, 1))
         .map(range ->
             (runs[0].findLowerBound(new SearchKey(range.to()))
                     - runs[0].findLowerBound(new SearchKey(range.from())))

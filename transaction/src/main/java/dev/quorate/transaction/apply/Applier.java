@@ -275,7 +275,7 @@ public final class Applier {
     }
     int firstWriteIndex = batch.getWriteCount();
     buffer.forEachUnstagedChange(changeWriter);
-    Payload.decodeChanges(payload, changeWriter);
+    Payload.decodeChanges(payload, Payload.isLoaded(payload) ? this::writeLoaded : changeWriter);
     batch.endTransaction(firstWriteIndex);
     if (!commitMessages.isEmpty()) {
       messages.addAll(commitMessages.values());
@@ -283,6 +283,10 @@ public final class Applier {
     }
     outcomes.record(event.getTransactionId(), true, snapshot.rows());
     commitCount++;
+  }
+
+  private void writeLoaded(Change change) {
+    batch.putUncached(change.key(), Objects.requireNonNull(change.value()));
   }
 
   private void writeChange(Change change) {

@@ -29,7 +29,8 @@ import java.util.zip.CRC32C;
  * time (8), in microseconds since the Unix epoch, then follows the checksum.
  *
  * <p>From cluster version 4, a type may have the COMPRESSED bit. Its changes are then replaced by
- * their {@link CompressedChanges}.
+ * their {@link CompressedChanges}. A COMMIT may have the LOADED bit, a hint that its changes fill
+ * new storage and so should not enter the row cache.
  */
 public final class Payload {
   static final byte CHANGES = 1;
@@ -46,6 +47,8 @@ public final class Payload {
 
   private static final int TIMED = 0x40;
   private static final int COMPRESSED = 0x20;
+  private static final int LOADED = 0x10;
+  private static final int FLAGS = TIMED | COMPRESSED | LOADED;
   private static final int ACTIVE_HEADER_BYTES = 1 + Integer.BYTES;
   private static final int COMMIT_HEADER_BYTES = ACTIVE_HEADER_BYTES + Long.BYTES;
   private static final Change.Kind[] KINDS = Change.Kind.values();
@@ -82,12 +85,21 @@ public final class Payload {
   }
 
   public static byte getType(ByteBuffer payload) {
-    return (byte) (payload.get(0) & ~(TIMED | COMPRESSED));
+    return (byte) (payload.get(0) & ~FLAGS);
+  }
+
+  /** Sets the LOADED bit of a COMMIT {@code payload}, which needs cluster version 4. */
+  public static void markAsLoaded(byte[] payload) {
+    payload[0] |= LOADED;
+  }
+
+  static boolean isLoaded(ByteBuffer payload) {
+    return (payload.get(0) & LOADED) != 0;
   }
 
   public static boolean requestsSnapshot(LogEvent event) {
     return event.getStatus() == EventStatus.COMMITTED
-        && (event.getEncodedBytes()[LogEvent.HEADER_BYTES] & ~(TIMED | COMPRESSED)) == SNAPSHOT;
+        && (event.getEncodedBytes()[LogEvent.HEADER_BYTES] & ~FLAGS) == SNAPSHOT;
   }
 
   /** Returns the commit time of a COMMIT or CHECKSUM payload, or {@link #NO_TIME}. */
@@ -180,6 +192,18 @@ public final class Payload {
             ? COMMIT_HEADER_BYTES
             : ACTIVE_HEADER_BYTES)
         + (isTimed(payload) ? Long.BYTES : 0);
+  }
+
+  /** Returns the size that {@link #addPut} writes. */
+  public static int getPutSize(int keyLength, int valueLength) {
+    return 1 + ByteStringCodec.getEncodedSize(keyLength) + ByteStringCodec.getEncodedSize(valueLength);
+  }
+
+  /** Appends a put to the changes of a COMMIT payload, whose header does not count them. */
+  public static void addPut(
+      ByteBuffer payload, byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
+    ByteStringCodec.write(payload.put((byte) Change.Kind.PUT.ordinal()), key, keyStart, keyEnd);
+    ByteStringCodec.write(payload, value, valueStart, valueEnd);
   }
 
   public static int getEncodedSize(Change change) {

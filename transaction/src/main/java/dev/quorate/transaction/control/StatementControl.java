@@ -19,6 +19,7 @@ public final class StatementControl implements DiskPolicy {
   private Runnable throttle = () -> {};
   private boolean blocking = true;
   private boolean diskReadsAllowed = true;
+  private boolean fillsBlockCache = true;
   private int remainingRows;
   private int remainingResidentReads;
 
@@ -62,6 +63,16 @@ public final class StatementControl implements DiskPolicy {
     return remainingResidentReads-- > 0;
   }
 
+  /** Lasts until the end of the attempt. */
+  public void bypassBlockCache() {
+    fillsBlockCache = false;
+  }
+
+  @Override
+  public boolean fillsBlockCache() {
+    return fillsBlockCache;
+  }
+
   public boolean isBlocking() {
     return blocking;
   }
@@ -82,6 +93,7 @@ public final class StatementControl implements DiskPolicy {
     startStatement();
     remainingRows = NON_BLOCKING_ROW_BUDGET;
     remainingResidentReads = RESIDENT_READ_BUDGET;
+    fillsBlockCache = true;
     checkInterrupt();
   }
 

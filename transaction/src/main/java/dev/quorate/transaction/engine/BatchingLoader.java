@@ -1,5 +1,7 @@
 package dev.quorate.transaction.engine;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
@@ -21,12 +23,16 @@ import java.util.concurrent.CompletableFuture;
 final class BatchingLoader implements StorageLoader {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_KEY_COUNT = 4_096;
+  private static final ByteBuffer NO_BATCH = ByteBuffer.allocate(0);
 
-  /** Keeps the applier busy, and bounds how far the load delays other transactions' commits. */
-  private static final int MAX_UNAPPLIED_BATCH_COUNT = 16;
+  /** Bounds how far the load delays the commits of other transactions. */
+  private static final int SHARED_UNAPPLIED_BATCH_COUNT = 24;
 
-  /** Encoding and compression are a quarter of a load's work, so other threads do them. */
-  private static final int MAX_ENCODING_BATCH_COUNT = 2;
+  /** Without other commits, this keeps the applier busy while a build reads its next rows. */
+  private static final int MAX_UNAPPLIED_BATCH_COUNT = 160;
+
+  /** Compression takes longer than filling a batch, so other threads do it. */
+  private static final int MAX_COMPRESSING_BATCH_COUNT = 6;
 
   private final Coordinator coordinator;
   private final StatementControl control;
@@ -34,8 +40,12 @@ final class BatchingLoader implements StorageLoader {
   private final Commit publishingCommit;
   private final ArrayDeque<CompletableFuture<byte[]>> payloads = new ArrayDeque<>();
   private final ArrayDeque<Commit> unappliedBatches = new ArrayDeque<>();
-  private List<Change> batch = new ArrayList<>();
-  private int batchBytes;
+  private ByteBuffer batch = NO_BATCH;
+  private int batchKeyCount;
+  private long seenCommitCount;
+
+  /** The batches since another transaction last committed. */
+  private long unsharedBatchCount;
 
   BatchingLoader(
       Coordinator coordinator,
@@ -50,23 +60,36 @@ final class BatchingLoader implements StorageLoader {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    WriteSet.checkRowSize(key, value);
-    batch.add(Change.put(key, value));
-    batchBytes += key.length + value.length;
-    if (batchBytes >= BATCH_BYTES || batch.size() == BATCH_KEY_COUNT) {
+    add(key, 0, key.length, value, 0, value.length);
+  }
+
+  @Override
+  public void put(byte[] bytes, int keyStart, int valueStart, int valueEnd) {
+    add(bytes, keyStart, valueStart, bytes, valueStart, valueEnd);
+  }
+
+  private void add(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
+    WriteSet.checkRowSize(keyEnd - keyStart, valueEnd - valueStart);
+    int sizeBytes = Payload.getPutSize(keyEnd - keyStart, valueEnd - valueStart);
+    if (sizeBytes > batch.remaining() || batchKeyCount == BATCH_KEY_COUNT) {
+      endBatch();
+      commitPayloads(MAX_COMPRESSING_BATCH_COUNT);
+      byte[] header = coordinator.encodeLoadHeader();
+      batch = ByteBuffer.allocate(header.length + Math.max(sizeBytes, BATCH_BYTES)).put(header);
+    }
+    Payload.addPut(batch, key, keyStart, keyEnd, value, valueStart, valueEnd);
+    batchKeyCount++;
+    if (sizeBytes > BATCH_BYTES) {
       // No memory budget covers further copies of a wide row.
-      int maxPendingCount = batchBytes > 2 * BATCH_BYTES ? 0 : MAX_ENCODING_BATCH_COUNT;
-      encodeBatch();
-      commitPayloads(maxPendingCount);
+      endBatch();
+      commitPayloads(0);
     }
   }
 
   @Override
   public void flush() {
     snapshot.forgetReadsIfReadCommitted();
-    if (!batch.isEmpty()) {
-      encodeBatch();
-    }
+    endBatch();
     commitPayloads(0);
     if (!unappliedBatches.isEmpty()) {
       publishingCommit.minViewSequence = unappliedBatches.getLast().sequence;
@@ -78,19 +101,25 @@ final class BatchingLoader implements StorageLoader {
     snapshot.requireView(publishingCommit.minViewSequence);
   }
 
-  private void encodeBatch() {
-    control.countWork(batch.size());
-    List<Change> changes = batch;
-    batch = new ArrayList<>(changes.size());
-    batchBytes = 0;
+  private void endBatch() {
+    ByteBuffer payload = batch;
+    int keyCount = batchKeyCount;
+    if (keyCount == 0) {
+      return;
+    }
+    control.countWork(keyCount);
+    batch = NO_BATCH;
+    batchKeyCount = 0;
     payloads.addLast(
         CompletableFuture.supplyAsync(
-            () -> coordinator.encodeInternalCommit(Payload.COMMIT, changes), Cleanup.EXECUTOR));
+            () -> coordinator.compressPayload(
+                payload.hasRemaining() ? Arrays.copyOf(payload.array(), payload.position()) : payload.array(), keyCount),
+            Cleanup.EXECUTOR));
   }
 
   /** Only the statement's thread commits, so that no batch follows the end of a failed load. */
   private void commitPayloads(int maxPendingCount) {
-    while (payloads.size() > maxPendingCount) {
+    while (payloads.size() > maxPendingCount || (!payloads.isEmpty() && payloads.getFirst().isDone())) {
       commitPayload(payloads.removeFirst().join());
     }
   }
@@ -99,10 +128,17 @@ final class BatchingLoader implements StorageLoader {
     coordinator.awaitStoreCapacity(control);
     coordinator.awaitLogCapacity(control, true);
     unappliedBatches.addLast(coordinator.commitEncoded(payload));
-    if (unappliedBatches.size() > MAX_UNAPPLIED_BATCH_COUNT) {
+    for (int maxCount = chooseUnappliedBatchCount(); unappliedBatches.size() > maxCount; ) {
       awaitApplied(unappliedBatches.removeFirst());
     }
     snapshot.catchUpIfLagging();
+  }
+
+  private int chooseUnappliedBatchCount() {
+    long commitCount = coordinator.getTransactionCommitCount();
+    unsharedBatchCount = commitCount == seenCommitCount ? unsharedBatchCount + 1 : 0;
+    seenCommitCount = commitCount;
+    return (int) Math.min(SHARED_UNAPPLIED_BATCH_COUNT + unsharedBatchCount, MAX_UNAPPLIED_BATCH_COUNT);
   }
 
   private void awaitApplied(Commit commit) {

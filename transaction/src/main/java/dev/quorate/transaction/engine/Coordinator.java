@@ -84,6 +84,11 @@ public final class Coordinator implements AutoCloseable {
   /** Makes validation, the assignment of a sequence number and the append one atomic step. */
   private final Object commitMutex = new Object();
 
+  @GuardedBy("commitMutex")
+  private long internalCommitCount;
+
+  private volatile long transactionCommitCount;
+
   private volatile @Nullable Drain drain;
   private volatile boolean closed;
   private volatile boolean areRowsReleased;
@@ -465,11 +470,19 @@ public final class Coordinator implements AutoCloseable {
     return commitEncoded(encodeInternalCommit(payloadType, changes));
   }
 
-  /** Any thread may call it. */
-  byte[] encodeInternalCommit(byte payloadType, List<Change> changes) {
+  private byte[] encodeInternalCommit(byte payloadType, List<Change> changes) {
     return compressPayload(
         Payload.encodeCommit(payloadType, new LoggedChanges(), changes, commitClock.readMicros()),
         changes.size());
+  }
+
+  /** Returns the start of a loader's payload. Its changes follow, and then {@link #commitEncoded}. */
+  byte[] encodeLoadHeader() {
+    byte[] header = encodeInternalCommit(Payload.COMMIT, List.of());
+    if (log.acceptsCompressedPayloads()) {
+      Payload.markAsLoaded(header);
+    }
+    return header;
   }
 
   /** Commits a result of {@link #encodeInternalCommit}, with the present time. */
@@ -477,9 +490,15 @@ public final class Coordinator implements AutoCloseable {
     Commit commit = new Commit(reserveTransactionIds(1));
     synchronized (commitMutex) {
       append(commit, false, payload, 0);
+      transactionCommitCount = commit.sequence - ++internalCommitCount;
     }
     log.flushEvents();
     return commit;
+  }
+
+  /** Returns a count of the commits of transactions before the last {@link #commitEncoded}. */
+  long getTransactionCommitCount() {
+    return transactionCommitCount;
   }
 
   byte[] compressPayload(byte[] payload, int changeCount) {

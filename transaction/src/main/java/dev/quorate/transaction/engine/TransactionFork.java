@@ -110,6 +110,11 @@ final class TransactionFork implements ForkedReader {
   }
 
   @Override
+  public void bypassBlockCache() {
+    transaction.control.bypassBlockCache();
+  }
+
+  @Override
   public void setThrottle(Runnable newThrottle) {
     throttle = newThrottle;
   }

@@ -106,17 +106,17 @@ public final class WriteSet {
     return hasLoggedEvent;
   }
 
-  public static void checkRowSize(byte[] key, byte[] value) {
-    if ((long) value.length + key.length > MAX_VALUE_BYTES) {
+  public static void checkRowSize(int keyLength, int valueLength) {
+    if ((long) valueLength + keyLength > MAX_VALUE_BYTES) {
       throw new TransactionException(
           Reason.TOO_LARGE,
-          "row size %d exceeds the limit of %d bytes".formatted(value.length, MAX_VALUE_BYTES));
+          "row size %d exceeds the limit of %d bytes".formatted(valueLength, MAX_VALUE_BYTES));
     }
   }
 
   public void write(RowEntry entry, long changedMask, byte @Nullable [] value) {
     if (value != null) {
-      checkRowSize(entry.key.bytes, value);
+      checkRowSize(entry.key.bytes.length, value.length);
     }
     if (encodedBytes > MAX_ENCODED_BYTES) {
       throw new TransactionException(

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.dml.FencedInsert;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -350,9 +351,14 @@ public final class SqlEngine {
 
   /** Executes a client's statement in {@code context}, in which no other has run. */
   public CommandResult execute(SqlStatement statement, ExecutionContext context, ResultSink sink) {
+    return execute(statement, context, sink, false);
+  }
+
+  /** With {@code mayFence}, {@code statement} is its transaction's only one, and may be a {@link FencedInsert}. */
+  public CommandResult execute(SqlStatement statement, ExecutionContext context, ResultSink sink, boolean mayFence) {
     context.setClientSink(sink);
     try {
-      return executeInContext(statement, context, sink);
+      return executeInContext(statement, context, sink, mayFence);
     } finally {
       StatementMemory.forgetScannedRows();
     }
@@ -431,11 +437,19 @@ public final class SqlEngine {
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);
     }
+    if (context.getSession().isSerializable()) {
+      catalogStore.readFences.checkReads(transaction, compiled.readIds(), context.getSession().isReadOnly());
+    }
     return compiled;
   }
 
   private CommandResult executeInContext(
       SqlStatement statement, ExecutionContext context, ResultSink sink) {
+    return executeInContext(statement, context, sink, false);
+  }
+
+  private CommandResult executeInContext(
+      SqlStatement statement, ExecutionContext context, ResultSink sink, boolean mayFence) {
     SessionState session = context.getSession();
     Transaction transaction = context.getTransaction();
     CompiledStatement compiled = prepareExecution(statement, context);
@@ -448,12 +462,7 @@ public final class SqlEngine {
       CommandResult result =
           context.isNested() && compiled.hasScans()
               ? executeNestedScan(statement, compiled, context, sink)
-              : BulkInsertPlan.choosePlan(
-                      context,
-                      catalogStore,
-                      choosePlan(statement, compiled, context, transaction.isBlocking()),
-                      compiled.effects())
-                  .execute(context, sink);
+              : executePlan(statement, compiled, context, sink, mayFence);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -479,6 +488,21 @@ public final class SqlEngine {
       }
       context.close();
     }
+  }
+
+  private CommandResult executePlan(
+      SqlStatement statement, CompiledStatement compiled, ExecutionContext context, ResultSink sink, boolean mayFence) {
+    StatementPlan plan = choosePlan(statement, compiled, context, context.getTransaction().isBlocking());
+    if (!mayFence) {
+      return BulkInsertPlan.choosePlan(context, catalogStore, plan, compiled.effects()).execute(context, sink);
+    }
+    CommandResult result =
+        Objects.requireNonNullElseGet(
+            new FencedInsert(context, catalogStore.readFences).tryExecute(statement.getSyntaxTree(), plan, compiled.effects()),
+            () -> plan.execute(context, sink));
+    // An earlier attempt may have added them, even if this one ran in the usual way.
+    catalogStore.readFences.deleteOwnFences(context.getTransaction());
+    return result;
   }
 
   /**

@@ -40,7 +40,9 @@ final class DataStatements {
   /** Later attempts may lock whole tables, which delays other writers. */
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
 
-  /** A longer INSERT does not lock the tables that it reads. See {@link WriterExclusion}. */
+  /**
+   * A longer INSERT does not lock the tables that it reads, as {@link WriterExclusion} would. Every other attempt fences its target instead.
+   */
   private static final long MAX_LOCKING_INSERT_NANOS = 1_500_000_000;
 
   private static final int COPY_BATCH_BYTES = 256 << 10;
@@ -91,7 +93,7 @@ final class DataStatements {
       return copyInPipeline(portal, options);
     }
     if ((options.isLast() || portal.prepared.commitsAtOnce()) && session.block.isImplicit()) {
-      return executeAndCommit(portal, options, rowLimit, 1);
+      return executeAndCommit(portal, options, rowLimit, 1, false);
     }
     boolean isLimitedQuery = rowLimit != 0 && getStatement(portal).isQueryWithoutWrites();
     if (isLimitedQuery && session.transaction.supportsPortalCalls()) {
@@ -307,14 +309,15 @@ final class DataStatements {
    * commit is requested, so it survives the coordinator's death with the commit in doubt.
    */
   private CompletableFuture<?> executeAndCommit(
-      Portal portal, ExecuteOptions options, int rowLimit, int attempt) {
+      Portal portal, ExecuteOptions options, int rowLimit, int attempt, boolean wasLongInsert) {
     boolean isAlone = !session.state.isInTransactionBlock();
     SessionState.Checkpoint checkpoint = session.state.createCheckpoint();
-    long startNanos = attempt == MAX_OPTIMISTIC_ATTEMPTS ? System.nanoTime() : 0;
+    long startNanos = portal.prepared.getCommand() == Command.PLAIN_INSERT ? System.nanoTime() : 0;
     return start(
             portal,
             options.describeFlags()
                 | Request.Execute.COMMIT_FOLLOWS
+                | (wasLongInsert && attempt % 2 == 0 ? Request.Execute.FENCE_TARGET : 0)
                 | (attempt > MAX_OPTIMISTIC_ATTEMPTS ? Request.Execute.EXCLUDE_WRITERS : 0),
             rowLimit,
             !session.transaction.isStarted())
@@ -332,9 +335,8 @@ final class DataStatements {
                     && error != null
                     && error.getState() == SqlState.SERIALIZATION_FAILURE
                     && !FailoverBacklog.isRefusal(error)) {
-                  if (attempt == MAX_OPTIMISTIC_ATTEMPTS
-                      && portal.prepared.getCommand() == Command.PLAIN_INSERT
-                      && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS) {
+                  boolean isLongInsert = wasLongInsert || (startNanos != 0 && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS);
+                  if (attempt == MAX_OPTIMISTIC_ATTEMPTS && isLongInsert) {
                     throw error.with(SqlException.Field.HINT, WriterExclusion.LONG_STATEMENT_HINT);
                   }
                   return session
@@ -345,7 +347,7 @@ final class DataStatements {
                         session.block.startStatement(false);
                         return portal.bindArguments();
                       })
-                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1))
+                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1, isLongInsert))
                       .thenAccept(_ -> {});
                 }
                 writeFinal(portal, reply);

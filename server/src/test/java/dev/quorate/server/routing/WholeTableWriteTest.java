@@ -41,14 +41,25 @@ class WholeTableWriteTest {
   }
 
   @Test
-  void longInsertDoesNotBlockTheWritersOfItsSource(@TempDir Path directory) throws Exception {
+  void longInsertCommitsWhileItsSourceIsWritten(@TempDir Path directory) throws Exception {
+    runBesideInserts(
+        directory,
+        writer -> {
+          execute(writer, "INSERT INTO summary SELECT count(*) FROM item" + SLOW_CONDITION.replace("0.05", "1.6"));
+          // The source has grown since the snapshot of the attempt that committed.
+          assertThat(TestCluster.queryColumn(writer, "SELECT item_count < (SELECT count(*) - 2 FROM item) FROM summary")).containsExactly("t");
+        });
+  }
+
+  @Test
+  void longInsertIntoItsBusySourceDoesNotBlockTheWriters(@TempDir Path directory) throws Exception {
     runBesideInserts(
         directory,
         writer ->
             assertThatThrownBy(() ->
                     execute(
                         writer,
-                        "INSERT INTO summary SELECT count(*) FROM item"
+                        "INSERT INTO item (weight) SELECT count(*) FROM item"
                             + SLOW_CONDITION.replace("0.05", "1.6")))
                 .hasFieldOrPropertyWithValue("SQLState", "40001")
                 .hasMessageContaining("READ COMMITTED"));

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
@@ -302,5 +303,13 @@ final class DdlContext {
   /** Frees the rows and the index entries of {@code table} at commit. */
   void discardStorage(Table table) {
     table.getStorageIds().forEach(this::discardStorage);
+  }
+
+  /** Precedes a query that has been bound with {@code resolver}. */
+  void recordQueryReads(ExecutionContext queryContext, NameResolver resolver) {
+    CatalogReads.record(transaction, resolver.getReadIds());
+    if (queryContext.getSession().isSerializable()) {
+      store.readFences.checkReads(transaction, resolver.getReadIds(), false);
+    }
   }
 }

@@ -125,7 +125,7 @@ final class MaterializedViewDdl {
           binder.enableCustomPlans();
           Query tree = Parser.parseQuery(query.query());
           DataPlan plan = new DataPlan(binder, tree);
-          CatalogReads.record(context.transaction, resolver.getReadIds());
+          context.recordQueryReads(execution, resolver);
           return QueryLoad.fillStorage(context, execution, tree, binder, plan, output);
         });
   }

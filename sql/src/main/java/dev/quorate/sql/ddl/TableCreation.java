@@ -110,7 +110,7 @@ final class TableCreation {
     binder.enableVariables();
     binder.enableCustomPlans();
     DataPlan plan = new DataPlan(binder, statement.query());
-    CatalogReads.record(context.transaction, resolver.getReadIds());
+    context.recordQueryReads(execution, resolver);
     for (Column column :
         ColumnDefinitions.fromResult(plan.getQueryPlan().columns(), statement.columnNames())) {
       table = ColumnDefinitions.append(table, column);

@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.executor.BufferedRows;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Operator;
@@ -48,7 +50,8 @@ record Insert(
       @Override
       public boolean next() {
         while (input == null ? nextRowIndex < rows.length : input.next()) {
-          if (insertRow(rows[input == null ? nextRowIndex++ : 0], frame, context)) {
+          Object[] row = evaluateRow(rows[input == null ? nextRowIndex++ : 0], frame, context);
+          if (insertRow(row, frame, context)) {
             return true;
           }
         }
@@ -90,6 +93,25 @@ record Insert(
     return rowCount;
   }
 
+  /** Computes all rows, runs {@code onQueryEnd}, and then writes them. Returns their count. */
+  long insertAfterQuery(Object[] frame, ExecutionContext context, Runnable onQueryEnd) {
+    context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
+    // The end of the statement closes the workspace, and so the buffer.
+    BufferedRows buffer = new BufferedRows(table.columns().stream().map(Column::type).toList(), context.getWorkspace());
+    try (Cursor input = Objects.requireNonNull(source).open(frame, context)) {
+      while (input.next()) {
+        buffer.add(evaluateRow(rows[0], frame, context));
+      }
+    }
+    onQueryEnd.run();
+    long rowCount = 0;
+    for (long index = 0; index < buffer.getRowCount(); index++) {
+      context.chargeWork(1);
+      rowCount += insertRow(buffer.getRow(index).clone(), frame, context) ? 1 : 0;
+    }
+    return rowCount;
+  }
+
   private Object[] evaluateRow(Scalar[] values, Object[] frame, ExecutionContext context) {
     Object[] row = new Object[defaults.length];
     for (int position : evaluationOrder) {
@@ -100,8 +122,7 @@ record Insert(
     return row;
   }
 
-  private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
-    Object[] row = evaluateRow(values, frame, context);
+  private boolean insertRow(Object[] row, Object[] frame, ExecutionContext context) {
     if (!inserter.fireBeforeTriggers(context, row)) {
       return false;
     }

@@ -438,6 +438,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public boolean hasBlockedOthers() {
+    return locks.hasBlockedOthers();
+  }
+
+  @Override
   public boolean hasEffects() {
     return idRevealed || writes.size() > 0;
   }

@@ -62,4 +62,16 @@ Commit order is log order, so `CREATE TABLE AS` failed whenever a source row cha
 The first version validated the waived reads only when a later statement started. By then their history was pruned, so every such block failed.
 They are now validated at each move of the snapshot, and a change only sets a flag.
 
-A long `INSERT ... SELECT` from a busy table still needs `READ COMMITTED`. It could be serialized at its snapshot too, if a catalog change first made the readers of its target wait.
+### A long INSERT ... SELECT
+
+It is serialized at its snapshot too (`FencedInsert`), which needs a target that nobody uses between the snapshot and the commit. Otherwise a reader could see a later change of the source, but not the rows.
+
+| Question | Options | Choice |
+|---|---|---|
+| How do replicas learn of it? | A field of the table's record; a list in the applier, which an abort would clear; a key | A key, which a side transaction commits with a new schema version. Each node caches all such keys by that version, so a statement pays one comparison |
+| Who removes it after an abort? | A cleanup task; nobody | Nobody. It names its transaction, whose outcome every replica has. The next fence deletes it |
+| Who waits? | The target's users, for the whole statement; the statement | The statement fails once anyone waits, or a default could stop the ledger for minutes. Its attempts alternate, so a busy target keeps the optimistic ones |
+| When are the reads waived? | At the end; after the query | After the query, whose rows are buffered. A locked read moves the snapshot once its history is pruned |
+
+The side transaction also marks the table as altered. Without that, a transaction could read the target before the fence and write the source after the snapshot.
+A foreign key's check, a trigger or a policy would read other tables at a later snapshot, so such targets are excluded. A `READ ONLY` transaction cannot take a lock or move its snapshot, so it gets 40001.

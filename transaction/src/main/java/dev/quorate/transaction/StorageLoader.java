@@ -9,10 +9,12 @@ package dev.quorate.transaction;
  */
 public interface StorageLoader {
   /** Writes {@code key}, which the transaction must not have locked or written. */
-  void put(byte[] key, byte[] value);
+  default void put(byte[] key, byte[] value) {
+    put(key, 0, key.length, value, 0, value.length);
+  }
 
-  /** Is {@link #put(byte[], byte[])} for a key and a value that are adjacent in {@code bytes}. */
-  void put(byte[] bytes, int keyStart, int valueStart, int valueEnd);
+  /** Is {@link #put(byte[], byte[])} for parts of {@code key} and {@code value}. */
+  void put(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd);
 
   /**
    * Makes the keys so far visible to the statement, and moves its snapshot to the last commit. The

@@ -175,9 +175,9 @@ public final class CopyFromPlan implements StatementPlan {
     RowReader reader =
         isBinary
             ? new BinaryReader(input, columns, context)
-            : new DelimitedReader(input, options, columns, context, destination.findRowEncoder());
+            : new DelimitedReader(input, options, columns, context, destination.findRowEncoder(progress));
     try {
-      long rowCount = copyRows(context, reader, destination, progress);
+      long rowCount = copyRows(context, reader, destination, progress) + destination.packedRowCount;
       destination.finish();
       input.transferTo(OutputStream.nullOutputStream());
       triggers.queueAfter(context);
@@ -266,6 +266,7 @@ public final class CopyFromPlan implements StatementPlan {
     private final ExecutionContext context;
     private boolean mayBulkLoad;
     private @Nullable BulkLoad bulkLoad;
+    long packedRowCount;
 
     Destination(ExecutionContext context) {
       this.context = context;
@@ -280,12 +281,37 @@ public final class CopyFromPlan implements StatementPlan {
     }
 
     /** Returns what encodes the values of a line, if they are the whole row of a bulk load. */
-    @Nullable Function<Object[], byte[]> findRowEncoder() {
+    @Nullable RowEncoder findRowEncoder(ProgressRegistry.Task progress) {
       if (bulkLoad == null || positions.length < table.getLivePositions().size()) {
         return null;
       }
       RowCodec codec = new TableLayout(table).getRowCodec();
-      return values -> codec.encode(completeRow(context, values));
+      BulkLoad load = bulkLoad;
+      boolean mayPack = load.isKeyless() && condition == null && !context.usesVersion3Results();
+      return new RowEncoder() {
+        @Override
+        public Object[] completeRow(Object[] values) {
+          return CopyFromPlan.this.completeRow(context, values);
+        }
+
+        @Override
+        public byte[] encodeRow(Object[] row) {
+          return codec.encode(row);
+        }
+
+        @Override
+        public boolean isLoadable(Object[] row) {
+          return mayPack && inserter.isValidWithoutSession(row);
+        }
+
+        @Override
+        public void loadRows(byte[] bytes, int[] ends) {
+          context.chargeWork(ends.length);
+          load.addKeylessRows(bytes, ends);
+          progress.addRows(ends.length);
+          packedRowCount += ends.length;
+        }
+      };
     }
 
     void addRow(Object[] row, byte @Nullable [] encodedRow, long lineNumber) {

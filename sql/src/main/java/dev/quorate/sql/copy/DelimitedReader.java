@@ -37,7 +37,7 @@ final class DelimitedReader implements RowReader {
       CopyOptions options,
       List<Column> columns,
       ExecutionContext context,
-      @Nullable Function<Object[], byte[]> rowEncoder) {
+      @Nullable RowEncoder rowEncoder) {
     Encoding encoding = options.getEncoding(context);
     InputStream text = encoding == Encoding.UTF8 ? input : new TranscodingInput(input, encoding);
     lines = new ParallelLines(new LineReader(text, options), options, columns, context, rowEncoder);

@@ -1,5 +1,7 @@
 package dev.quorate.sql.copy;
 
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -36,7 +38,14 @@ final class ParallelLines {
     }
   }
 
-  private record Chunk(ArrayDeque<Line> lines, CompletableFuture<?> parsing) {}
+  private record Chunk(ArrayDeque<Line> lines, CompletableFuture<@Nullable ParseResult> parsing) {}
+
+  private sealed interface ParseResult {}
+
+  private record ParsedLines(boolean isComplete) implements ParseResult {}
+
+  /** The encoded rows of all lines, which the statement reads sequentially instead of their objects. */
+  private record PackedRows(byte[] bytes, int[] ends) implements ParseResult {}
 
   /** Less input takes only milliseconds. */
   private static final int SERIAL_INPUT_BYTES = 1 << 20;
@@ -62,7 +71,7 @@ final class ParallelLines {
   private final CopyOptions options;
   private final List<Column> columns;
   private final ExecutionContext context;
-  private final @Nullable Function<Object[], byte[]> rowEncoder;
+  private final @Nullable RowEncoder rowEncoder;
   private final Workspace.Reservation memory;
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private ArrayDeque<Line> readyLines = new ArrayDeque<>();
@@ -81,7 +90,7 @@ final class ParallelLines {
       CopyOptions options,
       List<Column> columns,
       ExecutionContext context,
-      @Nullable Function<Object[], byte[]> rowEncoder) {
+      @Nullable RowEncoder rowEncoder) {
     this.reader = reader;
     this.options = options;
     this.columns = columns;
@@ -97,10 +106,11 @@ final class ParallelLines {
     return reader.getLineNumber();
   }
 
-  /** Returns the next line, which is valid until the next call, or null at the end. */
+  /** Returns the next line, which is valid until the next call, or null at the end. It first passes any packed rows before that line to the row encoder. */
   @Nullable Line takeLine() throws IOException {
-    if (readyLines.isEmpty() && inputBytes >= SERIAL_INPUT_BYTES) {
-      takeChunk();
+    boolean hasChunk = inputBytes >= SERIAL_INPUT_BYTES;
+    while (readyLines.isEmpty() && hasChunk) {
+      hasChunk = takeChunk();
     }
     if (!readyLines.isEmpty()) {
       return readyLines.removeFirst();
@@ -117,7 +127,8 @@ final class ParallelLines {
     return line;
   }
 
-  private void takeChunk() throws IOException {
+  /** Returns false if the next line is in no chunk. */
+  private boolean takeChunk() throws IOException {
     // Lines that have arrived never wait for the client to send more.
     while (!isStopped
         && chunks.size() < maxChunkCount
@@ -126,13 +137,19 @@ final class ParallelLines {
       chunks.addLast(startChunk());
     }
     Chunk chunk = chunks.pollFirst();
-    if (chunk != null) {
-      if (Boolean.FALSE.equals(chunk.parsing.join())) {
-        // The statement is about to fail, or its types need the session.
-        maxChunkCount = 0;
-      }
-      readyLines = chunk.lines;
+    if (chunk == null) {
+      return false;
     }
+    switch (chunk.parsing.join()) {
+      case PackedRows(byte[] bytes, int[] ends) -> Objects.requireNonNull(rowEncoder).loadRows(bytes, ends);
+      case ParsedLines(boolean isComplete) -> {
+        // Otherwise the statement is about to fail, or its types need the session.
+        maxChunkCount = isComplete ? maxChunkCount : 0;
+        readyLines = chunk.lines;
+      }
+      case null -> readyLines = chunk.lines;
+    }
+    return true;
   }
 
   private Chunk startChunk() throws IOException {
@@ -170,18 +187,32 @@ final class ParallelLines {
     return new Line(reader.line.bytes, reader.line.length, reader.getLineNumber());
   }
 
-  /** Returns whether every line was parsed. */
-  private boolean parseLines(LineParser parser, ArrayDeque<Line> lines) {
+  private ParseResult parseLines(LineParser parser, ArrayDeque<Line> lines) {
+    boolean isLoadable = rowEncoder != null;
     try {
       for (Line line : lines) {
         Object[] values = new Object[columns.size()];
         parser.parseLine(line.bytes, line.length, values);
-        line.encodedRow = rowEncoder == null ? null : rowEncoder.apply(values);
+        if (rowEncoder != null) {
+          Object[] row = rowEncoder.completeRow(values);
+          line.encodedRow = rowEncoder.encodeRow(row);
+          isLoadable = isLoadable && rowEncoder.isLoadable(row);
+        }
         line.values = values;
       }
-      return true;
+      return isLoadable ? packRows(lines) : new ParsedLines(true);
     } catch (RuntimeException | StackOverflowError _) {
-      return false;
+      return new ParsedLines(false);
     }
+  }
+
+  private static PackedRows packRows(ArrayDeque<Line> lines) {
+    ByteBuffer rows = ByteBuffer.allocate(lines.stream().mapToInt(line -> Objects.requireNonNull(line.encodedRow).length).sum());
+    int[] ends = new int[lines.size()];
+    for (int index = 0; index < ends.length; index++) {
+      rows.put(Objects.requireNonNull(lines.removeFirst().encodedRow));
+      ends[index] = rows.position();
+    }
+    return new PackedRows(rows.array(), ends);
   }
 }

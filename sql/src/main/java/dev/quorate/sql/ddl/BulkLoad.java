@@ -83,6 +83,19 @@ public final class BulkLoad {
     }
   }
 
+  /** Returns whether the table has no index, as {@link #addKeylessRows} needs. */
+  public boolean isKeyless() {
+    return output.isKeyless();
+  }
+
+  /** Adds valid rows that are encoded one after another in {@code bytes}, up to each of {@code ends}. */
+  public void addKeylessRows(byte[] bytes, int[] ends) {
+    counters.add(RelationCounter.INSERTED_ROWS, ends.length);
+    for (int index = 0; index < ends.length; index++) {
+      output.addKeylessRow(bytes, index == 0 ? 0 : ends[index - 1], ends[index]);
+    }
+  }
+
   /** Writes the rows; {@code addLineNumber} completes the error for a duplicate. */
   public void finish(BiFunction<SqlException, Long, SqlException> addLineNumber) {
     output.finish(

@@ -60,6 +60,7 @@ final class BulkWriter {
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int ROW_ID_BLOCK_SIZE = 1_024;
+  private static final Object[] NO_VALUES = {};
 
   private final ExecutionContext context;
   private final Transaction transaction;
@@ -129,13 +130,31 @@ final class BulkWriter {
 
   /** Adds {@code row}, which is encoded as {@code value}. */
   void addEncodedRow(Object[] row, byte[] value, long lineNumber) {
-    byte[] key =
-        loader != null && keys.usesRowIds() ? takeRowIdKey() : keys.createKey(context, row);
+    byte[] key = takeKey(row);
     addEntry(key, value, lineNumber);
     computeIndexEntries(context, key, row, lineNumber, entryConsumer);
   }
 
-  private byte[] takeRowIdKey() {
+  /** Returns whether the table has no index, so that its keys do not depend on its rows. */
+  boolean isKeyless() {
+    return keys.usesRowIds() && secondaryIndexes.isEmpty();
+  }
+
+  /** Adds the row of a {@link #isKeyless} table that {@code bytes} has from {@code start} up to {@code end}. */
+  void addKeylessRow(byte[] bytes, int start, int end) {
+    byte[] key = takeKey(NO_VALUES);
+    if (admitEntry(key, end - start)) {
+      Objects.requireNonNull(loader).put(key, 0, key.length, bytes, start, end);
+    } else {
+      sorter.add(key, Arrays.copyOfRange(bytes, start, end), 0);
+    }
+  }
+
+  private byte[] takeKey(Object[] row) {
+    // A rerun, which a loader forbids, would take the ID of a single row as that of a block.
+    if (loader == null || !keys.usesRowIds()) {
+      return keys.createKey(context, row);
+    }
     if (nextRowId == rowIdLimit) {
       nextRowId = keys.reserveRowIds(context, ROW_ID_BLOCK_SIZE);
       rowIdLimit = nextRowId + ROW_ID_BLOCK_SIZE;

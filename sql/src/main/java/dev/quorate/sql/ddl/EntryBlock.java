@@ -216,7 +216,7 @@ final class EntryBlock {
     }
 
     void writeTo(StorageLoader loader) {
-      loader.put(bytes, keyStart, valueStart, end);
+      loader.put(bytes, keyStart, valueStart, bytes, valueStart, end);
     }
   }
 }

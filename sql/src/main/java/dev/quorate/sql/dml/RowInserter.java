@@ -38,6 +38,11 @@ public sealed class RowInserter extends TableWriter permits PartitionedInserter,
     prepareRow(context, rules, null, row);
   }
 
+  /** If {@link #allowsBulkLoad}, returns whether {@code row} can skip {@link #prepare}. Any thread may call it. */
+  public boolean isValidWithoutSession(Object[] row) {
+    return rules.passesWithoutSession(row);
+  }
+
   /** Writes a {@code row} that has been through {@link #prepare}, and returns its key. */
   public byte[] insert(ExecutionContext context, Object[] row) {
     return Objects.requireNonNull(writeRow(context, null, row)).key();

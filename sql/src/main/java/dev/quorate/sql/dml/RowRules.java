@@ -1,5 +1,7 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.expression.EvaluationContext;
+import dev.quorate.sql.expression.DetachedContext;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
@@ -23,6 +25,8 @@ final class RowRules {
 
   private record Check(String name, Scalar condition) {}
 
+  private static final Object[] NO_PARAMETERS = {};
+
   private final Table table;
   private final Generated[] generatedColumns;
   private final int[] notNullPositions;
@@ -31,6 +35,7 @@ final class RowRules {
   private final BitSet changedColumns;
   private final BitSet readColumns = new BitSet();
   private final boolean hasOtherTimeZoneRules;
+  private final boolean needsSession;
 
   /** Creates the rules of a new row. */
   RowRules(TableExpressions expressions) {
@@ -91,6 +96,11 @@ final class RowRules {
     checks = affected.toArray(Check[]::new);
     hasOtherTimeZoneRules =
         evaluatedExpressions.stream().anyMatch(expressions.getCatalog()::hasOtherTimeZoneRules);
+    needsSession =
+        hasOtherTimeZoneRules
+            || generatedColumns.length > 0
+            || partitionConstraint != null
+            || affected.stream().map(Check::condition).anyMatch(condition -> !Scalars.isImmutable(condition) || Scalars.callsUserRoutine(condition));
   }
 
   static BitSet getAllColumns(Table table) {
@@ -135,6 +145,31 @@ final class RowRules {
     return partitionConstraint == null || partitionConstraint.test(context, row);
   }
 
+  /**
+   * Returns whether {@code row} is known to pass {@link #completeAndTest} unchanged. Any thread may
+   * call it, and it has no effect.
+   */
+  boolean passesWithoutSession(Object[] row) {
+    if (needsSession) {
+      return false;
+    }
+    for (int position : notNullPositions) {
+      if (row[position] == null) {
+        return false;
+      }
+    }
+    try {
+      for (Check check : checks) {
+        if (isViolated(check, new DetachedContext(NO_PARAMETERS), row)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** Returns the error for a complete {@code row} that failed {@link #completeAndTest}. */
   SqlException createViolation(ExecutionContext context, Object[] row) {
     String detail = Violations.describeRow(context, table, row);
@@ -166,7 +201,7 @@ final class RowRules {
         .with(SqlException.Field.CONSTRAINT, name);
   }
 
-  private static boolean isViolated(Check check, ExecutionContext context, Object[] row) {
+  private static boolean isViolated(Check check, EvaluationContext context, Object[] row) {
     return check.condition().evaluate(row, context) instanceof Boolean holds && !holds;
   }
 }

@@ -35,9 +35,23 @@ class ParallelCopyTest extends DatabaseTest {
     session.execute("CREATE DOMAIN positive AS int CHECK (VALUE > 0)");
     byte[] data = createInput(specialLine.replace("LONG", "é".repeat(100_000)).replace("CR", "\r"));
 
-    String result = copyRows(type, data, 4);
+    checkResult("id int PRIMARY KEY, weight " + type, data, expectedStart);
+    if (!expectedStart.equals("23505")) {
+      // Helpers pack the rows of a table without indexes.
+      checkResult("id int, weight " + type, data, expectedStart);
+    }
+  }
 
-    assertThat(result).startsWith(expectedStart).isEqualTo(copyRows(type, data, 0));
+  @ParameterizedTest
+  @CsvSource({"weight < 5, 23514", "weight <= 5, COPY 30000", "1 / (weight - 5) < 9, 22012", "now() > '2020-01-01', COPY 30000"})
+  void checkHasItsSerialResult(String condition, String expectedStart) {
+    checkResult("id int, weight int CHECK (" + condition + ")", createInput("-1,5,a"), expectedStart);
+  }
+
+  private void checkResult(String columns, byte[] data, String expectedStart) {
+    String result = copyRows(columns, data, 4);
+
+    assertThat(result).startsWith(expectedStart).isEqualTo(copyRows(columns, data, 0));
     if (!result.startsWith("COPY")) {
       assertThat(result).contains("line " + SPECIAL_LINE_NUMBER);
     }
@@ -74,13 +88,13 @@ class ParallelCopyTest extends DatabaseTest {
   }
 
   /** Returns the tag and a checksum of the rows, or the error. */
-  private String copyRows(String type, byte[] data, int helperCount) {
+  private String copyRows(String columns, byte[] data, int helperCount) {
     session.execute("SET max_parallel_workers_per_gather = " + helperCount);
     session.execute(
-        "BEGIN; CREATE TABLE item (id int PRIMARY KEY, weight " + type + " NOT NULL, note text)");
+        "BEGIN; CREATE TABLE item (" + columns + " NOT NULL, note text)");
     try {
       String tag = session.copyIn("COPY item FROM STDIN CSV", data).tag;
-      List<String> checksum = session.query("SELECT sum(length(item::text)::int8 * id) FROM item");
+      List<String> checksum = session.query("SELECT md5(string_agg(item::text, '')) FROM item");
       return tag + checksum;
     } catch (SqlException error) {
       return error.getState().getCode() + error.getMessage() + error.getFields();

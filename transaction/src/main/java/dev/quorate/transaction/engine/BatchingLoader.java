@@ -59,16 +59,7 @@ final class BatchingLoader implements StorageLoader {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
-    add(key, 0, key.length, value, 0, value.length);
-  }
-
-  @Override
-  public void put(byte[] bytes, int keyStart, int valueStart, int valueEnd) {
-    add(bytes, keyStart, valueStart, bytes, valueStart, valueEnd);
-  }
-
-  private void add(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
+  public void put(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
     WriteSet.checkRowSize(keyEnd - keyStart, valueEnd - valueStart);
     int sizeBytes = Payload.getPutSize(keyEnd - keyStart, valueEnd - valueStart);
     if (sizeBytes > batch.remaining() || batchKeyCount == BATCH_KEY_COUNT) {

@@ -1,11 +1,11 @@
 package dev.quorate.pgwire;
 
-import java.nio.ByteBuffer;
 import dev.quorate.pgwire.FrontendMessage.Signal;
 import dev.quorate.pgwire.FrontendMessage.Target;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Objects;
@@ -91,7 +91,8 @@ public final class FrontendDecoder {
    * up to any other message, and returns their data.
    */
   public static byte[] readCopyData(ByteBuf input, int maxBytes) {
-    byte[] bytes = ByteBufUtil.getBytes(input, input.readerIndex(), Math.min(maxBytes, input.readableBytes()));
+    byte[] bytes =
+        ByteBufUtil.getBytes(input, input.readerIndex(), Math.min(maxBytes, input.readableBytes()));
     ByteBuffer frames = ByteBuffer.wrap(bytes);
     int offset = 0;
     int dataLength = 0;

@@ -49,12 +49,17 @@ class FrontendDecoderTest {
   @Test
   void readsWholeCopyDataMessagesUpToTheLimit() {
     ByteBuf input =
-        Unpooled.copiedBuffer(createFrame('d', "ab"), createFrame('d', ""), createFrame('d', "cde"), createFrame('c', ""));
+        Unpooled.copiedBuffer(
+            createFrame('d', "ab"),
+            createFrame('d', ""),
+            createFrame('d', "cde"),
+            createFrame('c', ""));
     for (int maxBytes = 0; maxBytes <= input.readableBytes(); maxBytes++) {
       ByteBuf rest = input.duplicate();
       assertThat(new String(FrontendDecoder.readCopyData(rest, maxBytes), ISO_8859_1))
           .isEqualTo(maxBytes < 7 ? "" : maxBytes < 20 ? "ab" : "abcde");
-      assertThat(rest.readerIndex()).isEqualTo(maxBytes < 7 ? 0 : maxBytes < 12 ? 7 : maxBytes < 20 ? 12 : 20);
+      assertThat(rest.readerIndex())
+          .isEqualTo(maxBytes < 7 ? 0 : maxBytes < 12 ? 7 : maxBytes < 20 ? 12 : 20);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.dml.FencedInsert;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
@@ -17,6 +16,7 @@ import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.dml.DeferredTriggers;
 import dev.quorate.sql.dml.DomainConstraints;
+import dev.quorate.sql.dml.FencedInsert;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
@@ -354,8 +354,12 @@ public final class SqlEngine {
     return execute(statement, context, sink, false);
   }
 
-  /** With {@code mayFence}, {@code statement} is its transaction's only one, and may be a {@link FencedInsert}. */
-  public CommandResult execute(SqlStatement statement, ExecutionContext context, ResultSink sink, boolean mayFence) {
+  /**
+   * With {@code mayFence}, {@code statement} is its transaction's only one, and may be a {@link
+   * FencedInsert}.
+   */
+  public CommandResult execute(
+      SqlStatement statement, ExecutionContext context, ResultSink sink, boolean mayFence) {
     context.setClientSink(sink);
     try {
       return executeInContext(statement, context, sink, mayFence);
@@ -438,7 +442,8 @@ public final class SqlEngine {
       transaction.lockTable(readId, TableLockMode.READ);
     }
     if (context.getSession().isSerializable()) {
-      catalogStore.readFences.checkReads(transaction, compiled.readIds(), context.getSession().isReadOnly());
+      catalogStore.readFences.checkReads(
+          transaction, compiled.readIds(), context.getSession().isReadOnly());
     }
     return compiled;
   }
@@ -491,14 +496,21 @@ public final class SqlEngine {
   }
 
   private CommandResult executePlan(
-      SqlStatement statement, CompiledStatement compiled, ExecutionContext context, ResultSink sink, boolean mayFence) {
-    StatementPlan plan = choosePlan(statement, compiled, context, context.getTransaction().isBlocking());
+      SqlStatement statement,
+      CompiledStatement compiled,
+      ExecutionContext context,
+      ResultSink sink,
+      boolean mayFence) {
+    StatementPlan plan =
+        choosePlan(statement, compiled, context, context.getTransaction().isBlocking());
     if (!mayFence) {
-      return BulkInsertPlan.choosePlan(context, catalogStore, plan, compiled.effects()).execute(context, sink);
+      return BulkInsertPlan.choosePlan(context, catalogStore, plan, compiled.effects())
+          .execute(context, sink);
     }
     CommandResult result =
         Objects.requireNonNullElseGet(
-            new FencedInsert(context, catalogStore.readFences).tryExecute(statement.getSyntaxTree(), plan, compiled.effects()),
+            new FencedInsert(context, catalogStore.readFences)
+                .tryExecute(statement.getSyntaxTree(), plan, compiled.effects()),
             () -> plan.execute(context, sink));
     // An earlier attempt may have added them, even if this one ran in the usual way.
     catalogStore.readFences.deleteOwnFences(context.getTransaction());

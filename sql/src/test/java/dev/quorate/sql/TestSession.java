@@ -244,7 +244,8 @@ public final class TestSession implements AutoCloseable {
       result.copyInput = copyInput;
       SqlEngine engine = database.getEngine();
       CommandResult command =
-          engine.execute(statement, engine.createContext(state, transaction, parameters), result, mayFence);
+          engine.execute(
+              statement, engine.createContext(state, transaction, parameters), result, mayFence);
       result.tag = command.getTag();
       return result;
     });

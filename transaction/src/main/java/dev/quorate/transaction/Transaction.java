@@ -21,7 +21,9 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   /** Returns whether the transaction has written or revealed its ID. */
   boolean hasEffects();
 
-  /** Returns whether another transaction has waited for a lock of this one. Any thread may call it. */
+  /**
+   * Returns whether another transaction has waited for a lock of this one. Any thread may call it.
+   */
   default boolean hasBlockedOthers() {
     return false;
   }

@@ -130,8 +130,9 @@ public sealed interface Request {
     public static final int BOTH_FORMATS = 128;
 
     /**
-     * The statement is alone in its transaction, returns no rows, and may be a {@code FencedInsert}.
-     * It is sent as the sign of the row limit, which cluster version 3 ignores for such a statement.
+     * The statement is alone in its transaction, returns no rows, and may be a {@code
+     * FencedInsert}. It is sent as the sign of the row limit, which cluster version 3 ignores for
+     * such a statement.
      */
     public static final int FENCE_TARGET = 256;
 

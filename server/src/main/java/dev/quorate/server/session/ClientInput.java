@@ -154,7 +154,8 @@ final class ClientInput {
    * their data. A client may send a message for each row, so none becomes an object.
    */
   byte[] takeCopyData(int maxBytes) {
-    byte[] data = FrontendDecoder.readCopyData(decoded.isEmpty() ? buffer : Unpooled.EMPTY_BUFFER, maxBytes);
+    byte[] data =
+        FrontendDecoder.readCopyData(decoded.isEmpty() ? buffer : Unpooled.EMPTY_BUFFER, maxBytes);
     if (data.length > 0) {
       memory.recordProgress();
       if (buffer.readableBytes() < ALLOWANCE_BYTES) {

@@ -21,7 +21,6 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.Settings;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +40,8 @@ final class DataStatements {
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
 
   /**
-   * A longer INSERT does not lock the tables that it reads, as {@link WriterExclusion} would. Every other attempt fences its target instead.
+   * A longer INSERT does not lock the tables that it reads, as {@link WriterExclusion} would. Every
+   * other attempt fences its target instead.
    */
   private static final long MAX_LOCKING_INSERT_NANOS = 1_500_000_000;
 
@@ -335,7 +335,10 @@ final class DataStatements {
                     && error != null
                     && error.getState() == SqlState.SERIALIZATION_FAILURE
                     && !FailoverBacklog.isRefusal(error)) {
-                  boolean isLongInsert = wasLongInsert || (startNanos != 0 && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS);
+                  boolean isLongInsert =
+                      wasLongInsert
+                          || (startNanos != 0
+                              && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS);
                   if (attempt == MAX_OPTIMISTIC_ATTEMPTS && isLongInsert) {
                     throw error.with(SqlException.Field.HINT, WriterExclusion.LONG_STATEMENT_HINT);
                   }
@@ -347,7 +350,8 @@ final class DataStatements {
                         session.block.startStatement(false);
                         return portal.bindArguments();
                       })
-                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1, isLongInsert))
+                      .thenCompose(_ ->
+                          executeAndCommit(portal, options, rowLimit, attempt + 1, isLongInsert))
                       .thenAccept(_ -> {});
                 }
                 writeFinal(portal, reply);
@@ -391,7 +395,8 @@ final class DataStatements {
     }
     return switch (session.input.poll()) {
       case null -> session.input.awaitArrival().thenCompose(_ -> relayCopyData());
-      case FrontendMessage.CopyData(byte[] decoded) -> session.transaction.submit(new Request.CopyData(decoded));
+      case FrontendMessage.CopyData(byte[] decoded) ->
+          session.transaction.submit(new Request.CopyData(decoded));
       case FrontendMessage.Signal.COPY_DONE -> session.transaction.submit(Step.COPY_DONE);
       case FrontendMessage.Signal.SYNC, FrontendMessage.Signal.FLUSH ->
           session.output.drain().thenCompose(_ -> relayCopyData());

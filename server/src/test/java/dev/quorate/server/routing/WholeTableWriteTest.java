@@ -45,9 +45,15 @@ class WholeTableWriteTest {
     runBesideInserts(
         directory,
         writer -> {
-          execute(writer, "INSERT INTO summary SELECT count(*) FROM item" + SLOW_CONDITION.replace("0.05", "1.6"));
+          execute(
+              writer,
+              "INSERT INTO summary SELECT count(*) FROM item"
+                  + SLOW_CONDITION.replace("0.05", "1.6"));
           // The source has grown since the snapshot of the attempt that committed.
-          assertThat(TestCluster.queryColumn(writer, "SELECT item_count < (SELECT count(*) - 2 FROM item) FROM summary")).containsExactly("t");
+          assertThat(
+                  TestCluster.queryColumn(
+                      writer, "SELECT item_count < (SELECT count(*) - 2 FROM item) FROM summary"))
+              .containsExactly("t");
         });
   }
 

@@ -1,29 +1,28 @@
 package dev.quorate.sql.catalog;
 
-import dev.quorate.transaction.LockMode;
-import java.util.Objects;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables whose rows in a snapshot are incomplete, because a transaction that is serialized
  * before the snapshot has yet to commit its writes. See journal/bulk-loads.md.
  *
- * <p>A fence is a key that names that transaction, which holds the table's exclusive lock and deletes
- * the fence in its commit. If it aborts, the fence has no effect. Fences change only together with
- * the schema version, by which they are cached. It is thread-safe.
+ * <p>A fence is a key that names that transaction, which holds the table's exclusive lock and
+ * deletes the fence in its commit. If it aborts, the fence has no effect. Fences change only
+ * together with the schema version, by which they are cached. It is thread-safe.
  */
 public final class ReadFences {
   private record Versioned(long schemaVersion, Map<Integer, Long> ownerIdsByTableOid) {}
@@ -70,7 +69,8 @@ public final class ReadFences {
 
   /**
    * Fences {@code tableOids} for {@code ownerId}, which has locked them, and deletes the void
-   * fences. The commit of {@code side} invalidates the earlier reads of those tables. Returns the number of fences added.
+   * fences. The commit of {@code side} invalidates the earlier reads of those tables. Returns the
+   * number of fences added.
    */
   public int addFences(Transaction side, long ownerId, List<Integer> tableOids) {
     side.lockSchemaForCommit();
@@ -81,7 +81,8 @@ public final class ReadFences {
           }
         });
     for (int oid : tableOids) {
-      side.put(getKey(oid), ByteBuffer.allocate(Long.BYTES).putLong(ownerId).array(), ColumnMasks.ALL);
+      side.put(
+          getKey(oid), ByteBuffer.allocate(Long.BYTES).putLong(ownerId).array(), ColumnMasks.ALL);
       side.markAltered(oid);
     }
     side.markSchemaChanged();
@@ -90,12 +91,17 @@ public final class ReadFences {
 
   public List<Integer> listOwnedTableOids(Transaction transaction, long ownerId) {
     Map<Integer, Long> fences = getFences(transaction);
-    return fences.keySet().stream().filter(oid -> Objects.equals(fences.get(oid), ownerId)).toList();
+    return fences.keySet().stream()
+        .filter(oid -> Objects.equals(fences.get(oid), ownerId))
+        .toList();
   }
 
   /** Must end the statement of each {@code transaction} that may have fences. */
   public void deleteOwnFences(Transaction transaction) {
-    List<Integer> oids = getFences(transaction).isEmpty() ? List.of() : listOwnedTableOids(transaction, transaction.revealId());
+    List<Integer> oids =
+        getFences(transaction).isEmpty()
+            ? List.of()
+            : listOwnedTableOids(transaction, transaction.revealId());
     if (!oids.isEmpty()) {
       transaction.lockSchemaForCommit();
       oids.forEach(oid -> transaction.delete(getKey(oid)));
@@ -114,7 +120,8 @@ public final class ReadFences {
       return cached.ownerIdsByTableOid;
     }
     Map<Integer, Long> fences = new HashMap<>();
-    try (KeyCursor cursor = transaction.scanWithoutValidation(getKey(0), KeySpace.READ_FENCE.getEnd(), false)) {
+    try (KeyCursor cursor =
+        transaction.scanWithoutValidation(getKey(0), KeySpace.READ_FENCE.getEnd(), false)) {
       while (cursor.next()) {
         fences.put(KeySpace.getId(cursor.getKey()), ByteBuffer.wrap(cursor.getValue()).getLong());
       }

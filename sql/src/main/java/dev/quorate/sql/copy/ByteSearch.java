@@ -21,12 +21,16 @@ final class ByteSearch {
     int offset = start;
     for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
       long word = (long) WORD.get(bytes, offset);
-      long matches = markMatches(word, first) | markMatches(word, second) | markMatches(word, third);
+      long matches =
+          markMatches(word, first) | markMatches(word, second) | markMatches(word, third);
       if (matches != 0) {
         return offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
       }
     }
-    while (offset < end && bytes[offset] != first && bytes[offset] != second && bytes[offset] != third) {
+    while (offset < end
+        && bytes[offset] != first
+        && bytes[offset] != second
+        && bytes[offset] != third) {
       offset++;
     }
     return offset;

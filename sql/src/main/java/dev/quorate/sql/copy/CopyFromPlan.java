@@ -38,7 +38,6 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
@@ -175,7 +174,8 @@ public final class CopyFromPlan implements StatementPlan {
     RowReader reader =
         isBinary
             ? new BinaryReader(input, columns, context)
-            : new DelimitedReader(input, options, columns, context, destination.findRowEncoder(progress));
+            : new DelimitedReader(
+                input, options, columns, context, destination.findRowEncoder(progress));
     try {
       long rowCount = copyRows(context, reader, destination, progress) + destination.packedRowCount;
       destination.finish();

@@ -1,7 +1,5 @@
 package dev.quorate.sql.copy;
 
-import java.nio.ByteBuffer;
-import java.util.Objects;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -9,12 +7,13 @@ import dev.quorate.sql.executor.HelperThreads;
 import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,9 @@ final class ParallelLines {
 
   private record ParsedLines(boolean isComplete) implements ParseResult {}
 
-  /** The encoded rows of all lines, which the statement reads sequentially instead of their objects. */
+  /**
+   * The encoded rows of all lines, which the statement reads sequentially instead of their objects.
+   */
   private record PackedRows(byte[] bytes, int[] ends) implements ParseResult {}
 
   /** Less input takes only milliseconds. */
@@ -106,7 +107,10 @@ final class ParallelLines {
     return reader.getLineNumber();
   }
 
-  /** Returns the next line, which is valid until the next call, or null at the end. It first passes any packed rows before that line to the row encoder. */
+  /**
+   * Returns the next line, which is valid until the next call, or null at the end. It first passes
+   * any packed rows before that line to the row encoder.
+   */
   @Nullable Line takeLine() throws IOException {
     boolean hasChunk = inputBytes >= SERIAL_INPUT_BYTES;
     while (readyLines.isEmpty() && hasChunk) {
@@ -141,7 +145,8 @@ final class ParallelLines {
       return false;
     }
     switch (chunk.parsing.join()) {
-      case PackedRows(byte[] bytes, int[] ends) -> Objects.requireNonNull(rowEncoder).loadRows(bytes, ends);
+      case PackedRows(byte[] bytes, int[] ends) ->
+          Objects.requireNonNull(rowEncoder).loadRows(bytes, ends);
       case ParsedLines(boolean isComplete) -> {
         // Otherwise the statement is about to fail, or its types need the session.
         maxChunkCount = isComplete ? maxChunkCount : 0;
@@ -207,7 +212,9 @@ final class ParallelLines {
   }
 
   private static PackedRows packRows(ArrayDeque<Line> lines) {
-    ByteBuffer rows = ByteBuffer.allocate(lines.stream().mapToInt(line -> Objects.requireNonNull(line.encodedRow).length).sum());
+    ByteBuffer rows =
+        ByteBuffer.allocate(
+            lines.stream().mapToInt(line -> Objects.requireNonNull(line.encodedRow).length).sum());
     int[] ends = new int[lines.size()];
     for (int index = 0; index < ends.length; index++) {
       rows.put(Objects.requireNonNull(lines.removeFirst().encodedRow));

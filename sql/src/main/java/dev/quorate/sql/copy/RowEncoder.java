@@ -8,7 +8,9 @@ interface RowEncoder {
   /** Any thread may call it. */
   byte[] encodeRow(Object[] row);
 
-  /** Returns whether {@link #loadRows} needs only the bytes of {@code row}. Any thread may call it. */
+  /**
+   * Returns whether {@link #loadRows} needs only the bytes of {@code row}. Any thread may call it.
+   */
   boolean isLoadable(Object[] row);
 
   /** Loads consecutive rows on the statement's thread. Each ends at its element of {@code ends}. */

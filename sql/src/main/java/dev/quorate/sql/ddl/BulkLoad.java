@@ -88,7 +88,10 @@ public final class BulkLoad {
     return output.isKeyless();
   }
 
-  /** Adds valid rows that are encoded one after another in {@code bytes}, up to each of {@code ends}. */
+  /**
+   * Adds valid rows that are encoded one after another in {@code bytes}, up to each of {@code
+   * ends}.
+   */
   public void addKeylessRows(byte[] bytes, int[] ends) {
     counters.add(RelationCounter.INSERTED_ROWS, ends.length);
     for (int index = 0; index < ends.length; index++) {

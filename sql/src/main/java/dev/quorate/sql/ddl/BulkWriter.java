@@ -140,7 +140,10 @@ final class BulkWriter {
     return keys.usesRowIds() && secondaryIndexes.isEmpty();
   }
 
-  /** Adds the row of a {@link #isKeyless} table that {@code bytes} has from {@code start} up to {@code end}. */
+  /**
+   * Adds the row of a {@link #isKeyless} table that {@code bytes} has from {@code start} up to
+   * {@code end}.
+   */
   void addKeylessRow(byte[] bytes, int start, int end) {
     byte[] key = takeKey(NO_VALUES);
     if (admitEntry(key, end - start)) {

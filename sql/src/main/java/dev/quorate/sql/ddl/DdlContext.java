@@ -1,12 +1,12 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.DefaultPrivileges;

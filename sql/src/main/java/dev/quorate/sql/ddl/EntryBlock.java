@@ -2,10 +2,10 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.StorageLoader;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,8 +17,10 @@ import java.util.List;
  */
 final class EntryBlock {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private EntryBlock() {}
 
@@ -33,7 +35,10 @@ final class EntryBlock {
   private static int findEntryEnd(byte[] block, int offset) {
     int keyLength = (int) INT.get(block, offset);
     int valueLength = (int) INT.get(block, offset + Integer.BYTES);
-    return offset + HEADER_BYTES + (keyLength < 0 ? Long.BYTES + ~keyLength : keyLength) + valueLength;
+    return offset
+        + HEADER_BYTES
+        + (keyLength < 0 ? Long.BYTES + ~keyLength : keyLength)
+        + valueLength;
   }
 
   /** Collects entries in any order, up to an amount that sorts within a core's cache. */
@@ -78,7 +83,8 @@ final class EntryBlock {
   /** The entries of a block from offset {@code start} up to {@code end}, which are at least one. */
   record Slice(byte[] bytes, int start, int end) {
     /**
-     * Divides {@code block} into slices of up to {@code maxBytes}. A larger entry is a slice of its own.
+     * Divides {@code block} into slices of up to {@code maxBytes}. A larger entry is a slice of its
+     * own.
      */
     static List<Slice> divideBlock(byte[] block, int maxBytes) {
       List<Slice> slices = new ArrayList<>();

@@ -63,7 +63,8 @@ final class EntryMerge {
   EntryMerge(ExecutionContext context, List<Iterator<byte[]>> sequences) {
     this.context = context;
     memory = context.getWorkspace().createReservation();
-    maxRangeCount = Math.clamp(context.getSession().getSettings().getMaxHelperCount(), 1, MAX_RANGE_COUNT);
+    maxRangeCount =
+        Math.clamp(context.getSession().getSettings().getMaxHelperCount(), 1, MAX_RANGE_COUNT);
     sequences.forEach(blocks -> enqueueNextSlice(new Source(blocks)));
   }
 
@@ -85,7 +86,8 @@ final class EntryMerge {
   private boolean mayStartAnotherRange() {
     return ranges.size() < maxRangeCount
         && !ranges.getLast().task.isDeferred()
-        && memory.tryCover(2 * (RANGE_BYTES + ranges.stream().mapToLong(RangeMerge::sizeBytes).sum()));
+        && memory.tryCover(
+            2 * (RANGE_BYTES + ranges.stream().mapToLong(RangeMerge::sizeBytes).sum()));
   }
 
   private void enqueueNextSlice(Source source) {
@@ -109,14 +111,16 @@ final class EntryMerge {
     List<Slice> slices = new ArrayList<>();
     activeSources.removeIf(source -> moveEntries(source.takenSlices, limit, slices));
     int sizeBytes = Math.toIntExact(slices.stream().mapToLong(Slice::getSizeBytes).sum());
-    ranges.addLast(new RangeMerge(HelperThreads.startTask(() -> mergeSlices(slices, sizeBytes)), sizeBytes));
+    ranges.addLast(
+        new RangeMerge(HelperThreads.startTask(() -> mergeSlices(slices, sizeBytes)), sizeBytes));
   }
 
   /**
    * Moves the entries up to {@code limit} to {@code output}, and returns whether none is left. Only
    * the last of {@code slices} can pass the limit, since its first entry does not.
    */
-  private static boolean moveEntries(List<Slice> slices, @Nullable Reader limit, List<Slice> output) {
+  private static boolean moveEntries(
+      List<Slice> slices, @Nullable Reader limit, List<Slice> output) {
     Slice last = slices.removeLast();
     int end = limit == null ? last.end() : last.findEntryAbove(limit);
     slices.forEach(slice -> addSlice(output, slice));
@@ -131,9 +135,14 @@ final class EntryMerge {
   }
 
   /** Joins adjacent slices of one block, which narrows the merge. */
+  @SuppressWarnings("ReferenceEquality") // Equal blocks are different sources.
   private static void addSlice(List<Slice> slices, Slice slice) {
-    boolean isAdjacent = !slices.isEmpty() && slices.getLast().bytes() == slice.bytes() && slices.getLast().end() == slice.start();
-    slices.add(isAdjacent ? new Slice(slice.bytes(), slices.removeLast().start(), slice.end()) : slice);
+    boolean isAdjacent =
+        !slices.isEmpty()
+            && slices.getLast().bytes() == slice.bytes()
+            && slices.getLast().end() == slice.start();
+    slices.add(
+        isAdjacent ? new Slice(slice.bytes(), slices.removeLast().start(), slice.end()) : slice);
   }
 
   /** Uses a binary heap. PriorityQueue cannot replace its first element in one pass. */

@@ -6,11 +6,8 @@ import dev.quorate.sql.executor.Workspace;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +109,8 @@ final class EntrySorter implements AutoCloseable {
 
   private EntryMerge startMerge(List<byte[]> memoryBlocks, List<Run> runs) {
     // A run has the rest of one block in memory, and the next block.
-    mergeMemory.require(runs.stream().mapToLong(run -> (long) FILE_BLOCK_BYTES + run.maxBlockBytes).sum());
+    mergeMemory.require(
+        runs.stream().mapToLong(run -> (long) FILE_BLOCK_BYTES + run.maxBlockBytes).sum());
     return new EntryMerge(
         context,
         Stream.<Iterator<byte[]>>concat(

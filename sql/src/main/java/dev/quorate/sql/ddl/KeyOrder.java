@@ -13,7 +13,8 @@ final class KeyOrder {
   /** Holds how many of the packed bytes a key has, which orders it before its extensions. */
   private static final int LENGTH_BITS = 3;
 
-  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[][] keys;
   private final long[] words;
@@ -45,7 +46,10 @@ final class KeyOrder {
     if (byteCount <= 0) {
       return 0;
     }
-    long word = offset + Long.BYTES <= bytes.length ? (long) WORD.get(bytes, offset) : (long) WORD.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+    long word =
+        offset + Long.BYTES <= bytes.length
+            ? (long) WORD.get(bytes, offset)
+            : (long) WORD.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
     return word & (-1L << (Byte.SIZE * (Long.BYTES - byteCount)));
   }
 
@@ -75,7 +79,8 @@ final class KeyOrder {
     Arrays.sort(words, start, end);
     for (int tieStart = start, position = start + 1; position <= end; position++) {
       if (position == end || words[position] >>> indexBits != words[tieStart] >>> indexBits) {
-        if (position - tieStart > 1 && keys[getIndex(tieStart)].length >= offset + packedByteCount) {
+        if (position - tieStart > 1
+            && keys[getIndex(tieStart)].length >= offset + packedByteCount) {
           sortRange(tieStart, position, offset + packedByteCount);
         }
         tieStart = position;
@@ -88,7 +93,9 @@ final class KeyOrder {
     int length = first.length;
     for (int position = start + 1; position < end && length > knownLength; position++) {
       byte[] key = keys[getIndex(position)];
-      int mismatch = Arrays.mismatch(first, knownLength, length, key, knownLength, Math.min(length, key.length));
+      int mismatch =
+          Arrays.mismatch(
+              first, knownLength, length, key, knownLength, Math.min(length, key.length));
       length = mismatch < 0 ? length : knownLength + mismatch;
     }
     return length;

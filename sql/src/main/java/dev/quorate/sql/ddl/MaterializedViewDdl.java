@@ -5,7 +5,6 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Materialization;

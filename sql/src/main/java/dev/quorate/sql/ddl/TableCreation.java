@@ -6,7 +6,6 @@ import dev.quorate.sql.ast.PartitionClause;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.binder.Binder;
-import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;

@@ -129,9 +129,14 @@ final class TableSweep {
     List<Slot> slots = List.of(new Slot(blocks.getBlockSlot(), Types.BYTEA, ""));
     // Small blocks of index entries would make the merge wide. Rows are mostly in order.
     int keyCount = part == EncodedPart.KEY ? 8 * PARTITION_KEY_COUNT : 4 * PARTITION_KEY_COUNT;
-    long memoryBytes = Math.min(MAX_BUILD_BUFFER_BYTES, execution.getSession().getSettings().getMaintenanceMemoryBytes());
+    long memoryBytes =
+        Math.min(
+            MAX_BUILD_BUFFER_BYTES,
+            execution.getSession().getSettings().getMaintenanceMemoryBytes());
     Operator plan =
-        isParallelSafe ? parallelize(execution, table, blocks, scan, slots, keyCount, memoryBytes) : blocks;
+        isParallelSafe
+            ? parallelize(execution, table, blocks, scan, slots, keyCount, memoryBytes)
+            : blocks;
     try (Cursor cursor = plan.open(frame, execution)) {
       while (cursor.next()) {
         context.transaction.refreshSerializableSnapshot();
@@ -266,12 +271,19 @@ final class TableSweep {
       Operator input,
       TableScan scan,
       List<Slot> slots,
-      int partitionKeyCount, long buildMemoryBytes) {
+      int partitionKeyCount,
+      long buildMemoryBytes) {
     long keyCount = estimateRowCount(context, table);
     int helperCount = context.getSession().getSettings().getMaxHelperCount();
     return keyCount < MIN_PARALLEL_KEY_COUNT || helperCount == 0
         ? input
         : new Gather(
-            input, scan, new RowLayout(slots), helperCount, keyCount / partitionKeyCount, false, buildMemoryBytes);
+            input,
+            scan,
+            new RowLayout(slots),
+            helperCount,
+            keyCount / partitionKeyCount,
+            false,
+            buildMemoryBytes);
   }
 }

@@ -113,14 +113,21 @@ public final class DataPlan implements StatementPlan {
 
   /** Returns the target if this is an INSERT of a query's rows that locks and returns none. */
   @Nullable Table findQueryTarget() {
-    return plan.root() instanceof Insert insert && insert.source() != null && !returnsRows && !locksRows
+    return plan.root() instanceof Insert insert
+            && insert.source() != null
+            && !returnsRows
+            && !locksRows
         ? insert.table()
         : null;
   }
 
-  /** Is {@link #execute} for a plan with a {@link #findQueryTarget}. See {@link Insert#insertAfterQuery}. */
+  /**
+   * Is {@link #execute} for a plan with a {@link #findQueryTarget}. See {@link
+   * Insert#insertAfterQuery}.
+   */
   CommandResult insertAfterQuery(ExecutionContext context, Runnable onQueryEnd) {
-    long rowCount = ((Insert) plan.root()).insertAfterQuery(new Object[plan.frameSize()], context, onQueryEnd);
+    long rowCount =
+        ((Insert) plan.root()).insertAfterQuery(new Object[plan.frameSize()], context, onQueryEnd);
     context.runEndActions();
     return new CommandResult(command, rowCount);
   }

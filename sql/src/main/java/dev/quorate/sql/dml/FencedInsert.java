@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class FencedInsert {
   /** With these, the statement could write another table. */
   private static final PlanEffects EXCLUDED_EFFECTS =
-      PlanEffects.of(Effect.RUNS_UNANALYZED_CODE, Effect.WRITES_UNCOUNTED_ROWS, Effect.LOCKS_READ_ROWS);
+      PlanEffects.of(
+          Effect.RUNS_UNANALYZED_CODE, Effect.WRITES_UNCOUNTED_ROWS, Effect.LOCKS_READ_ROWS);
 
   private static final long WAITER_POLL_MILLIS = 100;
 
@@ -58,7 +59,8 @@ public final class FencedInsert {
   }
 
   /** Returns null, with no effect, if the statement {@code tree} must run in the usual way. */
-  public @Nullable CommandResult tryExecute(Statement tree, StatementPlan plan, PlanEffects effects) {
+  public @Nullable CommandResult tryExecute(
+      Statement tree, StatementPlan plan, PlanEffects effects) {
     Table target = effects.containsAny(EXCLUDED_EFFECTS) ? null : findTarget(tree, plan);
     if (target == null) {
       return null;
@@ -68,7 +70,8 @@ public final class FencedInsert {
     if (target.isTemporary()) {
       return ((DataPlan) plan).insertAfterQuery(context, transaction::waiveReads);
     }
-    if (!WriterExclusion.tryLockTables(context, listRelatives(target).toList(), TableLockMode.EXCLUSIVE)) {
+    if (!WriterExclusion.tryLockTables(
+        context, listRelatives(target).toList(), TableLockMode.EXCLUSIVE)) {
       return null;
     }
     pollWaiters();
@@ -92,7 +95,8 @@ public final class FencedInsert {
             && context.getSession().isSerializable()
             && catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)
             && context.createResolver().resolveRelation(insert.table().name()).oid() == target.oid()
-            && (insert.onConflict() == null || Trees.findAll(insert.onConflict(), Query.class).isEmpty())
+            && (insert.onConflict() == null
+                || Trees.findAll(insert.onConflict(), Query.class).isEmpty())
             && WriterExclusion.mayLockTable(context, target)
             && listRelatives(target).allMatch(table -> isSelfContained(catalog, table))
         ? target
@@ -109,7 +113,8 @@ public final class FencedInsert {
   /** A query may name only an ancestor of the partitions that it reads. */
   private Stream<Table> listRelatives(Table target) {
     Catalog catalog = context.getCatalog();
-    return Stream.concat(catalog.listAncestry(target).stream().skip(1), catalog.listSubtree(target).stream());
+    return Stream.concat(
+        catalog.listAncestry(target).stream().skip(1), catalog.listSubtree(target).stream());
   }
 
   /** Unless the snapshot has this transaction's fences, commits them and reruns the statement. */
@@ -130,7 +135,8 @@ public final class FencedInsert {
     if (transaction.hasBlockedOthers()) {
       transaction.interrupt(yieldError);
     } else {
-      CompletableFuture.delayedExecutor(WAITER_POLL_MILLIS, TimeUnit.MILLISECONDS).execute(this::pollWaiters);
+      CompletableFuture.delayedExecutor(WAITER_POLL_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(this::pollWaiters);
     }
   }
 }

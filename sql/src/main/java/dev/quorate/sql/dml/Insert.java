@@ -1,8 +1,8 @@
 package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Column;
-import dev.quorate.sql.executor.BufferedRows;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.executor.BufferedRows;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
@@ -97,7 +97,9 @@ record Insert(
   long insertAfterQuery(Object[] frame, ExecutionContext context, Runnable onQueryEnd) {
     context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
     // The end of the statement closes the workspace, and so the buffer.
-    BufferedRows buffer = new BufferedRows(table.columns().stream().map(Column::type).toList(), context.getWorkspace());
+    BufferedRows buffer =
+        new BufferedRows(
+            table.columns().stream().map(Column::type).toList(), context.getWorkspace());
     try (Cursor input = Objects.requireNonNull(source).open(frame, context)) {
       while (input.next()) {
         buffer.add(evaluateRow(rows[0], frame, context));

@@ -38,7 +38,10 @@ public sealed class RowInserter extends TableWriter permits PartitionedInserter,
     prepareRow(context, rules, null, row);
   }
 
-  /** If {@link #allowsBulkLoad}, returns whether {@code row} can skip {@link #prepare}. Any thread may call it. */
+  /**
+   * If {@link #allowsBulkLoad}, returns whether {@code row} can skip {@link #prepare}. Any thread
+   * may call it.
+   */
   public boolean isValidWithoutSession(Object[] row) {
     return rules.passesWithoutSession(row);
   }

@@ -1,13 +1,13 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.expression.EvaluationContext;
-import dev.quorate.sql.expression.DetachedContext;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.DetachedContext;
+import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Parser;
@@ -100,7 +100,10 @@ final class RowRules {
         hasOtherTimeZoneRules
             || generatedColumns.length > 0
             || partitionConstraint != null
-            || affected.stream().map(Check::condition).anyMatch(condition -> !Scalars.isImmutable(condition) || Scalars.callsUserRoutine(condition));
+            || affected.stream()
+                .map(Check::condition)
+                .anyMatch(condition ->
+                    !Scalars.isImmutable(condition) || Scalars.callsUserRoutine(condition));
   }
 
   static BitSet getAllColumns(Table table) {

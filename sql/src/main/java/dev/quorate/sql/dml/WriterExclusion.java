@@ -123,7 +123,8 @@ public final class WriterExclusion {
     var _ = tryLockTables(context, members, TableLockMode.SHARE_ROW_EXCLUSIVE);
   }
 
-  static boolean tryLockTables(ExecutionContext context, List<? extends Relation> tables, TableLockMode mode) {
+  static boolean tryLockTables(
+      ExecutionContext context, List<? extends Relation> tables, TableLockMode mode) {
     Transaction transaction = context.getTransaction();
     transaction.setLockTimeout(LOCK_TIMEOUT_MILLIS);
     try {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param helperCount the most threads to use besides the statement's own
  * @param hasPartialResults whether {@code input} reduces a partition to a result that does not
  *     shrink with it, such as its groups
- * @param buildMemoryBytes 0 for a query. For a build, which reads each row once and so does not fill
- *     the block cache, the limit that replaces {@code work_mem}
+ * @param buildMemoryBytes 0 for a query. For a build, which reads each row once and so does not
+ *     fill the block cache, the limit that replaces {@code work_mem}
  */
 public record Gather(
     Operator input,

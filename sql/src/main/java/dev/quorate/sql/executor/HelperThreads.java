@@ -1,10 +1,10 @@
 package dev.quorate.sql.executor;
 
-import java.util.Objects;
 import dev.quorate.transaction.MemoryConsumer;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

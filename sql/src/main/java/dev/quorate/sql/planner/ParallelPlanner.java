@@ -95,7 +95,8 @@ final class ParallelPlanner {
             layout,
             gather.helperCount(),
             Math.min(gather.partitionCount(), maxCount),
-            isReducing, 0);
+            isReducing,
+            0);
       }
       case FullJoin join -> new FullJoin(push.apply(join.input()), join.inner(), join.bitmapSlot());
       case Append append -> new Append(append.inputs().stream().map(push).toList());

@@ -20,7 +20,8 @@ class ByteSearchTest {
       assertThat(ByteSearch.findAny(bytes, start, end, first, '\n', '\r'))
           .isEqualTo(
               IntStream.range(start, end)
-                  .filter(offset -> bytes[offset] == first || bytes[offset] == '\n' || bytes[offset] == '\r')
+                  .filter(offset ->
+                      bytes[offset] == first || bytes[offset] == '\n' || bytes[offset] == '\r')
                   .findFirst()
                   .orElse(end));
     }

@@ -43,9 +43,15 @@ class ParallelCopyTest extends DatabaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"weight < 5, 23514", "weight <= 5, COPY 30000", "1 / (weight - 5) < 9, 22012", "now() > '2020-01-01', COPY 30000"})
+  @CsvSource({
+    "weight < 5, 23514",
+    "weight <= 5, COPY 30000",
+    "1 / (weight - 5) < 9, 22012",
+    "now() > '2020-01-01', COPY 30000"
+  })
   void checkHasItsSerialResult(String condition, String expectedStart) {
-    checkResult("id int, weight int CHECK (" + condition + ")", createInput("-1,5,a"), expectedStart);
+    checkResult(
+        "id int, weight int CHECK (" + condition + ")", createInput("-1,5,a"), expectedStart);
   }
 
   private void checkResult(String columns, byte[] data, String expectedStart) {
@@ -90,8 +96,7 @@ class ParallelCopyTest extends DatabaseTest {
   /** Returns the tag and a checksum of the rows, or the error. */
   private String copyRows(String columns, byte[] data, int helperCount) {
     session.execute("SET max_parallel_workers_per_gather = " + helperCount);
-    session.execute(
-        "BEGIN; CREATE TABLE item (" + columns + " NOT NULL, note text)");
+    session.execute("BEGIN; CREATE TABLE item (" + columns + " NOT NULL, note text)");
     try {
       String tag = session.copyIn("COPY item FROM STDIN CSV", data).tag;
       List<String> checksum = session.query("SELECT md5(string_agg(item::text, '')) FROM item");

@@ -50,11 +50,17 @@ class EntrySortTest extends DatabaseTest {
   void indexHasEveryEntryAndFindsADistantDuplicate(String code, String memory) {
     session.execute("SET maintenance_work_mem = '" + memory + "'");
     session.execute(
-        "CREATE TABLE item AS SELECT n AS id, " + code + " AS code FROM generate_series(1, 150000) n");
+        "CREATE TABLE item AS SELECT n AS id, "
+            + code
+            + " AS code FROM generate_series(1, 150000) n");
     session.execute("CREATE UNIQUE INDEX item_code ON item (code)");
 
-    assertThat(session.query("SELECT count(*), sum(id) FROM generate_series(1, 150000) n,"
-                + " LATERAL (SELECT id FROM item WHERE code = " + code + " AND n % 7 = 0 LIMIT 1) found"))
+    assertThat(
+            session.query(
+                "SELECT count(*), sum(id) FROM generate_series(1, 150000) n,"
+                    + " LATERAL (SELECT id FROM item WHERE code = "
+                    + code
+                    + " AND n % 7 = 0 LIMIT 1) found"))
         .containsExactly("21428|1607132142");
     session.execute("DROP INDEX item_code; INSERT INTO item SELECT * FROM item WHERE id = 3");
     assertThat(session.getSqlState("CREATE UNIQUE INDEX ON item (code)")).isEqualTo("23505");

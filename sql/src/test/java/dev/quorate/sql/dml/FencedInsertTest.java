@@ -16,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FencedInsertTest extends DatabaseTest {
-  private static final String QUERY = " SELECT id, CASE id WHEN 3000 THEN pause(weight) ELSE weight END FROM item";
+  private static final String QUERY =
+      " SELECT id, CASE id WHEN 3000 THEN pause(weight) ELSE weight END FROM item";
   private static final String UPDATE = "UPDATE item SET weight = weight + 1 WHERE id IN (1, 3000)";
   private static final String TOTALS = "SELECT count(*), sum(weight) FROM ";
 
@@ -29,15 +30,18 @@ class FencedInsertTest extends DatabaseTest {
         new Extension() {
           @Override
           public void defineFunctions(FunctionRegistry.Builder builder) {
-            builder.define("pause(int4) int4").markVolatile().asUnary((context, value) -> {
-              ExecutionContext.from(context).requireBlocking();
-              pauseStart.complete(null);
-              while (!pauseEnd.isDone()) {
-                ExecutionContext.from(context).chargeWork(1);
-                LockSupport.parkNanos(1_000_000);
-              }
-              return value;
-            });
+            builder
+                .define("pause(int4) int4")
+                .markVolatile()
+                .asUnary((context, value) -> {
+                  ExecutionContext.from(context).requireBlocking();
+                  pauseStart.complete(null);
+                  while (!pauseEnd.isDone()) {
+                    ExecutionContext.from(context).chargeWork(1);
+                    LockSupport.parkNanos(1_000_000);
+                  }
+                  return value;
+                });
           }
         });
     session.execute(
@@ -60,7 +64,8 @@ class FencedInsertTest extends DatabaseTest {
 
   /** Returns once the INSERT has read all of its source, and that has changed. */
   private CompletableFuture<String> startInsert(String target, String clause) {
-    CompletableFuture<String> state = runInBackground(() -> session.getSqlState("INSERT INTO " + target + QUERY + clause));
+    CompletableFuture<String> state =
+        runInBackground(() -> session.getSqlState("INSERT INTO " + target + QUERY + clause));
     CompletableFuture.anyOf(pauseStart, state).join();
     assertThat(state).isNotDone();
     try (TestSession writer = database.connect()) {
@@ -80,13 +85,15 @@ class FencedInsertTest extends DatabaseTest {
     assertThat(finishInsert(startInsert(target, ""))).isEqualTo("00000");
     assertThat(session.query(TOTALS + target)).containsExactly("3000|0");
     database.failOver();
-    assertThat(other.getSqlState("BEGIN READ ONLY; TABLE archive; TABLE parted; COMMIT")).isEqualTo("00000");
+    assertThat(other.getSqlState("BEGIN READ ONLY; TABLE archive; TABLE parted; COMMIT"))
+        .isEqualTo("00000");
   }
 
   @Test
   void upsertMayReadItsTarget() {
     other.execute("INSERT INTO archive VALUES (1, 10), (2, 20)");
-    String clause = " WHERE id NOT IN (SELECT id FROM archive WHERE weight = 20) ON CONFLICT (id) DO UPDATE SET weight = archive.weight + 5";
+    String clause =
+        " WHERE id NOT IN (SELECT id FROM archive WHERE weight = 20) ON CONFLICT (id) DO UPDATE SET weight = archive.weight + 5";
     assertThat(finishInsert(startInsert("archive", clause))).isEqualTo("00000");
     assertThat(other.query(TOTALS + "archive")).containsExactly("3000|35");
   }
@@ -94,12 +101,19 @@ class FencedInsertTest extends DatabaseTest {
   @Test
   void targetWithAForeignKeyIsValidatedAsUsual() {
     String state = finishInsert(startInsert("child", ""));
-    assertThat(state + " " + other.query(TOTALS + "child")).isIn("40001 [0|null]", "00000 [3000|2]");
+    assertThat(state + " " + other.query(TOTALS + "child"))
+        .isIn("40001 [0|null]", "00000 [3000|2]");
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"TABLE parted", "TABLE part", "INSERT INTO part SELECT 0, 0 WHERE false", "CREATE TABLE copy AS TABLE parted", "COPY part TO STDOUT"})
+      strings = {
+        "TABLE parted",
+        "TABLE part",
+        "INSERT INTO part SELECT 0, 0 WHERE false",
+        "CREATE TABLE copy AS TABLE parted",
+        "COPY part TO STDOUT"
+      })
   void insertYieldsToAUserOfItsTarget(String sql) {
     CompletableFuture<String> state = startInsert("part", "");
     other.execute(sql);
@@ -138,7 +152,8 @@ class FencedInsertTest extends DatabaseTest {
   void earlierReaderOfTheTargetCannotWriteTheSource() {
     other.execute("BEGIN; TABLE archive");
     CompletableFuture<String> state = startInsert("archive", "");
-    assertThat(other.getSqlState("UPDATE item SET weight = 7 WHERE id = 2; COMMIT")).isEqualTo("40001");
+    assertThat(other.getSqlState("UPDATE item SET weight = 7 WHERE id = 2; COMMIT"))
+        .isEqualTo("40001");
     assertThat(finishInsert(state)).isEqualTo("00000");
   }
 

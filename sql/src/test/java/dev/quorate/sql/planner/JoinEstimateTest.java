@@ -20,7 +20,9 @@ class JoinEstimateTest extends DatabaseTest {
     database.getStorage().getDatabase().flush();
     session.execute("SET plan_cache_mode = force_custom_plan");
 
-    assertThat(session.query("EXPLAIN SELECT item.id FROM product JOIN item ON product_id = product.id WHERE name = 'product 7'"))
+    assertThat(
+            session.query(
+                "EXPLAIN SELECT item.id FROM product JOIN item ON product_id = product.id WHERE name = 'product 7'"))
         .anyMatch(line -> line.contains("item_product") && line.contains("rows=150)"));
   }
 }

@@ -1,8 +1,8 @@
 package dev.quorate.storage.rows;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -48,7 +48,8 @@ final class BufferDrainer implements AutoCloseable {
    * Writes {@code buffer}, and moves its open snapshots to equal snapshots of RocksDB. If it {@code
    * isPartOfLoad}, its large parts become table files.
    */
-  void drain(WriteBuffer buffer, boolean isPartOfLoad) throws RocksDBException, IOException, InterruptedException {
+  void drain(WriteBuffer buffer, boolean isPartOfLoad)
+      throws RocksDBException, IOException, InterruptedException {
     if (buffer.sortedFiles != null
         || (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes)) {
       List<RowBatch.KeyRange> deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
@@ -63,7 +64,8 @@ final class BufferDrainer implements AutoCloseable {
         continue;
       }
       List<SortedRun> changes = boundary.collectChanges(previous);
-      if (isPartOfLoad && changes.stream().mapToLong(run -> run.size).sum() >= MIN_INGESTED_KEY_COUNT) {
+      if (isPartOfLoad
+          && changes.stream().mapToLong(run -> run.size).sum() >= MIN_INGESTED_KEY_COUNT) {
         ingest(null, changes.toArray(SortedRun[]::new), boundary.deletedRanges());
       } else {
         writeToMemtable(changes, boundary.deletedRanges());
@@ -77,14 +79,16 @@ final class BufferDrainer implements AutoCloseable {
     }
   }
 
-  private void ingest(@Nullable SortedFiles earlier, SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+  private void ingest(
+      @Nullable SortedFiles earlier, SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
       throws RocksDBException, IOException, InterruptedException {
     ingester.ingestRuns(earlier, runs, deletedRanges);
     PendingDeletions.applyRecord(rocksDb);
     separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
   }
 
-  private void writeToMemtable(List<SortedRun> runs, List<RowBatch.KeyRange> deletedRanges) throws RocksDBException {
+  private void writeToMemtable(List<SortedRun> runs, List<RowBatch.KeyRange> deletedRanges)
+      throws RocksDBException {
     for (SortedRun changes : runs) {
       addChanges(changes, deletedRanges);
     }

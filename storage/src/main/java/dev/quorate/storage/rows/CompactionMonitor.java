@@ -56,7 +56,8 @@ final class CompactionMonitor implements AutoCloseable {
       wasLoading = isLoading;
       rocksDb.setOptions(
           MutableColumnFamilyOptions.builder()
-              .setLevel0FileNumCompactionTrigger(Math.max(limits.level0FileCount(), isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
+              .setLevel0FileNumCompactionTrigger(
+                  Math.max(limits.level0FileCount(), isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
               .setTargetFileSizeBase(limits.baseFileBytes())
               .setMaxCompactionBytes(limits.getMaxCompactionBytes())
               .build());

@@ -1,8 +1,8 @@
 package dev.quorate.storage.rows;
 
-import java.nio.ByteBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -80,12 +80,15 @@ final class EntryPages {
   }
 
   /**
-   * Makes {@code key} and {@code value} hold the entry, unless it is a deletion or exceeds their capacity.
+   * Makes {@code key} and {@code value} hold the entry, unless it is a deletion or exceeds their
+   * capacity.
    */
   boolean tryCopyPut(long address, ByteBuffer key, ByteBuffer value) {
     int keyLength = getKeyLength(address);
     int valueLength = getValueLength(address);
-    if (valueLength == DELETION_LENGTH || keyLength > key.capacity() || valueLength > value.capacity()) {
+    if (valueLength == DELETION_LENGTH
+        || keyLength > key.capacity()
+        || valueLength > value.capacity()) {
       return false;
     }
     int start = getOffset(address) + HEADER_BYTES;

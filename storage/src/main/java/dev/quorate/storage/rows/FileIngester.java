@@ -1,10 +1,10 @@
 package dev.quorate.storage.rows;
 
-import java.nio.ByteBuffer;
 import dev.quorate.storage.log.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -171,7 +171,8 @@ final class FileIngester {
     private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(NARROW_BYTES);
 
     /**
-     * The highest key in the files so far, or the start of the range. Null if {@link #keyBuffer} has it.
+     * The highest key in the files so far, or the start of the range. Null if {@link #keyBuffer}
+     * has it.
      */
     private byte @Nullable [] lastKey;
 
@@ -219,7 +220,9 @@ final class FileIngester {
         byte[] tableStart = Keys.encodeTablePrefix(Keys.getTablePrefix(key));
         byte[] previousKey = getLastKey();
         writeSeparator(
-            writer, Arrays.compareUnsigned(previousKey, tableStart) < 0 ? tableStart : previousKey, key);
+            writer,
+            Arrays.compareUnsigned(previousKey, tableStart) < 0 ? tableStart : previousKey,
+            key);
       }
       if (value == null) {
         writer.delete(key);

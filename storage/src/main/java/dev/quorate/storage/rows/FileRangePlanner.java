@@ -34,7 +34,9 @@ final class FileRangePlanner {
   /** Returns adjacent ranges that cover every key of {@code runs}, in key order. */
   List<RowBatch.KeyRange> planRanges(SortedRun[] runs, int threadCount) {
     long totalKeyCount = Arrays.stream(runs).mapToLong(run -> run.size).sum();
-    int shareKeyCount = Math.clamp(Math.ceilDiv(totalKeyCount, threadCount), MIN_SHARE_KEY_COUNT, MAX_SHARE_KEY_COUNT);
+    int shareKeyCount =
+        Math.clamp(
+            Math.ceilDiv(totalKeyCount, threadCount), MIN_SHARE_KEY_COUNT, MAX_SHARE_KEY_COUNT);
     NavigableSet<byte[]> bounds = new TreeSet<>(Arrays::compareUnsigned);
     Map<Long, byte[]> newEndKeys = new HashMap<>();
     // The first byte of a table's key is never 0xFF, so each has a next prefix.

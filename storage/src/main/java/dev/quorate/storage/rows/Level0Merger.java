@@ -28,16 +28,22 @@ final class Level0Merger {
 
   private Level0Merger() {}
 
-  /** Replaces the newest files of level 0 by one, as far as they are small and not being compacted. */
+  /**
+   * Replaces the newest files of level 0 by one, as far as they are small and not being compacted.
+   */
   static void mergeSmallFiles(RocksDB rocksDb) {
     List<String> names = new ArrayList<>();
     long entryCount = 0;
     long sizeBytes = 0;
     for (SstFileMetaData file : rocksDb.getColumnFamilyMetaData().levels().getFirst().files()) {
-      boolean isMuchLarger = file.numEntries() > Math.max(SMALL_ENTRY_COUNT, SIZE_RATIO * entryCount);
+      boolean isMuchLarger =
+          file.numEntries() > Math.max(SMALL_ENTRY_COUNT, SIZE_RATIO * entryCount);
       entryCount += file.numEntries();
       sizeBytes += file.size();
-      if (file.beingCompacted() || isMuchLarger || entryCount > MAX_ENTRY_COUNT || sizeBytes > MAX_BYTES) {
+      if (file.beingCompacted()
+          || isMuchLarger
+          || entryCount > MAX_ENTRY_COUNT
+          || sizeBytes > MAX_BYTES) {
         break;
       }
       names.add(file.fileName());

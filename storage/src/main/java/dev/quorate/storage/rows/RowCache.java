@@ -2,10 +2,10 @@ package dev.quorate.storage.rows;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.util.BitSet;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -145,7 +145,9 @@ final class RowCache implements AutoCloseable {
     }
     uncachedSlots.stream().forEach(slot -> lastInvalidations.set(slot, batchNumber));
     update(
-        batch.writes.stream().filter(write -> !uncachedSlots.get(getTableSlot(write.high))).toList(),
+        batch.writes.stream()
+            .filter(write -> !uncachedSlots.get(getTableSlot(write.high)))
+            .toList(),
         batchNumber);
   }
 

@@ -1,19 +1,19 @@
 package dev.quorate.storage.rows;
 
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.DBOptions;
-import java.time.Duration;
-import java.util.Properties;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
@@ -170,9 +170,11 @@ final class RowStoreOptions implements AutoCloseable {
    */
   private static Options createBaseOptions() {
     Properties properties = new Properties();
-    properties.setProperty("bottommost_file_compaction_delay", Long.toString(Duration.ofDays(1).toSeconds()));
+    properties.setProperty(
+        "bottommost_file_compaction_delay", Long.toString(Duration.ofDays(1).toSeconds()));
     try (DBOptions database = new DBOptions();
-        ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+        ColumnFamilyOptions family =
+            ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
       return new Options(database, family);
     }
   }
@@ -202,7 +204,9 @@ final class RowStoreOptions implements AutoCloseable {
    * compressed as that level is in a store of {@code storedBytes}, unless memory holds the store.
    */
   Options getFileOptions(long storedBytes) {
-    return storedBytes > Math.max(options.maxBytesForLevelBase(), cacheBytes) ? options : fileOptions;
+    return storedBytes > Math.max(options.maxBytesForLevelBase(), cacheBytes)
+        ? options
+        : fileOptions;
   }
 
   /** Returns the options of a {@link ScratchStore}, which the caller must close. */

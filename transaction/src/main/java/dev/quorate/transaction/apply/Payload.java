@@ -196,12 +196,20 @@ public final class Payload {
 
   /** Returns the size that {@link #addPut} writes. */
   public static int getPutSize(int keyLength, int valueLength) {
-    return 1 + ByteStringCodec.getEncodedSize(keyLength) + ByteStringCodec.getEncodedSize(valueLength);
+    return 1
+        + ByteStringCodec.getEncodedSize(keyLength)
+        + ByteStringCodec.getEncodedSize(valueLength);
   }
 
   /** Appends a put to the changes of a COMMIT payload, whose header does not count them. */
   public static void addPut(
-      ByteBuffer payload, byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
+      ByteBuffer payload,
+      byte[] key,
+      int keyStart,
+      int keyEnd,
+      byte[] value,
+      int valueStart,
+      int valueEnd) {
     ByteStringCodec.write(payload.put((byte) Change.Kind.PUT.ordinal()), key, keyStart, keyEnd);
     ByteStringCodec.write(payload, value, valueStart, valueEnd);
   }

@@ -1,18 +1,15 @@
 package dev.quorate.transaction.engine;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.quorate.transaction.StorageLoader;
-import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
 import dev.quorate.transaction.control.Cleanup;
 import dev.quorate.transaction.control.StatementControl;
 import dev.quorate.transaction.versions.Commit;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.WriteSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -59,7 +56,8 @@ final class BatchingLoader implements StorageLoader {
   }
 
   @Override
-  public void put(byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
+  public void put(
+      byte[] key, int keyStart, int keyEnd, byte[] value, int valueStart, int valueEnd) {
     WriteSet.checkRowSize(keyEnd - keyStart, valueEnd - valueStart);
     int sizeBytes = Payload.getPutSize(keyEnd - keyStart, valueEnd - valueStart);
     if (sizeBytes > batch.remaining() || batchKeyCount == BATCH_KEY_COUNT) {
@@ -103,14 +101,19 @@ final class BatchingLoader implements StorageLoader {
     batchKeyCount = 0;
     payloads.addLast(
         CompletableFuture.supplyAsync(
-            () -> coordinator.compressPayload(
-                payload.hasRemaining() ? Arrays.copyOf(payload.array(), payload.position()) : payload.array(), keyCount),
+            () ->
+                coordinator.compressPayload(
+                    payload.hasRemaining()
+                        ? Arrays.copyOf(payload.array(), payload.position())
+                        : payload.array(),
+                    keyCount),
             Cleanup.EXECUTOR));
   }
 
   /** Only the statement's thread commits, so that no batch follows the end of a failed load. */
   private void commitPayloads(int maxPendingCount) {
-    while (payloads.size() > maxPendingCount || (!payloads.isEmpty() && payloads.getFirst().isDone())) {
+    while (payloads.size() > maxPendingCount
+        || (!payloads.isEmpty() && payloads.getFirst().isDone())) {
       commitPayload(payloads.removeFirst().join());
     }
   }
@@ -129,7 +132,8 @@ final class BatchingLoader implements StorageLoader {
     long commitCount = coordinator.getTransactionCommitCount();
     unsharedBatchCount = commitCount == seenCommitCount ? unsharedBatchCount + 1 : 0;
     seenCommitCount = commitCount;
-    return (int) Math.min(SHARED_UNAPPLIED_BATCH_COUNT + unsharedBatchCount, MAX_UNAPPLIED_BATCH_COUNT);
+    return (int)
+        Math.min(SHARED_UNAPPLIED_BATCH_COUNT + unsharedBatchCount, MAX_UNAPPLIED_BATCH_COUNT);
   }
 
   private void awaitApplied(Commit commit) {

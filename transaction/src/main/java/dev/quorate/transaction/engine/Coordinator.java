@@ -476,7 +476,9 @@ public final class Coordinator implements AutoCloseable {
         changes.size());
   }
 
-  /** Returns the start of a loader's payload. Its changes follow, and then {@link #commitEncoded}. */
+  /**
+   * Returns the start of a loader's payload. Its changes follow, and then {@link #commitEncoded}.
+   */
   byte[] encodeLoadHeader() {
     byte[] header = encodeInternalCommit(Payload.COMMIT, List.of());
     if (log.acceptsCompressedPayloads()) {

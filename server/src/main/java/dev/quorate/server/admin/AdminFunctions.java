@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.Member;

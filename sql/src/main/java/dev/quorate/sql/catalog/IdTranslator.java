@@ -73,8 +73,15 @@ public final class IdTranslator {
 
   /** Returns the copy of {@code object}. {@code types} is the catalog that it is to be put in. */
   public CatalogObject translateObject(CatalogObject object, Catalog types) {
-    return CatalogCodec.fromTree(
-        translateNode("", CatalogCodec.toTree(object)), object.getClass(), types);
+    CatalogObject copy =
+        CatalogCodec.fromTree(
+            translateNode("", CatalogCodec.toTree(object)), object.getClass(), types);
+    // The name of a hidden view has the OID of the object that it is a part of.
+    if (copy instanceof ViewDefinition view && view.isHidden()) {
+      int ownerOid = translateId(view.getVisibleOid());
+      return view.isPolicyCondition() ? view.asConditionOf(ownerOid) : view.asQueryOf(ownerOid);
+    }
+    return copy;
   }
 
   private JsonNode translateNode(String field, JsonNode node) {

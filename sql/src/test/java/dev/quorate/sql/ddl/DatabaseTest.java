@@ -347,4 +347,22 @@ class DatabaseTest {
           .containsExactly("template1", "postgres", "template0", "quorate");
     }
   }
+
+  @Test
+  void cascadeInACopyDropsItsOwnPolicyAndMaterializedView() {
+    admin.execute(
+        """
+        CREATE TABLE member (id int);
+        CREATE TABLE document (id int);
+        CREATE POLICY members ON document USING (id IN (TABLE member));
+        CREATE MATERIALIZED VIEW saved AS TABLE member
+        """);
+    admin.execute("CREATE DATABASE copy TEMPLATE quorate");
+    String query = "SELECT (SELECT count(*) FROM pg_policies), (SELECT count(*) FROM pg_matviews)";
+    try (TestSession copy = database.connectTo("copy", "quorate")) {
+      copy.execute("DROP TABLE member CASCADE");
+      assertThat(copy.query(query)).containsExactly("0|0");
+    }
+    assertThat(admin.query(query)).containsExactly("1|1");
+  }
 }

@@ -13,6 +13,8 @@ import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.LiteralNormalizer;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
@@ -152,6 +154,21 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   public void yieldToSession() {
     running.sendIntermediate(Reply.Status.PARTIAL, Reply.NO_OUTPUT);
     running.awaitFollowUp();
+  }
+
+  @Override
+  public String getClientText() {
+    return request.hasFlag(Execute.LITERAL_TEMPLATE)
+        ? LiteralNormalizer.restoreLiterals(
+            statement.getText(),
+            index -> {
+              String value =
+                  Texts.decodeUtf8(ByteBuffer.wrap(request.parameters().values()[index]));
+              return statement.getDeclaredTypeOids()[index] == 0
+                  ? Identifiers.quoteLiteral(value)
+                  : value;
+            })
+        : statement.getText();
   }
 
   private Reply execute(SqlEngine engine, SessionState session) {

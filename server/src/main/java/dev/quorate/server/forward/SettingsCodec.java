@@ -9,7 +9,11 @@ import dev.quorate.sql.settings.RoleOids;
 import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +58,7 @@ final class SettingsCodec {
   private static final String IMMEDIATE = "-";
   private static final Pattern CONSTRAINT_MODE = Pattern.compile("<(\\d+)>([+-])");
 
+  private static final int SETTINGS_MAP_COUNT = 3;
   private static final int MAX_CACHED_LENGTH = 1 << 18;
 
   /**
@@ -92,6 +97,28 @@ final class SettingsCodec {
   /** Is the inverse of {@link #toMaps}, for a session that has authenticated as {@code user}. */
   static SessionSettings fromMaps(String user, List<Map<String, String>> maps) {
     return DECODED.get(new EncodedSettings(user, maps));
+  }
+
+  /** Adds a fourth map, from the address to the port, which a node of an older release ignores. */
+  static List<Map<String, String>> addClientAddress(
+      List<Map<String, String>> maps, @Nullable InetSocketAddress address) {
+    if (address == null) {
+      return maps;
+    }
+    List<Map<String, String>> extended = new ArrayList<>(maps);
+    extended.add(
+        Map.of(NetUtil.toAddressString(address.getAddress()), Integer.toString(address.getPort())));
+    return extended;
+  }
+
+  /** Undoes {@link #addClientAddress}, so that sessions can share their decoded settings. */
+  static @Nullable InetSocketAddress removeClientAddress(List<Map<String, String>> maps) {
+    if (maps.size() <= SETTINGS_MAP_COUNT) {
+      return null;
+    }
+    Map.Entry<String, String> entry = maps.remove(SETTINGS_MAP_COUNT).entrySet().iterator().next();
+    return new InetSocketAddress(
+        InetAddress.ofLiteral(entry.getKey()), Integer.parseInt(entry.getValue()));
   }
 
   private static SessionSettings decode(String user, List<Map<String, String>> maps) {

@@ -8,6 +8,7 @@ import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.SessionSettings;
 import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,9 +45,15 @@ final class StateSynchronizer {
 
   /** Creates the coordinator's copy from what {@link #writeIdentity} wrote. */
   static StateSynchronizer readIdentity(ByteBuf input) {
-    return new StateSynchronizer(
-        new SessionState(
-            readDatabaseOid(input), input.readInt(), readSettings(input, readString(input))));
+    int databaseOid = readDatabaseOid(input);
+    int processId = input.readInt();
+    String user = readString(input);
+    List<Map<String, String>> maps = readMaps(input);
+    InetSocketAddress clientAddress = SettingsCodec.removeClientAddress(maps);
+    SessionState state =
+        new SessionState(databaseOid, processId, SettingsCodec.fromMaps(user, maps));
+    state.setClientAddress(clientAddress);
+    return new StateSynchronizer(state);
   }
 
   /** The default database is sent by name, as at cluster version 3, and any other by its OID. */
@@ -69,7 +76,11 @@ final class StateSynchronizer {
             ? DatabaseDefinition.DEFAULT_NAME
             : Integer.toString(databaseOid));
     writeString(output.writeInt(state.getProcessId()), getUser());
-    writeSettings(output);
+    sharedSettings = state.getSessionSettings();
+    writeMaps(
+        output,
+        SettingsCodec.addClientAddress(
+            SettingsCodec.toMaps(sharedSettings), state.getClientAddress()));
   }
 
   boolean hasChanges() {
@@ -159,7 +170,10 @@ final class StateSynchronizer {
   }
 
   static void writeSettings(ByteBuf output, SessionSettings settings) {
-    List<Map<String, String>> maps = SettingsCodec.toMaps(settings);
+    writeMaps(output, SettingsCodec.toMaps(settings));
+  }
+
+  private static void writeMaps(ByteBuf output, List<Map<String, String>> maps) {
     output.writeByte(maps.size());
     for (Map<String, String> map : maps) {
       output.writeInt(map.size());
@@ -171,10 +185,10 @@ final class StateSynchronizer {
   }
 
   SessionSettings readSettings(ByteBuf input) {
-    return readSettings(input, getUser());
+    return SettingsCodec.fromMaps(getUser(), readMaps(input));
   }
 
-  private static SessionSettings readSettings(ByteBuf input, String user) {
+  private static List<Map<String, String>> readMaps(ByteBuf input) {
     List<Map<String, String>> maps = new ArrayList<>();
     for (int mapCount = input.readByte(); mapCount > 0; mapCount--) {
       Map<String, String> map = new HashMap<>();
@@ -183,6 +197,6 @@ final class StateSynchronizer {
       }
       maps.add(map);
     }
-    return SettingsCodec.fromMaps(user, maps);
+    return maps;
   }
 }

@@ -22,6 +22,7 @@ import dev.quorate.sql.type.Texts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
@@ -193,6 +194,9 @@ final class Login implements HandshakeListener {
     SessionState state =
         new SessionState(
             opened.getDatabaseOid(), services.registry().allocateProcessId(), settings);
+    if (channel.remoteAddress() instanceof InetSocketAddress address) {
+      state.setClientAddress(address);
+    }
     if (LoginSettings.avoidsCoordinator(startupValues)) {
       services.registry().countAvoidingSession(channel);
     }

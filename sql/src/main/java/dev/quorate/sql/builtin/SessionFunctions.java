@@ -12,6 +12,8 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.Types;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -53,6 +55,23 @@ public final class SessionFunctions implements Extension {
     defineAccessor(
         builder, "pg_backend_pid() int4", context -> (long) context.getSession().getProcessId());
     defineAccessor(builder, "pg_is_in_recovery() bool", _ -> false);
+    defineAccessor(
+        builder, "current_query() text", context -> context.getSession().findClientText());
+    defineAccessor(
+        builder,
+        "inet_client_addr() inet",
+        context ->
+            context.getSession().getClientAddress() instanceof InetSocketAddress client
+                ? Types.INET.parseText(
+                    client.getAddress().getHostAddress().replaceFirst("%.*", ""), context)
+                : null);
+    defineAccessor(
+        builder,
+        "inet_client_port() int4",
+        context ->
+            context.getSession().getClientAddress() instanceof InetSocketAddress client
+                ? Long.valueOf(client.getPort())
+                : null);
     defineAccessor(
         builder,
         "pg_client_encoding() name",

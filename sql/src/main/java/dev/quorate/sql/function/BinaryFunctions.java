@@ -107,6 +107,14 @@ public final class BinaryFunctions {
                     ? Volatility.STABLE
                     : Volatility.IMMUTABLE)
             .asTyped((_, types, arguments) -> types.getFirst().formatBinary(arguments[0])));
+    // That of PostgreSQL's uncompressed value with a long header, but from the binary format.
+    registry
+        .define("pg_column_size(any) int4")
+        .markStable()
+        .asTyped((_, types, arguments) ->
+            types.getFirst().getLength() > 0
+                ? (long) types.getFirst().getLength()
+                : (long) Integer.BYTES + types.getFirst().formatBinary(arguments[0]).length);
   }
 
   private static void registerByteAccess(FunctionRegistry.Builder registry) {

@@ -6,6 +6,7 @@ import dev.quorate.sql.parser.Token.Kind;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,22 @@ public final class LiteralNormalizer {
       // The parser reports the first error of the text, which may precede this lexical one.
       return null;
     }
+  }
+
+  /** Returns the text that {@code template} was made from, given the literal of each index. */
+  public static String restoreLiterals(String template, IntFunction<String> literals) {
+    Lexer lexer = new Lexer(template);
+    StringBuilder sql = new StringBuilder();
+    int copiedEnd = 0;
+    int index = 0;
+    for (Kind kind = lexer.advance(); kind != Kind.END; kind = lexer.advance()) {
+      if (kind == Kind.PARAMETER) {
+        // Each parameter has a space on both sides, unless it ends the statement.
+        sql.append(template, copiedEnd, lexer.getStart() - 1).append(literals.apply(index++));
+        copiedEnd = Math.min(lexer.getEnd() + 1, template.length());
+      }
+    }
+    return sql.append(template, copiedEnd, template.length()).toString();
   }
 
   private @Nullable NormalizedSql scanStatement() {

@@ -10,6 +10,7 @@ import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
+import java.net.InetSocketAddress;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private PlanEffects planEffects = PlanEffects.NONE;
   private @Nullable StatementHost statementHost;
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
+  private @Nullable InetSocketAddress clientAddress;
   private long coordinatorTransactionId;
   private SessionSettings settings;
   private String isolationName;
@@ -193,6 +195,22 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   /** Sets the host of one attempt at a statement. */
   public void setStatementHost(@Nullable StatementHost host) {
     statementHost = host;
+  }
+
+  /** Returns {@code current_query()}. Deferred triggers run after the last statement has ended. */
+  public @Nullable String findClientText() {
+    return statementHost != null
+        ? statementHost.getClientText()
+        : inTransactionBlock ? "COMMIT" : null;
+  }
+
+  /** Returns null for an internal session. */
+  public @Nullable InetSocketAddress getClientAddress() {
+    return clientAddress;
+  }
+
+  public void setClientAddress(@Nullable InetSocketAddress address) {
+    clientAddress = address;
   }
 
   /** See {@link StatementHost#announceEffect}. */

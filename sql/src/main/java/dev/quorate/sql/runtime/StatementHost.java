@@ -1,6 +1,6 @@
 package dev.quorate.sql.runtime;
 
-/** Lets a running statement wait for its session. Only a statement that may block can call it. */
+/** Lets a running statement wait for its session. Only a statement that may block can wait. */
 public interface StatementHost {
   /** Blocks until the session's node knows that it must not send the statement again. */
   void announceEffect();
@@ -10,4 +10,7 @@ public interface StatementHost {
 
   /** Sends the session an intermediate reply without output, and blocks until its next request. */
   void yieldToSession();
+
+  /** Returns the text of the client's statement. It never blocks. */
+  String getClientText();
 }

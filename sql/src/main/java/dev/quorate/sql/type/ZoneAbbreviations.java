@@ -4,19 +4,21 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The abbreviations that the IANA database gives to the offsets of each zone, which the JDK's copy
- * omits. A line of the resource is {@code FIRST_YEAR NAME=OFFSET_MINUTES...:ZONE...}.
+ * omits. A line of the resource is {@code NAME=OFFSET_MINUTES@FIRST_YEAR...:ZONE...}.
  */
 public final class ZoneAbbreviations {
-  private record Names(int firstYear, Map<Integer, String> byOffsetSeconds) {}
+  private record Name(String text, int firstYear) {}
 
-  private static final Map<String, Names> NAMES_BY_ZONE = readNames();
+  /** No place had standard time before this year. */
+  private static final int FIRST_STANDARD_YEAR = 1847;
+
+  private static final Map<String, Map<Integer, Name>> NAMES_BY_ZONE = readNames();
 
   private ZoneAbbreviations() {}
 
@@ -29,25 +31,25 @@ public final class ZoneAbbreviations {
     if (zone.equals(ZoneOffset.UTC)) {
       return "UTC";
     }
-    Names names = NAMES_BY_ZONE.get(zone.getId());
-    return names == null || year < names.firstYear()
-        ? null
-        : names.byOffsetSeconds().get(offsetSeconds);
+    if (year < FIRST_STANDARD_YEAR
+        && offsetSeconds % 900 != 0
+        && NAMES_BY_ZONE.containsKey(zone.getId())) {
+      return "LMT";
+    }
+    Name name = NAMES_BY_ZONE.getOrDefault(zone.getId(), Map.of()).get(offsetSeconds);
+    return name == null || year < name.firstYear() ? null : name.text();
   }
 
-  private static Map<String, Names> readNames() {
-    Map<String, Names> namesByZone = new HashMap<>();
+  private static Map<String, Map<Integer, Name>> readNames() {
+    Map<String, Map<Integer, Name>> namesByZone = new HashMap<>();
     for (String line :
         Resources.readText(ZoneAbbreviations.class, "zone-abbreviations.txt").lines().toList()) {
       int colon = line.indexOf(':');
-      List<String> words = List.of(line.substring(0, colon).split(" "));
-      Map<Integer, String> byOffset = new HashMap<>();
-      for (String word : words.subList(1, words.size())) {
-        int equalsSign = word.indexOf('=');
-        byOffset.put(
-            60 * Integer.parseInt(word.substring(equalsSign + 1)), word.substring(0, equalsSign));
+      Map<Integer, Name> names = new HashMap<>();
+      for (String word : line.substring(0, colon).split(" ", -1)) {
+        String[] parts = word.split("[=@]", -1);
+        names.put(60 * Integer.parseInt(parts[1]), new Name(parts[0], Integer.parseInt(parts[2])));
       }
-      Names names = new Names(Integer.parseInt(words.getFirst()), byOffset);
       Stream.of(line.substring(colon + 1).split(" ")).forEach(zone -> namesByZone.put(zone, names));
     }
     return namesByZone;

@@ -17,6 +17,10 @@ class UnsupportedSqlTest extends DatabaseTest {
         "SELECT int4pl(id, 1) FROM item",
         "SELECT name IS NOT NFKD NORMALIZED FROM item",
         "SELECT COLLATION FOR (name) FROM item",
+        "SELECT * FROM pg_catalog.pg_stats",
+        "SELECT * FROM information_schema.domains",
+        "SELECT 'a'::cstring",
+        "SELECT interval 'P0002-10'",
         "CREATE TEMP TABLE scratch (a int); CREATE TABLE kept (a scratch)",
         "CREATE TEMP TABLE scratch (a int); CREATE FUNCTION kept(scratch[]) RETURNS int LANGUAGE sql AS 'SELECT 1'",
         "CREATE TABLE legacy (id int) WITH (oids = true)"

@@ -1,6 +1,5 @@
 package dev.quorate.server.admin;
 
-
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.Member;

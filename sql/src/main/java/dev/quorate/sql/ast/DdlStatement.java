@@ -259,6 +259,11 @@ public sealed interface DdlStatement extends Statement {
   record AlterDefaultPrivileges(List<String> roles, Grant grant) implements DdlStatement {}
 
   /** {@code GRANT} or {@code REVOKE} of membership in {@code roles}. */
-  record GrantRole(boolean revoke, List<String> roles, List<String> grantees, boolean adminOption)
+  record GrantRole(
+      boolean revoke,
+      List<String> roles,
+      List<String> grantees,
+      boolean adminOption,
+      boolean isAlterGroup)
       implements DdlStatement {}
 }

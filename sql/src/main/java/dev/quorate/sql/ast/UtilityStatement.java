@@ -38,10 +38,12 @@ public sealed interface UtilityStatement extends Statement {
       implements UtilityStatement {}
 
   /** {@code VACUUM}; an empty {@code tables} means all. */
-  record Vacuum(List<QualifiedName> tables, List<Option> options) implements UtilityStatement {}
+  record Vacuum(List<AnalyzedTable> tables, List<Option> options) implements UtilityStatement {}
 
   /** {@code ANALYZE}; an empty {@code tables} means all. */
-  record Analyze(List<QualifiedName> tables, List<Option> options) implements UtilityStatement {}
+  record Analyze(List<AnalyzedTable> tables, List<Option> options) implements UtilityStatement {}
+
+  record AnalyzedTable(QualifiedName name, List<String> columns) {}
 
   /** {@code DO}; {@code body} is the text of a {@link BlockStatement.Block}. */
   record Do(String body) implements UtilityStatement {}

@@ -119,6 +119,7 @@ final class Coercions {
   /** Casts an argument implicitly, and leaves it alone if only the type modifier would change. */
   Scalar coerceArgument(Scalar value, DataType parameterType) {
     if (parameterType.is(Types.ANY) || parameterType.is(Types.UNKNOWN)) {
+
       return resolveUnknown(value);
     }
     return value.type().is(parameterType) && !parameterType.isDomain()

@@ -481,6 +481,9 @@ final class FromBinder {
       leftColumns.forEach(column -> names.add(column.name()));
       names.retainAll(rightColumns.stream().map(BoundColumn::name).toList());
     }
+    if (statement.resolvedNames != null) {
+      statement.resolvedNames.recordJoinColumns(join, names);
+    }
     OperatorBinder operators = new OperatorBinder(joinScope, new ExpressionBinder(joinScope));
     List<Scalar> conditions = new ArrayList<>();
     for (String name : names) {

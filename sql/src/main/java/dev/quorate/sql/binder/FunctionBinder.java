@@ -269,6 +269,9 @@ final class FunctionBinder {
       return new RoutineBinder(scope, chosen).bindCall(arguments, definedColumns);
     }
     ResolvedFunction function = resolveFunction(call, arguments);
+    if (statement.implicitCasts != null) {
+      statement.implicitCasts.ignoreArgumentsOfAnyType(function.name(), arguments);
+    }
     checkColumnDefinitions(
         function.resultType(),
         definedColumns,
@@ -463,6 +466,9 @@ final class FunctionBinder {
               : expr.distinct() ? expr.arguments().indexOf(key.expression()) : -1;
       if (expr.distinct() && argumentIndex >= 0) {
         statement.literals.recordRepetition(key.expression(), expr.arguments());
+        if (statement.resolvedNames != null) {
+          var _ = expressions.bind(key.expression());
+        }
       }
       Scalar value =
           argumentIndex >= 0 ? arguments.get(argumentIndex) : expressions.bind(key.expression());

@@ -9,17 +9,18 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the casts that binding adds to an expression, and writes them into its tree. PostgreSQL
@@ -29,25 +30,50 @@ final class ImplicitCasts {
   private final IdentityHashMap<Scalar, Expr> syntaxByValue = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Set<DataType>> targetsByNode = new IdentityHashMap<>();
 
-  private final Set<Object> arrayLists = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final IdentityHashMap<Object, Scalar> arraysByList = new IdentityHashMap<>();
+  private final IdentityHashMap<Scalar, @Nullable DataType> targetsByArray =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<Object, DataType> typesByNode = new IdentityHashMap<>();
 
-  private ImplicitCasts() {}
+  final StatementState statement;
+
+  private ImplicitCasts(StatementState statement) {
+    this.statement = statement;
+  }
+
+  /** Completes the copy of a node that was bound. */
+  interface Rewriter {
+    /** {@code copy} has the rewritten children of {@code bound}. */
+    Object rewriteNode(ImplicitCasts casts, Object bound, Object copy);
+  }
 
   /**
    * Returns {@code expression} with the casts that {@code binding} of it adds in {@code statement}.
    */
   static Expr addToTree(StatementState statement, Expr expression, Consumer<Expr> binding) {
+    return rewriteBoundTree(
+        statement,
+        Trees.rewrite(
+            expression, node -> node instanceof Expr.Between range ? expandRange(range) : node),
+        binding,
+        (casts, bound, copy) ->
+            casts.addCast(
+                bound, casts.isArrayList(bound) ? expandList((Expr.InList) copy, null) : copy));
+  }
+
+  /** Runs {@code binding} on a copy of {@code tree} that shares no node, and rewrites that. */
+  static <T> T rewriteBoundTree(
+      StatementState statement, T tree, Consumer<T> binding, Rewriter rewriter) {
     // A rewrite copies each node, so the second one finds the bound nodes by their order.
     List<Object> nodes = new ArrayList<>();
-    Expr copy =
+    T copy =
         Trees.rewrite(
-            Trees.rewrite(
-                expression, node -> node instanceof Expr.Between range ? expandRange(range) : node),
+            tree,
             node -> {
               nodes.add(node);
               return node;
             });
-    ImplicitCasts casts = new ImplicitCasts();
+    ImplicitCasts casts = new ImplicitCasts(statement);
     statement.implicitCasts = casts;
     try {
       binding.accept(copy);
@@ -55,23 +81,43 @@ final class ImplicitCasts {
       statement.implicitCasts = null;
     }
     Iterator<Object> boundNodes = nodes.iterator();
-    return Trees.rewrite(
-        copy,
-        node -> {
-          Object bound = boundNodes.next();
-          Object result = casts.arrayLists.contains(bound) ? expandList((Expr.InList) node) : node;
-          // The operand of IN or CASE can have several.
-          Set<DataType> targets = casts.targetsByNode.getOrDefault(bound, Set.of());
-          return targets.size() == 1
-              ? new Expr.Cast(
-                  (Expr) result, toTypeName(targets.iterator().next(), statement), Position.NONE)
-              : result;
-        });
+    return Trees.rewrite(copy, node -> rewriter.rewriteNode(casts, boundNodes.next(), node));
   }
 
-  /** Records that the values of {@code list} that read no column were bound as one array. */
-  void recordArrayList(Expr.InList list) {
-    arrayLists.add(list);
+  /**
+   * Returns the type that {@code bound} was cast to. The operand of IN or CASE can have several.
+   */
+  @Nullable DataType findTarget(Object bound) {
+    Set<DataType> targets = targetsByNode.getOrDefault(bound, Set.of());
+    return targets.size() == 1 ? targets.iterator().next() : null;
+  }
+
+  /** Returns the type of {@code bound} before its cast. */
+  DataType getType(Object bound) {
+    return typesByNode.getOrDefault(bound, Types.UNKNOWN);
+  }
+
+  Object addCast(Object bound, Object copy) {
+    DataType target = findTarget(bound);
+    return target == null
+        ? copy
+        : new Expr.Cast((Expr) copy, toTypeName(target, statement), Position.NONE);
+  }
+
+  boolean isArrayList(Object bound) {
+    return arraysByList.containsKey(bound);
+  }
+
+  /** Returns the type that the array of the list {@code bound} was cast to. */
+  @Nullable TypeName findArrayTarget(Object bound) {
+    DataType target = targetsByArray.get(arraysByList.get(bound));
+    return target == null ? null : toTypeName(target, statement);
+  }
+
+  /** Records that the values of {@code list} that read no column were bound as {@code array}. */
+  void recordArrayList(Expr.InList list, Scalar array) {
+    arraysByList.put(list, array);
+    targetsByArray.put(array, null);
   }
 
   /** Returns {@code value} as an instance that stands for this occurrence of {@code syntax}. */
@@ -80,8 +126,22 @@ final class ImplicitCasts {
         value instanceof Slot(int index, DataType type, String name)
             ? new Slot(index, type, name)
             : value;
-    syntaxByValue.put(instance, syntax);
+    typesByNode.put(syntax, value.type());
+    // Any other value of a column is one instance for all of its occurrences.
+    if (value instanceof Slot || !(syntax instanceof Expr.ColumnRef)) {
+      syntaxByValue.put(instance, syntax);
+    }
     return instance;
+  }
+
+  /** PostgreSQL passes a literal to a parameter of any type as it is. */
+  void ignoreArgumentsOfAnyType(String functionName, List<Scalar> arguments) {
+    for (FunctionDefinition overload : statement.functions.findOverloads(functionName)) {
+      List<DataType> types = overload.signature().getParameterTypes();
+      if (!types.isEmpty() && types.getLast().is(Types.ANY)) {
+        arguments.stream().skip(types.size() - 1L).forEach(syntaxByValue::remove);
+      }
+    }
   }
 
   void recordCast(Scalar value, DataType target, CastContext context) {
@@ -91,6 +151,9 @@ final class ImplicitCasts {
         source.is(Types.UNKNOWN)
             ? context != CastContext.EXPLICIT
             : context == CastContext.IMPLICIT;
+    if (targetsByArray.containsKey(value)) {
+      targetsByArray.put(value, target);
+    }
     Expr syntax = syntaxByValue.get(value);
     if (isKept && syntax != null && !source.is(target)) {
       targetsByNode.computeIfAbsent(syntax, _ -> new HashSet<>()).add(Casts.getInputType(target));
@@ -98,27 +161,32 @@ final class ImplicitCasts {
   }
 
   /** Gives each comparison its own operand, since each can cast it to another type. */
-  private static Expr expandRange(Expr.Between range) {
-    Expr test = createRangeTest(range.operand(), range.lower(), range.upper());
-    if (range.symmetric()) {
-      test =
-          new Expr.Or(
-              List.of(test, createRangeTest(range.operand(), range.upper(), range.lower())),
-              Position.NONE);
+  static Expr expandRange(Expr.Between range) {
+    Expr test = createRangeTest(range, range.lower(), range.upper());
+    if (!range.symmetric()) {
+      return test;
     }
-    return range.negated() ? new Expr.Not(test, Position.NONE) : test;
+    return joinTests(
+        range.negated(), List.of(test, createRangeTest(range, range.upper(), range.lower())));
   }
 
-  private static Expr createRangeTest(Expr operand, Expr lower, Expr upper) {
-    return new Expr.And(
+  private static Expr createRangeTest(Expr.Between range, Expr lower, Expr upper) {
+    return joinTests(
+        !range.negated(),
         List.of(
-            new Expr.Binary(">=", operand, lower, Position.NONE),
-            new Expr.Binary("<=", operand, upper, Position.NONE)),
-        Position.NONE);
+            new Expr.Binary(range.negated() ? "<" : ">=", range.operand(), lower, Position.NONE),
+            new Expr.Binary(range.negated() ? ">" : "<=", range.operand(), upper, Position.NONE)));
+  }
+
+  static Expr joinTests(boolean isAnd, List<Expr> tests) {
+    if (tests.size() == 1) {
+      return tests.getFirst();
+    }
+    return isAnd ? new Expr.And(tests, Position.NONE) : new Expr.Or(tests, Position.NONE);
   }
 
   /** The type of a list depends on its operand, and that of an array does not. */
-  private static Expr expandList(Expr.InList list) {
+  static Expr expandList(Expr.InList list, @Nullable TypeName arrayTarget) {
     String symbol = list.negated() ? "<>" : "=";
     List<Expr> elements = new ArrayList<>();
     List<Expr> tests = new ArrayList<>();
@@ -129,17 +197,15 @@ final class ImplicitCasts {
         elements.add(value);
       }
     }
+    Expr array = new Expr.ArrayConstructor(elements, Position.NONE);
     tests.addFirst(
         new Expr.QuantifiedArray(
             list.operand(),
             symbol,
             list.negated() ? Expr.Quantifier.ALL : Expr.Quantifier.ANY,
-            new Expr.ArrayConstructor(elements, Position.NONE),
+            arrayTarget == null ? array : new Expr.Cast(array, arrayTarget, Position.NONE),
             Position.NONE));
-    if (tests.size() == 1) {
-      return tests.getFirst();
-    }
-    return list.negated() ? new Expr.And(tests, Position.NONE) : new Expr.Or(tests, Position.NONE);
+    return joinTests(list.negated(), tests);
   }
 
   static TypeName toTypeName(DataType type, StatementState statement) {

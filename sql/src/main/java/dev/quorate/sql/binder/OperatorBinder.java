@@ -172,13 +172,14 @@ final class OperatorBinder {
     List<Scalar> fixedValues =
         values.stream().filter(value -> Scalars.getSlots(value).isEmpty()).toList();
     if (elementType != null && !fixedValues.isEmpty()) {
-      if (scope.statement.implicitCasts != null) {
-        scope.statement.implicitCasts.recordArrayList(expr);
-      }
+
       List<Scalar> elements =
           Scalars.mapAll(
               fixedValues, value -> coercions.coerce(value, elementType, CastContext.IMPLICIT));
       Scalar array = Constructs.createArray(elementType.getArrayType(), elements);
+      if (scope.statement.implicitCasts != null) {
+        scope.statement.implicitCasts.recordArrayList(expr, array);
+      }
       tests.add(compareWithArray(symbol, expr.negated(), operand.getFirst(), array));
       values.removeIf(value -> Scalars.getSlots(value).isEmpty());
     }

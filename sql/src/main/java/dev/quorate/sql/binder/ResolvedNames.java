@@ -9,12 +9,15 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,7 @@ final class ResolvedNames {
   private final Map<Integer, Name> references = new HashMap<>();
   private final Map<Integer, Scalar> columnValues = new HashMap<>();
   private final Map<Integer, List<Name>> expansions = new HashMap<>();
+  private final Map<FromItem.Join, List<String>> joinColumns = new IdentityHashMap<>();
   private final Set<Table> groupedTables = new LinkedHashSet<>();
   private final List<List<String>> positionalNames = new ArrayList<>();
   private boolean hasPositionalColumns;
@@ -62,8 +66,23 @@ final class ResolvedNames {
       ViewDefinition view,
       ExecutionContext context,
       @Nullable MergedColumnReferences mergedColumns) {
+    this(Parser.parseQuery(view.query()), createScope(view, context), mergedColumns);
+  }
+
+  /** {@code scope} is from {@link #createScope}. */
+  ResolvedNames(Query query, Scope scope, @Nullable MergedColumnReferences mergedColumns) {
     this.mergedColumns = mergedColumns;
-    query = Parser.parseQuery(view.query());
+    this.query = query;
+    scope.level.tree = query;
+    scope.statement.resolvedNames = this;
+    nullIfCasts = scope.statement.nullIfCasts;
+    hasPositionalColumns =
+        Trees.findAll(query, FromItem.Join.class).stream()
+            .anyMatch(join -> join.alias() != null && !join.alias().columnNames().isEmpty());
+    outputs = QueryBinder.bindQuery(query, scope).columns();
+  }
+
+  static Scope createScope(ViewDefinition view, ExecutionContext context) {
     ExecutionContext stored = context.forStoredExpressions();
     NameResolver resolver =
         stored
@@ -73,14 +92,16 @@ final class ResolvedNames {
         (_, _, _) -> {
           throw new IllegalStateException("view " + view.name() + " modifies rows");
         };
-    Scope scope = new Binder(stored, resolver, List.of(), noModifications).createScope();
-    scope.level.tree = query;
-    scope.statement.resolvedNames = this;
-    nullIfCasts = scope.statement.nullIfCasts;
-    hasPositionalColumns =
-        Trees.findAll(query, FromItem.Join.class).stream()
-            .anyMatch(join -> join.alias() != null && !join.alias().columnNames().isEmpty());
-    outputs = QueryBinder.bindQuery(query, scope).columns();
+    return new Binder(stored, resolver, List.of(), noModifications).createScope();
+  }
+
+  /** Returns the names that {@code join} matches. Only the instance that was bound has them. */
+  @Nullable List<String> findJoinColumns(FromItem.Join join) {
+    return joinColumns.get(join);
+  }
+
+  void recordJoinColumns(FromItem.Join join, List<String> columnNames) {
+    joinColumns.put(join, List.copyOf(columnNames));
   }
 
   Query getQuery() {
@@ -91,6 +112,11 @@ final class ResolvedNames {
     return outputs.stream()
         .map(output -> new DataType.Field(output.name(), output.value().type()))
         .toList();
+  }
+
+  void resolveUnknownOutputs(Scope scope) {
+    var _ =
+        Scalars.mapAll(BoundColumn.getValues(outputs), scope.statement.coercions::resolveUnknown);
   }
 
   List<String> getOutputNames() {
@@ -106,7 +132,7 @@ final class ResolvedNames {
     return relations.get(item.name().position().offset());
   }
 
-  /** Returns the meaning of a qualified column or of a whole row, and null for any other node. */
+  /** Returns the meaning of a whole row or of a column that can be qualified, or else null. */
   @Nullable Name findReference(Expr expression) {
     return references.get(expression.position().offset());
   }
@@ -192,7 +218,25 @@ final class ResolvedNames {
       case Expr.ColumnRef(List<String> names, _)
           when scope.findVisibleColumn(names.getLast()) == null ->
           recordWholeRow(offset, scope.resolveSource(names), scope);
+      case Expr.ColumnRef column -> recordOwner(column, scope);
       default -> {}
+    }
+  }
+
+  /** Records the source of an unqualified column, unless a nearer source has its name. */
+  private void recordOwner(Expr.ColumnRef reference, Scope scope) {
+    BoundColumn column = scope.resolveColumn(reference.names());
+    List<String> sourceNames = new ArrayList<>();
+    for (Scope level = scope; level != null; level = level.parent) {
+      level.sources.forEach(source -> sourceNames.add(source.name()));
+      for (Source source : level.sources) {
+        if (source.name() != null
+            && hasUniqueName(source.columns(), column)
+            && Collections.frequency(sourceNames, source.name()) == 1) {
+          references.put(reference.position().offset(), new Name(source, column.name()));
+          return;
+        }
+      }
     }
   }
 

@@ -296,12 +296,14 @@ public final class Scope {
   private @Nullable BoundColumn findColumn(
       List<Source> candidates, String name, boolean isQualified) {
     BoundColumn found = null;
-    Relation onlyRelation = null;
+    List<Source> relationSources = new ArrayList<>(1);
     for (Source source : candidates) {
       if (source.isQualifiedOnly() && !isQualified) {
         continue;
       }
-      onlyRelation = candidates.size() == 1 ? source.relation() : null;
+      if (source.relation() != null) {
+        relationSources.add(source);
+      }
       for (BoundColumn column : source.columns()) {
         if (column.name().equals(name)) {
           if (found != null) {
@@ -312,18 +314,20 @@ public final class Scope {
         }
       }
     }
+    Relation onlyRelation =
+        relationSources.size() == 1 ? relationSources.getFirst().relation() : null;
     if (found != null) {
       recordUse(found);
     } else if (onlyRelation != null && name.equals("tableoid")) {
-      recordSystemColumn(candidates.getFirst(), onlyRelation);
+      recordSystemColumn(relationSources.getFirst(), onlyRelation);
       return BoundColumn.of(
           name,
           Objects.requireNonNullElse(
-              candidates.getFirst().partitionOid(),
+              relationSources.getFirst().partitionOid(),
               new Constant(Types.OID, (long) onlyRelation.oid())));
     } else if (onlyRelation != null && name.equals("xmax")) {
-      recordSystemColumn(candidates.getFirst(), onlyRelation);
-      Slot xmax = statement.xmaxBySource.get(candidates.getFirst());
+      recordSystemColumn(relationSources.getFirst(), onlyRelation);
+      Slot xmax = statement.xmaxBySource.get(relationSources.getFirst());
       return xmax == null ? null : BoundColumn.of(name, xmax);
     }
     return found;

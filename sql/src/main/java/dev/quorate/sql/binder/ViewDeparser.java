@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.ResolvedNames.Name;
 import dev.quorate.sql.catalog.Catalog;
@@ -52,6 +53,9 @@ public final class ViewDeparser {
 
   private final Map<RelationName, String> newReferenceNames = new HashMap<>();
   private final boolean hasNaturalJoin;
+
+  /** The references to a whole row that became stars, which no list may expand. */
+  private final Set<Integer> wholeRowOffsets = new HashSet<>();
 
   /** These override {@link #newReferenceNames}. The slots of its columns identify a source. */
   private final Map<List<BoundColumn>, String> namesBySourceColumns = new HashMap<>();
@@ -253,6 +257,13 @@ public final class ViewDeparser {
   private Object rewriteNode(Object node) {
     return switch (node) {
       case FromItem.Relation item -> rewriteRelation(item);
+      case FromItem.Functions item -> addColumnAliases(item);
+      case Query query when query.body() instanceof Query.Select select ->
+          OutputNames.replaceKeys(query, select, names);
+      case Expr.ColumnRef column when findRowRelation(column) != null -> {
+        wholeRowOffsets.add(column.position().offset());
+        yield new Expr.Star(requalify(column, column.names()), column.position());
+      }
       case Expr.ColumnRef column ->
           new Expr.ColumnRef(requalify(column, column.names()), column.position());
       case Expr.Star star -> new Expr.Star(requalify(star, star.qualifier()), star.position());
@@ -260,16 +271,50 @@ public final class ViewDeparser {
       case Query.Values values ->
           new Query.Values(values.rows().stream().map(this::expandStars).toList());
       case Query.Select select ->
-          replaceItems(
-              select,
-              select.items().stream()
-                  .flatMap(item ->
-                      item.expression() instanceof Expr.Star star
-                          ? expandStar(star).map(column -> new SelectItem(column, null))
-                          : Stream.of(item))
-                  .toList());
+          replaceItems(select, select.items().stream().flatMap(this::expandItem).toList());
       default -> node;
     };
+  }
+
+  private FromItem addColumnAliases(FromItem.Functions item) {
+    Source source = names.getFunction(item).source();
+    return new FromItem.Functions(
+        item.calls(),
+        item.withOrdinality(),
+        new FromItem.Alias(
+            Objects.requireNonNull(source.name()),
+            source.columns().stream().map(BoundColumn::name).toList()),
+        item.columnTypes());
+  }
+
+  private Stream<SelectItem> expandItem(SelectItem item) {
+    if (!(item.expression() instanceof Expr.Star star)) {
+      return Stream.of(
+          item.alias() == null ? item : OutputNames.nameItem(item.expression(), item.alias()));
+    }
+    String alias =
+        wholeRowOffsets.contains(star.position().offset())
+            ? Objects.requireNonNullElse(item.alias(), getWrittenName(star))
+            : null;
+    return expandStar(star).map(column -> new SelectItem(column, alias));
+  }
+
+  private String getWrittenName(Expr wholeRow) {
+    return Objects.requireNonNull(
+        Objects.requireNonNull(Objects.requireNonNull(names.findReference(wholeRow)).source())
+            .name());
+  }
+
+  /** Returns the relation whose row type {@code reference} has, if it is a whole row. */
+  private @Nullable Relation findRowRelation(Expr reference) {
+    Name name = names.findReference(reference);
+    Relation relation =
+        name == null || name.column() != null || name.source() == null
+            ? null
+            : name.source().relation();
+    return relation != null && relation.hasRowType() && !names.hasPositionalColumns()
+        ? relation
+        : null;
   }
 
   private List<String> requalify(Expr reference, List<String> writtenParts) {
@@ -282,6 +327,15 @@ public final class ViewDeparser {
   }
 
   private Stream<Expr> expandStar(Expr expression) {
+    if (expression instanceof Expr.Star
+        && wholeRowOffsets.contains(expression.position().offset())) {
+      Relation relation = Objects.requireNonNull(findRowRelation(expression));
+      QualifiedName name =
+          QualifiedName.of(
+              context.getCatalog().get(Schema.class, relation.schemaOid()).name(), relation.name());
+      return Stream.of(
+          new Expr.Cast(expression, new TypeName(name, List.of(), false), Position.NONE));
+    }
     List<Name> columns = expression instanceof Expr.Star star ? names.findExpansion(star) : null;
     return columns == null
         ? Stream.of(expression)
@@ -320,8 +374,8 @@ public final class ViewDeparser {
     for (String added : presentNames.subList(aliases.size(), presentNames.size())) {
       aliases.add(hasNaturalJoin || usedNames.contains(added) ? createUnusedName(added) : added);
     }
-    while (!aliases.isEmpty() && aliases.getLast().equals(presentNames.get(aliases.size() - 1))) {
-      aliases.removeLast();
+    if (aliases.equals(presentNames)) {
+      aliases.clear();
     }
     String referenceName = getReferenceName(source);
     return new FromItem.Relation(
@@ -344,12 +398,16 @@ public final class ViewDeparser {
 
   private String createUnusedName(String base) {
     for (int number = 1; ; number++) {
-      // The prefix survives the truncation of a long name.
-      String name = Texts.truncateName("_" + number + "_" + base);
+      String name = base + "_" + number;
+      if (!Texts.truncateName(name).equals(name)) {
+        // A prefix survives the truncation.
+        name = Texts.truncateName("_" + number + "_" + base);
+      }
       boolean isPresentName =
           names.getRelations().stream()
               .flatMap(source -> source.relationColumns().stream())
-              .anyMatch(column -> column.name().equals(name));
+              .map(BoundColumn::name)
+              .anyMatch(name::equals);
       if (!isPresentName && !view.query().contains(name) && usedNames.add(name)) {
         return name;
       }
@@ -359,51 +417,15 @@ public final class ViewDeparser {
   /** A dump has no column list, so the query must give the view's columns their names. */
   private Query renameOutputs(Query query) {
     List<String> viewNames = view.columns().stream().map(Column::name).toList();
-    List<String> outputNames = names.getOutputNames();
-    if (outputNames.equals(viewNames)) {
-      return query;
+    Query renamed = OutputNames.tryRenameOutputs(query, names.getOutputNames(), viewNames);
+    if (renamed != null) {
+      return renamed;
     }
-    if (!(query.body() instanceof Query.Select select)
-        || !canRenameItems(query, select, viewNames)) {
-      return selectColumns(
-          viewNames,
-          new FromItem.Subquery(query, false, new FromItem.Alias(view.name(), viewNames)));
-    }
-    List<SelectItem> items = new ArrayList<>(select.items());
-    for (int index = 0; index < items.size(); index++) {
-      if (!outputNames.get(index).equals(viewNames.get(index))) {
-        items.set(index, new SelectItem(items.get(index).expression(), viewNames.get(index)));
-      }
-    }
-    return new Query(
-        query.with(),
-        replaceItems(select, items),
-        query.orderBy(),
-        query.limit(),
-        query.offset(),
-        query.withTies(),
-        query.locking());
-  }
-
-  /** Returns whether each item is one column, and no key can refer to a name that changes. */
-  private boolean canRenameItems(Query query, Query.Select select, List<String> viewNames) {
-    Set<String> changedNames = new HashSet<>();
-    for (int index = 0; index < viewNames.size(); index++) {
-      if (!names.getOutputNames().get(index).equals(viewNames.get(index))) {
-        changedNames.addAll(List.of(names.getOutputNames().get(index), viewNames.get(index)));
-      }
-    }
-    return select.items().stream()
-            .map(SelectItem::expression)
-            .noneMatch(item ->
-                item instanceof Expr.Star
-                    || (item instanceof Expr.FieldSelect fields && fields.field() == null))
-        && Trees.findAll(
-                List.of(query.orderBy(), select.groupBy(), select.distinctOn()),
-                Expr.ColumnRef.class)
-            .stream()
-            .noneMatch(
-                key -> key.names().size() == 1 && changedNames.contains(key.getColumnName()));
+    return names.getOutputNames().equals(viewNames)
+        ? query
+        : selectColumns(
+            viewNames,
+            new FromItem.Subquery(query, false, new FromItem.Alias(view.name(), viewNames)));
   }
 
   private static Query selectColumns(List<String> columnNames, FromItem from) {

@@ -23,17 +23,28 @@ public sealed interface Constraint extends CatalogObject {
    * A CHECK constraint.
    *
    * @param expression the SQL text of the condition
+   * @param noInherit false for a constraint from before {@link ClusterVersion#V4}
    * @param validated false if existing rows were not checked (NOT VALID)
    */
-  record Check(int oid, String name, List<Integer> columns, String expression, boolean validated)
+  record Check(
+      int oid,
+      String name,
+      List<Integer> columns,
+      String expression,
+      boolean validated,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noInherit)
       implements Constraint {
+    public Check withValidated(boolean isValidated) {
+      return new Check(oid, name, columns, expression, isValidated, noInherit);
+    }
+
     public Check withExpression(String newExpression) {
-      return new Check(oid, name, columns, newExpression, validated);
+      return new Check(oid, name, columns, newExpression, validated, noInherit);
     }
 
     @Override
     public Check withName(String newName) {
-      return new Check(oid, newName, columns, expression, validated);
+      return new Check(oid, newName, columns, expression, validated, noInherit);
     }
   }
 

@@ -223,10 +223,7 @@ public final class NameResolver {
   public Relation resolveRelation(QualifiedName name) {
     Relation relation = findRelation(name);
     if (relation == null) {
-      throw name.position()
-          .attachTo(
-              new SqlException(
-                  SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+      throw name.position().attachTo(MissingObjects.createRelationError(name));
     }
     return relation;
   }
@@ -377,9 +374,7 @@ public final class NameResolver {
     try {
       DataType type = findType(name);
       if (type == null) {
-        throw new SqlException(
-            SqlState.UNDEFINED_OBJECT,
-            "type \"" + name + (typeName.isArray() ? "[]" : "") + "\" does not exist");
+        throw MissingObjects.createTypeError(name, typeName.isArray());
       }
       type = type.withModifiers(typeName.modifiers());
       return typeName.isArray() ? type.getArrayType() : type;

@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.TableConstraint;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
@@ -87,12 +88,16 @@ final class ConstraintDdl {
             context, table, definition.condition(), TableExpressions::compileCondition));
   }
 
-  private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
-    if (definition.noInherit() && table.isPartitioned()) {
+  static void checkInheritance(Table table, boolean noInherit) {
+    if (noInherit && table.isPartitioned()) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot add NO INHERIT constraint to partitioned table \"" + table.name() + "\"");
     }
+  }
+
+  private static void addCheck(DdlContext context, Table table, TableConstraint.Check definition) {
+    checkInheritance(table, definition.noInherit());
     String text = normalizeCheck(context, table, definition);
     List<Integer> columns = StoredExpressions.findColumns(table, text);
     String name =
@@ -101,7 +106,14 @@ final class ConstraintDdl {
     addAndValidate(
         context,
         table,
-        new Constraint.Check(context.editor.allocateId(), name, columns, text, false),
+        new Constraint.Check(
+            context.editor.allocateId(),
+            name,
+            columns,
+            text,
+            false,
+            definition.noInherit()
+                && context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V4)),
         definition.notValid());
   }
 
@@ -248,10 +260,12 @@ final class ConstraintDdl {
               + table.name()
               + "\" that is free of constraints");
     }
-    if (!index.isUnique() || !index.coversPlainColumns()) {
+    if (!index.isUnique()
+        || !index.coversPlainColumns()
+        || index.keys().stream().anyMatch(key -> key.descending() || key.nullsFirst())) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          "\"" + indexName + "\" is not a unique index on plain columns");
+          "\"" + indexName + "\" is not a unique index on plain columns in the default order");
     }
     String name = definition.name() == null ? indexName : definition.name();
     checkNewName(table, name);

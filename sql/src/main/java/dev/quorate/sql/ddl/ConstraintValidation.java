@@ -67,8 +67,7 @@ final class ConstraintValidation {
     context.editor.put(
         table.withConstraint(
             constraint instanceof Constraint.Check check
-                ? new Constraint.Check(
-                    check.oid(), check.name(), check.columns(), check.expression(), true)
+                ? check.withValidated(true)
                 : ((Constraint.ForeignKey) constraint).asValidated()));
   }
 

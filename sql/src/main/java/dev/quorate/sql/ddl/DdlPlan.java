@@ -306,6 +306,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.AlterDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
       case DdlStatement.Comment _ -> "COMMENT";
       case DdlStatement.Grant grant -> grant.revoke() ? "REVOKE" : "GRANT";
+      case DdlStatement.GrantRole grant when grant.isAlterGroup() -> "ALTER ROLE";
       case DdlStatement.GrantRole grant -> grant.revoke() ? "REVOKE ROLE" : "GRANT ROLE";
     };
   }

@@ -93,9 +93,7 @@ final class DomainDdl {
       case AlterAction.ValidateConstraint(String name) -> {
         Constraint.Check check = (Constraint.Check) TableAlteration.resolveConstraint(rules, name);
         validateCheck(context, domain, check);
-        rules =
-            rules.withConstraint(
-                new Constraint.Check(check.oid(), name, check.columns(), check.expression(), true));
+        rules = rules.withConstraint(check.withName(name).withValidated(true));
       }
       case AlterAction.RenameConstraint(String name, String newName) -> {
         Constraint check = TableAlteration.resolveConstraint(rules, name);
@@ -155,7 +153,8 @@ final class DomainDdl {
         name,
         List.of(),
         SqlPrinter.print(condition),
-        !written.notValid());
+        !written.notValid(),
+        false);
   }
 
   private static void validateCheck(DdlContext context, DomainType domain, Constraint.Check check) {

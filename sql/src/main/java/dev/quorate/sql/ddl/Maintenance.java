@@ -35,8 +35,9 @@ public final class Maintenance {
 
   /** Records row counts. The new schema version also makes every statement plan again. */
   public static CommandResult analyze(
-      ExecutionContext context, CatalogStore store, List<QualifiedName> names) {
+      ExecutionContext context, CatalogStore store, List<UtilityStatement.AnalyzedTable> tables) {
     context.requireBlocking();
+    List<QualifiedName> names = checkColumns(context, tables);
     if (resolveOwnedTables(context, names).isEmpty()) {
       return CommandResult.of("ANALYZE");
     }
@@ -64,11 +65,22 @@ public final class Maintenance {
     return CommandResult.of("ANALYZE");
   }
 
+  /** Returns the names of {@code tables}. Their columns have no statistics, but must exist. */
+  private static List<QualifiedName> checkColumns(
+      ExecutionContext context, List<UtilityStatement.AnalyzedTable> tables) {
+    for (UtilityStatement.AnalyzedTable table : tables) {
+      for (String column : table.columns()) {
+        var _ = context.createResolver().resolveRelation(table.name()).resolveColumn(column);
+      }
+    }
+    return tables.stream().map(UtilityStatement.AnalyzedTable::name).toList();
+  }
+
   /** Compaction reclaims space by itself, so only the ANALYZE option has work to do. */
   public static CommandResult vacuum(
       ExecutionContext context, CatalogStore store, UtilityStatement.Vacuum statement) {
     context.requireNoTransactionBlock("VACUUM");
-    resolveTables(context, statement.tables());
+    resolveTables(context, checkColumns(context, statement.tables()));
     if (statement.options().stream()
         .anyMatch(option -> option.name().equals("analyze") && option.getBoolean())) {
       analyze(context, store, statement.tables());

@@ -266,6 +266,7 @@ final class PartitionInheritance {
               original.name(),
               mapPositions(ColumnMap.of(parent, table), original.columns()),
               original.expression(),
+              false,
               false);
       ConstraintDdl.addAndValidate(context, table, check, !original.validated());
     }

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Column.Generation;
 import dev.quorate.sql.catalog.Comment;
+import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
@@ -29,8 +30,12 @@ final class TableCopy {
     this.context = context;
     this.clause = clause;
     NameResolver resolver = context.createResolver();
-    source = resolver.resolveReadableRelation(clause.source());
-    resolver.requirePrivilege(source, Privilege.SELECT);
+    if (resolver.findRelation(clause.source()) instanceof CompositeType type) {
+      source = type;
+    } else {
+      source = resolver.resolveReadableRelation(clause.source());
+      resolver.requirePrivilege(source, Privilege.SELECT);
+    }
     CatalogReads.record(context.transaction, resolver.getReadIds());
     if (source instanceof Sequence) {
       throw new SqlException(
@@ -100,6 +105,7 @@ final class TableCopy {
 
   private void copyCheck(Table table, Constraint.Check check) {
     requireNoWholeRow((Table) source, check.expression());
+    ConstraintDdl.checkInheritance(table, check.noInherit());
     ConstraintDdl.checkNewName(table, check.name());
     int oid = context.editor.allocateId();
     context.editor.put(
@@ -109,7 +115,8 @@ final class TableCopy {
                 check.name(),
                 mapPositions(table, check.columns()),
                 check.expression(),
-                true)));
+                true,
+                check.noInherit())));
     copyComment(check.oid(), 0, oid, 0);
   }
 

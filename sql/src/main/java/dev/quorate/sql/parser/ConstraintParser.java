@@ -33,7 +33,11 @@ final class ConstraintParser {
   }
 
   static Deferral parseDeferral(TokenStream tokens) {
-    return new ConstraintParser(tokens, null, null).parseAttributes().deferral();
+    Attributes attributes = new ConstraintParser(tokens, null, null).parseAttributes();
+    if (attributes.notValid() || attributes.noInherit()) {
+      throw tokens.createUnsupportedError("NOT VALID or NO INHERIT in ALTER CONSTRAINT");
+    }
+    return attributes.deferral();
   }
 
   static boolean isAtTableConstraint(TokenStream tokens) {

@@ -1,6 +1,8 @@
 package dev.quorate.sql.parser;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.Query;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,13 +35,13 @@ final class ExpressionPrinter {
    * Prints an operand of an operator at {@code level}; {@code chains} allows the same level without
    * parentheses.
    */
-  private static void printOperand(SqlWriter out, Expr operand, Precedence level, boolean chains) {
+  static void printOperand(SqlWriter out, Expr operand, Precedence level, boolean chains) {
     Precedence own = getPrecedence(operand);
-    boolean isOperation = Precedence.CAST.isAbove(own) && !(operand instanceof Expr.Literal);
+
     boolean parenthesize =
         level.isAbove(own)
             || (own == level && !chains)
-            || (isOperation && out.parenthesizesOperations());
+            || hasOptionalParentheses(out.style, operand, level);
     out.writeIf(parenthesize, "(");
     if (own == Precedence.PRIMARY || operand instanceof Expr.Literal) {
       printPrimary(out, operand);
@@ -47,6 +49,38 @@ final class ExpressionPrinter {
       printOperation(out, operand, own);
     }
     out.writeIf(parenthesize, ")");
+  }
+
+  /** Returns whether PostgreSQL encloses {@code operand} of an operator at {@code level}. */
+  private static boolean hasOptionalParentheses(
+      SqlWriter.Style style, Expr operand, Precedence level) {
+    Precedence own = getPrecedence(operand);
+    if (style == SqlWriter.Style.COMPACT || operand instanceof Expr.Literal) {
+      return false;
+    }
+    if (operand instanceof Expr.QuantifiedSubquery || operand instanceof Expr.Exists) {
+      return true;
+    }
+    if (style == SqlWriter.Style.PARENTHESIZED) {
+      return Precedence.CAST.isAbove(own);
+    }
+    return switch (operand) {
+      case Expr.Binary(_, Expr.Row _, Expr.Row _, _) -> true;
+      case Expr.QuantifiedArray _, Expr.Collate _ -> level != Precedence.NONE;
+      case Expr.Binary _ when isArithmetic(own) && isArithmetic(level) -> false;
+      case Expr.Binary _,
+          Expr.Unary _,
+          Expr.Is _,
+          Expr.IsDistinct _,
+          Expr.ScalarSubquery _,
+          Expr.ArraySubquery _ ->
+          level.isAbove(Precedence.NOT);
+      default -> false;
+    };
+  }
+
+  private static boolean isArithmetic(Precedence level) {
+    return level == Precedence.ADDITION || level == Precedence.MULTIPLICATION;
   }
 
   private static Precedence getPrecedence(Expr expression) {
@@ -108,22 +142,45 @@ final class ExpressionPrinter {
             ")");
       }
       case Expr.QuantifiedSubquery quantified -> {
-        printLeft(out, quantified.operand(), level);
-        QueryPrinter.printSubquery(
-            out,
-            " " + quantified.operator() + " " + quantified.quantifier() + " ",
-            quantified.query());
+        if (!out.isCompact()
+            && quantified.operand() instanceof Expr.Row(List<Expr> fields, _)
+            && fields.size() > 1) {
+          printEnclosed(out, "(", fields, ")");
+        } else {
+          printLeft(out, quantified.operand(), level);
+        }
+        String test = " " + quantified.operator() + " " + quantified.quantifier() + " ";
+        printSubquery(
+            out, test.equals(" = ANY ") && !out.isCompact() ? " IN " : test, quantified.query());
       }
       case Expr.Collate collate -> {
         printLeft(out, collate.operand(), level);
         out.write(" COLLATE ", Identifiers.quote(collate.collation()));
       }
       case Expr.Cast cast -> {
-        printLeft(out, cast.operand(), level);
+        if (out.style == SqlWriter.Style.PARENTHESIZED
+            && !isUntypedLiteral(cast.operand())
+            && !((cast.operand() instanceof Expr.Row && !cast.type().name().name().equals("text"))
+                || cast.operand() instanceof Expr.Star
+                || (cast.operand() instanceof Expr.ArrayConstructor array
+                    && array.elements().isEmpty()))) {
+          printEnclosed(out, "(", List.of(cast.operand()), ")");
+        } else {
+          printLeft(out, cast.operand(), level);
+        }
         out.write("::", SqlPrinter.print(cast.type()));
       }
       default -> throw new IllegalArgumentException("not an operation: " + expression);
     }
+  }
+
+  private static boolean isUntypedLiteral(Expr expression) {
+    return expression instanceof Expr.Literal literal
+        && (literal.kind() == Expr.LiteralKind.STRING || literal.kind() == Expr.LiteralKind.NULL);
+  }
+
+  private static void printSubquery(SqlWriter out, String prefix, Query query) {
+    QueryPrinter.printSubquery(out, prefix, query, false);
   }
 
   private static void printUnary(SqlWriter out, Expr.Unary unary, Precedence level) {
@@ -156,7 +213,8 @@ final class ExpressionPrinter {
   private static void printChain(
       SqlWriter out, List<Expr> operands, String separator, Precedence level) {
     for (int i = 0; i < operands.size(); i++) {
-      printAfter(out, i == 0 ? "" : separator, operands.get(i), level);
+      out.writeIf(i > 0, separator);
+      printOperand(out, operands.get(i), level, out.style == SqlWriter.Style.PRETTY);
     }
   }
 
@@ -174,7 +232,10 @@ final class ExpressionPrinter {
       case Expr.Star star ->
           out.write(joinNames(star.qualifier()), star.qualifier().isEmpty() ? "*" : ".*");
       case Expr.FieldSelect(Expr operand, var field, _) -> {
-        printList(out, "(", List.of(operand), ").");
+        boolean isBare =
+            !out.isCompact()
+                && (operand instanceof Expr.FieldSelect || operand instanceof Expr.Subscript);
+        printList(out, isBare ? "" : "(", List.of(operand), isBare ? "." : ").");
         out.write(field == null ? "*" : Identifiers.quote(field));
       }
       case Expr.Subscript subscript -> {
@@ -186,12 +247,12 @@ final class ExpressionPrinter {
         out.write("[");
         printClause(out, "", slice.lower());
         out.write(":");
-        printClause(out, " ", slice.upper());
+        printClause(out, out.isCompact() ? " " : "", slice.upper());
         out.write("]");
       }
-      case Expr.ScalarSubquery subquery -> QueryPrinter.printSubquery(out, "", subquery.query());
-      case Expr.Exists exists -> QueryPrinter.printSubquery(out, "EXISTS ", exists.query());
-      case Expr.ArraySubquery array -> QueryPrinter.printSubquery(out, "ARRAY", array.query());
+      case Expr.ScalarSubquery subquery -> printSubquery(out, "", subquery.query());
+      case Expr.Exists exists -> printSubquery(out, "EXISTS ", exists.query());
+      case Expr.ArraySubquery array -> printSubquery(out, "ARRAY", array.query());
       case Expr.ArrayConstructor array -> printEnclosed(out, "ARRAY[", array.elements(), "]");
       case Expr.Row row -> printEnclosed(out, "ROW(", row.fields(), ")");
       case Expr.Conditional conditional ->
@@ -201,7 +262,11 @@ final class ExpressionPrinter {
           out.write(
               function.kind().name(),
               function.precision() < 0 ? "" : "(" + function.precision() + ")");
-      case Expr.FunctionCall call -> printCall(out, call);
+      case Expr.FunctionCall call -> {
+        if (out.isCompact() || !KeywordCallPrinter.tryPrintCall(out, call)) {
+          printCall(out, call);
+        }
+      }
       case Expr.NamedArgument argument ->
           printClause(out, Identifiers.quote(argument.name()) + " => ", argument.value());
       case Expr.Default _ -> out.write("DEFAULT");
@@ -225,7 +290,7 @@ final class ExpressionPrinter {
   private static void printGroupingSet(SqlWriter out, Expr.GroupingSet set) {
     boolean isSets = set.kind() == Expr.GroupingKind.SETS;
     out.writeList(
-        isSets ? "GROUPING SETS (" : set.kind() + " (",
+        isSets ? "GROUPING SETS (" : set.kind() + (out.isCompact() ? " (" : "("),
         set.elements(),
         element -> {
           if (element instanceof Expr.Row(List<Expr> fields, _)
@@ -247,21 +312,33 @@ final class ExpressionPrinter {
   }
 
   private static void printCase(SqlWriter out, Expr.Case expression) {
+    out.breakLine(0, "");
     out.write("CASE");
+    out.indentLevel += SqlWriter.ITEM_INDENT;
     printClause(out, " ", expression.operand());
     for (Expr.When branch : expression.branches()) {
-      printClause(out, " WHEN ", branch.condition());
+      out.breakLine(0, " ");
+      printClause(out, "WHEN ", branch.condition());
       printClause(out, " THEN ", branch.result());
     }
-    printClause(out, " ELSE ", expression.elseResult());
-    out.write(" END");
+    if (expression.elseResult() != null) {
+      out.breakLine(0, " ");
+      printClause(out, "ELSE ", expression.elseResult());
+    }
+    out.indentLevel -= SqlWriter.ITEM_INDENT;
+    out.breakLine(0, " ");
+    out.write("END");
   }
 
-  private static void printCall(SqlWriter out, Expr.FunctionCall call) {
+  static void printCall(SqlWriter out, Expr.FunctionCall call) {
+    QualifiedName name =
+        !out.isCompact() && "pg_catalog".equals(call.name().schema())
+            ? QualifiedName.of(call.name().name())
+            : call.name();
     out.write(
-        call.name().schema() == null && CALL_LIKE_KEYWORDS.contains(call.name().name())
-            ? '"' + call.name().name() + '"'
-            : Identifiers.quote(call.name()),
+        name.schema() == null && CALL_LIKE_KEYWORDS.contains(name.name())
+            ? '"' + name.name() + '"'
+            : Identifiers.quote(name),
         "(");
     out.writeIf(call.star(), "*");
     out.writeIf(call.distinct(), "DISTINCT ");

@@ -76,7 +76,7 @@ final class RoleParser {
       refuseColumns(columnPrivileges, "a role");
       List<String> grantees = parseGrantees(tokens, revoke);
       return new DdlStatement.GrantRole(
-          revoke, privileges, grantees, parseGrantEnd(tokens, revoke, "admin") || option);
+          revoke, privileges, grantees, parseGrantEnd(tokens, revoke, "admin") || option, false);
     }
     boolean allInSchema = tokens.accept("all");
     ObjectKind kind = allInSchema ? parsePluralKind(tokens) : parseTargetKind(tokens);
@@ -112,7 +112,7 @@ final class RoleParser {
   static DdlStatement parseGroupMembers(TokenStream tokens, String groupName) {
     boolean revoke = tokens.expectEither("drop", "add");
     tokens.expect("user");
-    return new DdlStatement.GrantRole(revoke, List.of(groupName), parseRoles(tokens), false);
+    return new DdlStatement.GrantRole(revoke, List.of(groupName), parseRoles(tokens), false, true);
   }
 
   /** Parses what follows {@code ALTER DEFAULT PRIVILEGES}. */

@@ -95,6 +95,11 @@ final class RoutineParser {
     tokens.require(!tokens.isAtStatementEnd());
     List<String> names =
         tokens.peek(1).is(".") ? tokens.parseDottedNames() : List.of(tokens.next().text());
+    if (tokens.accept("(")) {
+      // PostgreSQL parses these argument types, and ignores them.
+      var _ = tokens.parseList(() -> parseType(tokens));
+      tokens.expect(")");
+    }
     return new Option(key, names.getLast(), List.copyOf(names), position);
   }
 

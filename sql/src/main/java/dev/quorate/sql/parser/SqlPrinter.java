@@ -33,14 +33,14 @@ public final class SqlPrinter {
 
   /** Prints {@code expression} with only the parentheses that precedence requires. */
   public static String print(Expr expression) {
-    SqlWriter writer = new SqlWriter(false);
+    SqlWriter writer = new SqlWriter(SqlWriter.Style.COMPACT);
     ExpressionPrinter.printExpression(writer, expression);
     return writer.toString();
   }
 
   /** Prints {@code query}, which must have no data-modifying common table expression. */
   public static String print(Query query) {
-    SqlWriter writer = new SqlWriter(false);
+    SqlWriter writer = new SqlWriter(SqlWriter.Style.COMPACT);
     QueryPrinter.printQuery(writer, query);
     return writer.toString();
   }
@@ -56,11 +56,22 @@ public final class SqlPrinter {
     return type.isArray() ? element + "[]" : element;
   }
 
-  /** Prints {@code expression} with each operation in parentheses, as {@code pg_get_expr} does. */
-  public static String printParenthesized(Expr expression) {
-    SqlWriter writer = new SqlWriter(true);
+  /** Prints {@code expression} in the layout of {@code pg_get_expr}. */
+  public static String printDefinition(Expr expression, boolean pretty) {
+    SqlWriter writer = createDefinitionWriter(pretty);
     ExpressionPrinter.printExpression(writer, expression);
     return writer.toString();
+  }
+
+  /** Prints {@code query} in the layout of {@code pg_get_viewdef}. */
+  public static String printDefinition(Query query, boolean pretty) {
+    SqlWriter writer = createDefinitionWriter(pretty);
+    QueryPrinter.printQuery(writer, query);
+    return writer.toString();
+  }
+
+  private static SqlWriter createDefinitionWriter(boolean pretty) {
+    return new SqlWriter(pretty ? SqlWriter.Style.PRETTY : SqlWriter.Style.PARENTHESIZED);
   }
 
   private static @Nullable String formatStandardType(String name, List<Integer> modifiers) {

@@ -76,14 +76,12 @@ final class UtilityParser {
               ? parseFlags(tokens, "full", "freeze", "verbose", "analyze")
               : parseFlags(tokens, "verbose");
     }
-    List<QualifiedName> tables =
+    List<UtilityStatement.AnalyzedTable> tables =
         tokens.isAtStatementEnd()
             ? List.of()
-            : tokens.parseList(() -> {
-              QualifiedName table = tokens.parseQualifiedName();
-              tokens.parseOptionalNameList();
-              return table;
-            });
+            : tokens.parseList(() ->
+                new UtilityStatement.AnalyzedTable(
+                    tokens.parseQualifiedName(), tokens.parseOptionalNameList()));
     return isVacuum
         ? new UtilityStatement.Vacuum(tables, options)
         : new UtilityStatement.Analyze(tables, options);

@@ -78,7 +78,9 @@ final class ConstraintRows {
             .set("coninhcount", table.findInheritedOid(constraint) == 0 ? 0 : 1)
             .set("condeferrable", table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE)
             .set("condeferred", table.getTiming(constraint) == Constraint.Timing.INITIALLY_DEFERRED)
-            .set("connoinherit", !(constraint instanceof Constraint.Check));
+            .set(
+                "connoinherit",
+                !(constraint instanceof Constraint.Check check) || check.noInherit());
         if (!isDomain) {
           rows.setIntegers("conkey", toColumnNumbers(constraint.columns()), 1);
         }

@@ -45,7 +45,9 @@ final class DefinitionFunctions {
         call ->
             call.getText(0).matches(Pattern.quote(PartitionPrinter.BOUND_PREFIX) + "\\d{1,10}")
                 ? new PartitionPrinter(call.context()).printBound(call.getText(0))
-                : createPrinter(call, 2).printExpression(call.getText(0)));
+                : createPrinter(call, 2)
+                    .printExpression(
+                        call.getText(0), call.getCatalog().find(Relation.class, call.getInt(1))));
     functions.define("pg_get_indexdef(oid) text", call -> printIndex(call, 0, false));
     functions.define(
         "pg_get_indexdef(oid, int4, bool) text",

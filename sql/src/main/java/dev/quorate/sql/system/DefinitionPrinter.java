@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.ExplicitForm;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
@@ -12,8 +13,10 @@ import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexMethod;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.parser.Identifiers;
@@ -23,8 +26,11 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Prints catalog objects as the SQL that would create them under the session's search path. */
 final class DefinitionPrinter {
@@ -43,25 +49,63 @@ final class DefinitionPrinter {
     this.pretty = pretty;
   }
 
-  /** Prints a stored expression. The expressions of an index are stored as one row constructor. */
-  String printExpression(String stored) {
+  /**
+   * Prints a stored expression over the row of {@code relation}, if it has one. The expressions of
+   * an index are stored as one row constructor.
+   */
+  String printExpression(String stored, @Nullable Relation relation) {
     ViewDefinition condition = PolicyRows.findCondition(context.getCatalog(), stored);
-    if (condition == null) {
-      return printTree(Parser.parseExpression(stored));
+    if (condition != null) {
+      return SqlPrinter.printDefinition(
+          replaceExtensionCalls(createDeparser(condition).deparseCondition()), pretty);
     }
-    Expr expression =
-        replaceExtensionCalls(new ViewDeparser(condition, context).deparseCondition());
-    return pretty ? SqlPrinter.print(expression) : SqlPrinter.printParenthesized(expression);
+    return printTree(Parser.parseExpression(stored), relation, UnaryOperator.identity());
   }
 
-  private String printTree(Expr expression) {
+  private String printTree(
+      Expr expression, @Nullable Relation relation, UnaryOperator<Expr> finisher) {
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
-        .map(element -> PrintedConstants.normalize(element, context))
-        .map(names::translate)
-        .map(this::replaceExtensionCalls)
-        .map(pretty ? SqlPrinter::print : SqlPrinter::printParenthesized)
+        .map(element -> finisher.apply(expandExpression(element, relation)))
+        .map(element -> SqlPrinter.printDefinition(element, pretty))
         .collect(Collectors.joining(", "));
+  }
+
+  private Expr expandExpression(Expr expression, @Nullable Relation relation) {
+    Table table = relation == null ? null : TriggerConditions.toTable(relation);
+    // Only the condition of a trigger has qualified columns.
+    boolean isQualified =
+        Trees.findAll(expression, Expr.ColumnRef.class).stream()
+            .anyMatch(column -> column.names().size() > 1);
+    List<String> referenceNames =
+        table == null ? List.of() : isQualified ? List.of("old", "new") : List.of(table.name());
+    Expr explicit =
+        tryBinding(
+            () -> ExplicitForm.expandExpression(expression, table, referenceNames, context),
+            () -> expression);
+    return replaceExtensionCalls(names.translate(PrintedConstants.normalizeAll(explicit, context)));
+  }
+
+  private ViewDeparser createDeparser(ViewDefinition view) {
+    return tryBinding(
+        () -> {
+          Query explicit =
+              PrintedConstants.normalizeAll(ExplicitForm.expandView(view, context), context);
+          return new ViewDeparser(view.withQuery(SqlPrinter.print(explicit)), context);
+        },
+        () -> new ViewDeparser(view, context));
+  }
+
+  /** The stored text means the same, so a definition that does not bind can still be dumped. */
+  private static <T> T tryBinding(Supplier<T> binding, Supplier<T> fallback) {
+    try {
+      return binding.get();
+    } catch (SqlException e) {
+      if (e.getState().describesAttempt()) {
+        throw e;
+      }
+      return fallback.get();
+    }
   }
 
   String printIndex(Index index) {
@@ -77,7 +121,7 @@ final class DefinitionPrinter {
         + keys
         + printIncluded(table, index)
         + printNullTreatment(index)
-        + (predicate == null ? "" : " WHERE " + printExpression(predicate));
+        + (predicate == null ? "" : " WHERE " + printExpression(predicate, table));
   }
 
   private String printKeys(Table table, Index index, boolean showsOperators) {
@@ -116,9 +160,10 @@ final class DefinitionPrinter {
       case Constraint.Check check ->
           "CHECK ("
               + (catalog.find(DomainType.class, table.oid()) == null
-                  ? printExpression(check.expression())
-                  : printDomainCheck(check.expression()))
+                  ? printExpression(check.expression(), table)
+                  : printDomainCheck(check.expression(), table))
               + ")"
+              + (check.noInherit() ? " NO INHERIT" : "")
               + (check.validated() ? "" : " NOT VALID");
       case Constraint.Unique unique when table.getIndex(unique.indexOid()).isExclusion() -> {
         Index index = table.getIndex(unique.indexOid());
@@ -126,7 +171,7 @@ final class DefinitionPrinter {
         yield "EXCLUDE"
             + printKeys(table, index, true)
             + printIncluded(table, index)
-            + (predicate == null ? "" : " WHERE (" + printExpression(predicate) + ")")
+            + (predicate == null ? "" : " WHERE (" + printExpression(predicate, table) + ")")
             + printTiming(table.getTiming(unique));
       }
       case Constraint.Unique unique -> {
@@ -143,22 +188,25 @@ final class DefinitionPrinter {
   }
 
   /** Prints VALUE as a keyword. No literal or name contains the placeholder. */
-  private String printDomainCheck(String stored) {
+  private String printDomainCheck(String stored, Table domain) {
     String placeholder = "\0";
-    Expr condition =
-        Trees.rewrite(
+    return printTree(
             Parser.parseExpression(stored),
-            node ->
-                node instanceof Expr.ColumnRef column
-                    ? new Expr.ColumnRef(List.of(placeholder), column.position())
-                    : node);
-    return printTree(condition).replace(Identifiers.quote(placeholder), "VALUE");
+            domain,
+            condition ->
+                Trees.rewrite(
+                    condition,
+                    node ->
+                        node instanceof Expr.ColumnRef column
+                            ? new Expr.ColumnRef(List.of(placeholder), column.position())
+                            : node))
+        .replace(Identifiers.quote(placeholder), "VALUE");
   }
 
   String printView(ViewDefinition view) {
     Query query;
     try {
-      query = new ViewDeparser(view, context).deparse();
+      query = createDeparser(view).deparse();
     } catch (SqlException e) {
       if (!e.getState().describesDefinition()) {
         throw e;
@@ -171,7 +219,7 @@ final class DefinitionPrinter {
               "view \"" + view.name() + "\" is no longer valid: " + e.getMessage()));
       return " " + view.query() + ";";
     }
-    return " " + SqlPrinter.print(replaceExtensionCalls(query)) + ";";
+    return SqlPrinter.printDefinition(replaceExtensionCalls(query), pretty) + ";";
   }
 
   /**
@@ -237,9 +285,17 @@ final class DefinitionPrinter {
       return printColumn(table, key.position());
     }
     Expr parsed = Parser.parseExpression(expression);
-    boolean hasCallSyntax =
-        parsed instanceof Expr.FunctionCall || parsed instanceof Expr.Conditional;
-    return hasCallSyntax ? printExpression(expression) : "(" + printExpression(expression) + ")";
+    String collation = "";
+    if (parsed instanceof Expr.Collate collate && !(collate.operand() instanceof Expr.Row)) {
+      parsed = collate.operand();
+      collation = " COLLATE " + Identifiers.quote(collate.collation());
+    }
+    String text = printTree(parsed, table, UnaryOperator.identity());
+    boolean isBare =
+        parsed instanceof Expr.FunctionCall
+            || parsed instanceof Expr.Conditional
+            || (parsed instanceof Expr.ColumnRef && !collation.isEmpty());
+    return (isBare ? text : "(" + text + ")") + collation;
   }
 
   private static String printOrder(Index.Key key) {

@@ -241,7 +241,12 @@ final class DependencyRows {
       addDependency(classOid, oid, INTERNAL, PG_CLASS, view.getVisibleOid());
     }
     for (ViewDefinition.Reference reference : view.references()) {
-      addColumnDependencies(classOid, oid, NORMAL, reference.oid(), reference.usedColumns());
+      // A policy already depends on its whole table.
+      if (!reference.usedColumns().isEmpty()
+          || !(context.getCatalog().find(CatalogObject.class, oid) instanceof Policy policy
+              && policy.tableOid() == reference.oid())) {
+        addColumnDependencies(classOid, oid, NORMAL, reference.oid(), reference.usedColumns());
+      }
     }
     if (view.query().contains("::") || RoutineDefinition.mayBeCalledBy(view.query())) {
       addConstantDependencies(classOid, oid, Parser.parseQuery(view.query()));

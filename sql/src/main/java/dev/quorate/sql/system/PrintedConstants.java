@@ -2,13 +2,19 @@ package dev.quorate.sql.system;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Expr.LiteralKind;
+import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.SortKey;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Interval;
 import dev.quorate.sql.type.Types;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Spells a constant as PostgreSQL prints it. Schema tools parse the text of a default. */
 final class PrintedConstants {
@@ -31,13 +37,66 @@ final class PrintedConstants {
 
   private PrintedConstants() {}
 
-  /** Returns the stored {@code expression}, in its type's output format if it is a constant. */
-  static Expr normalize(Expr expression, ExecutionContext context) {
+  /** Returns {@code tree} with each constant in its type's output format. */
+  static <T> T normalizeAll(T tree, ExecutionContext context) {
+    // A key that became a number would be an ordinal.
+    boolean hasConstantKey =
+        Trees.findAll(tree, Query.class).stream()
+            .flatMap(PrintedConstants::listKeys)
+            .anyMatch(
+                key -> key instanceof Expr.Cast cast && cast.operand() instanceof Expr.Literal);
+    return hasConstantKey
+        ? tree
+        : Trees.rewrite(
+            tree, node -> node instanceof Expr value ? normalize(value, context) : node);
+  }
+
+  private static Stream<Expr> listKeys(Query query) {
+    Stream<Expr> keys = query.orderBy().stream().map(SortKey::expression);
+    return query.body() instanceof Query.Select select
+        ? Stream.concat(
+            keys,
+            Stream.concat(
+                select.distinctOn().stream(),
+                select.groupBy().stream().flatMap(PrintedConstants::listGroupKeys)))
+        : keys;
+  }
+
+  private static Stream<Expr> listGroupKeys(Expr key) {
+    return key instanceof Expr.GroupingSet || key instanceof Expr.Row
+        ? Trees.getChildren(key).stream().flatMap(PrintedConstants::listGroupKeys)
+        : Stream.of(key);
+  }
+
+  /** Returns the type of a number that PostgreSQL prints in another way, or null. */
+  private static @Nullable String findQuotedType(Expr.Literal literal) {
+    if (literal.kind() == LiteralKind.DECIMAL) {
+      return literal.text().matches("\\d+\\.\\d+") ? null : "numeric";
+    }
+    if (literal.kind() != LiteralKind.INTEGER) {
+      return null;
+    }
+    BigInteger value = new BigInteger(literal.text());
+    if (value.bitLength() < Integer.SIZE) {
+      return value.signum() < 0 ? "int4" : null;
+    }
+    return value.bitLength() < Long.SIZE ? "int8" : "numeric";
+  }
+
+  private static Expr normalize(Expr expression, ExecutionContext context) {
     if (expression instanceof Expr.Literal literal
-        && literal.kind() == LiteralKind.DECIMAL
-        && !literal.text().matches("-?\\d+\\.\\d+")) {
+        && findQuotedType(literal) instanceof String typeName) {
       return normalize(
-          new Expr.Cast(literal, TypeName.ofBuiltin("numeric"), literal.position()), context);
+          new Expr.Cast(
+              new Expr.Literal(LiteralKind.STRING, literal.text(), literal.position()),
+              TypeName.ofBuiltin(typeName),
+              literal.position()),
+          context);
+    }
+    if (expression instanceof Expr.Cast(Expr.Cast inner, TypeName outerType, _)
+        && inner.operand() instanceof Expr.Literal
+        && inner.type().equals(outerType)) {
+      return inner;
     }
     if (!(expression instanceof Expr.Cast cast && cast.operand() instanceof Expr.Literal literal)) {
       return expression;

@@ -119,7 +119,7 @@ final class PublicationRows {
                 "rowfilter",
                 filter == null
                     ? null
-                    : new DefinitionPrinter(context, false).printExpression(filter));
+                    : new DefinitionPrinter(context, false).printExpression(filter, table));
       }
     }
   }

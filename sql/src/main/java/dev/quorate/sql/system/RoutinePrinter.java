@@ -221,7 +221,8 @@ final class RoutinePrinter {
       return null;
     }
     DataType type = RoutineTypes.getType(context.getCatalog(), parameter.typeOid());
-    String printed = new DefinitionPrinter(context, false).printExpression("ROW(" + text + ")");
+    String printed =
+        new DefinitionPrinter(context, false).printExpression("ROW(" + text + ")", null);
     boolean isUntyped =
         Parser.parseExpression(text) instanceof Expr.Literal literal
             && (literal.kind() == Expr.LiteralKind.STRING

@@ -97,8 +97,11 @@ final class SystemSchemaLoader {
     }
     String name = table.name().name();
     int oid = assignOid(table.options().storageOptions());
-    // pg_authid holds the password verifiers.
-    Acl acl = name.equals("pg_authid") ? Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID) : Acl.PUBLIC_READ;
+    // As in PostgreSQL. pg_authid holds the password verifiers.
+    Acl acl =
+        name.equals("pg_authid") || name.equals("pg_largeobject")
+            ? Acl.ownedBy(Catalog.BOOTSTRAP_ROLE_OID)
+            : Acl.PUBLIC_READ;
     return new VirtualTable(
         oid,
         getSchemaOid(table.name()),

@@ -169,7 +169,11 @@ final class TriggerRows {
     text.add(action.isForEachRow() ? "FOR EACH ROW" : "FOR EACH STATEMENT");
     String condition = findCondition(catalog, trigger);
     if (condition != null) {
-      text.add("WHEN (" + new DefinitionPrinter(context, pretty).printExpression(condition) + ")");
+      text.add(
+          "WHEN ("
+              + new DefinitionPrinter(context, pretty)
+                  .printExpression(condition, catalog.get(Relation.class, trigger.relationOid()))
+              + ")");
     }
     RoutineDefinition routine = catalog.find(RoutineDefinition.class, action.routineOid());
     String function =

@@ -25,9 +25,14 @@ final class IntervalParser {
   private static final Pattern ISO_ALTERNATIVE =
       Pattern.compile("p(\\d+)-(\\d+)-(\\d+)(?:t([\\d:.]+))?");
 
+  /** The basic and the partial alternative formats, and a number with an exponent. */
+  private static final Pattern ISO_OTHER_FORMS =
+      Pattern.compile("p[-\\d.]*\\d(t[-\\d:.]*)?|pt[-\\d:.]*\\d|p.*\\de\\d.*");
+
   private final String original;
   private final List<TimeField> qualifier;
   private final Set<TimeField> seenFields = EnumSet.noneOf(TimeField.class);
+  private long years;
   private long months;
   private long days;
   private long microseconds;
@@ -48,12 +53,13 @@ final class IntervalParser {
         parseTokens(text);
       }
       require(!seenFields.isEmpty());
+      var _ = Math.toIntExact(years) + Math.toIntExact(months) + Math.toIntExact(days);
     } catch (ArithmeticException e) {
       throw new SqlException(
           SqlState.INTERVAL_FIELD_OVERFLOW,
           "interval field value out of range: \"" + original + "\"");
     }
-    return Interval.create(months, days, microseconds);
+    return Interval.create(12 * years + months, days, microseconds);
   }
 
   /** Parses the form that queries build for each row, such as "90 minutes", without a regex. */
@@ -78,6 +84,7 @@ final class IntervalParser {
       String sign = token.group("sign");
       if (token.group("word") != null) {
         require(isLast && token.group("word").equals("ago"));
+        years = -years;
         months = -months;
         days = -days;
         microseconds = Math.negateExact(microseconds);
@@ -103,6 +110,9 @@ final class IntervalParser {
     if (alternative.matches()) {
       parseTokens(alternative.replaceFirst("$1 y $2 mon $3 d $4"));
       return;
+    }
+    if (ISO_OTHER_FORMS.matcher(text).matches()) {
+      throw SqlException.unsupported("the ISO 8601 notation of the interval \"" + original + "\"");
     }
     Matcher token = ISO_TOKEN.matcher(text);
     boolean isTimePart = false;
@@ -159,10 +169,10 @@ final class IntervalParser {
         months += Math.toIntExact(whole);
         addFractionalDays(fraction * Interval.DAYS_PER_MONTH);
       }
-      case YEAR, DECADE, CENTURY, MILLENNIUM ->
-          months +=
-              12L * Math.multiplyExact(Math.toIntExact(whole), field.getMonths() / 12)
-                  + (long) Math.rint(fraction * field.getMonths());
+      case YEAR, DECADE, CENTURY, MILLENNIUM -> {
+        years += Math.multiplyExact(Math.toIntExact(whole), field.getMonths() / 12);
+        months += (long) Math.rint(fraction * field.getMonths());
+      }
       default ->
           microseconds =
               Math.addExact(

@@ -258,10 +258,7 @@ public final class Migration {
   private void markNotValid(CatalogEditor editor, int tableOid, Constraint.Check check) {
     Table table = editor.getCatalog().find(Table.class, tableOid);
     if (table != null && table.constraints().contains(check)) {
-      editor.put(
-          table.withConstraint(
-              new Constraint.Check(
-                  check.oid(), check.name(), check.columns(), check.expression(), false)));
+      editor.put(table.withConstraint(check.withValidated(false)));
       log.accept(
           "some rows of table %s violate the check constraint %s, which is now NOT VALID"
               .formatted(TableVerifier.formatName(editor.getCatalog(), table), check.name()));

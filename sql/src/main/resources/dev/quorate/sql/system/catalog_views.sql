@@ -92,3 +92,9 @@ SELECT n.nspname AS schemaname, c.relname AS tablename, p.polname AS policyname,
   pg_get_expr(p.polqual, p.polrelid)::text AS qual,
   pg_get_expr(p.polwithcheck, p.polrelid)::text AS with_check
 FROM pg_policy p JOIN pg_class c ON c.oid = p.polrelid JOIN pg_namespace n ON n.oid = c.relnamespace;
+
+CREATE VIEW pg_group WITH (oid = 12010) AS
+SELECT r.rolname AS groname, r.oid AS grosysid,
+  ARRAY(SELECT member FROM pg_auth_members WHERE roleid = r.oid)::oid[] AS grolist
+FROM pg_roles r
+WHERE NOT r.rolcanlogin;

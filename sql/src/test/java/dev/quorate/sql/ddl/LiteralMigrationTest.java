@@ -75,7 +75,7 @@ class LiteralMigrationTest {
     database.raiseClusterVersion();
 
     assertThat(session.query("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum"))
-        .containsExactly("'2026-06-02'::text::timestamptz", "'now'::text::timestamptz");
+        .containsExactly("('2026-06-02'::text)::timestamptz", "('now'::text)::timestamptz");
     assertThat(
             session.query(
                 "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'"))

@@ -153,6 +153,7 @@ class RowSecurityTest extends DatabaseTest {
         """);
 
     assertThat(session.query("SELECT pg_get_expr(polqual, polrelid, true) FROM pg_policy"))
-        .containsExactly("total > 0 AND EXISTS (SELECT FROM member _1_m WHERE place = m.place)");
+        .containsExactly(
+            "total > 0 AND (EXISTS ( SELECT\n   FROM member m_1\n  WHERE m_1.place = m.place))");
   }
 }

@@ -28,7 +28,7 @@ class ParserTest {
           a + b * c ^ d ^ e => (a + (b * ((c ^ d) ^ e)))
           a - b - c => ((a - b) - c)
           - a ^ b => ((- a) ^ b)
-          -1::int => (- 1::integer)
+          -1::int => (- (1)::integer)
           - -1 => 1
           a || b + c || d => ((a || (b + c)) || d)
           NOT a = b AND c OR d => (((NOT (a = b)) AND c) OR d)
@@ -38,13 +38,13 @@ class ParserTest {
           a BETWEEN b AND c AND d => ((a BETWEEN b AND c) AND d)
           a || b LIKE c || d => ((a || b) ~~ (c || d))
           a OPERATOR(pg_catalog.*) b + c => (a * (b + c))
-          a + b AT TIME ZONE c => (a + pg_catalog.timezone(c, b))
+          a + b AT TIME ZONE c => (a + (b AT TIME ZONE c))
           a=-1 => (a = -1)
           a@-1 => (a @- 1)
           a!=b/*x/*y*/*/ => (a <> b)
           """)
   void appliesPrecedence(String sql, String expected) {
-    assertThat(SqlPrinter.printParenthesized(Parser.parseExpression(sql))).isEqualTo(expected);
+    assertThat(SqlPrinter.printDefinition(Parser.parseExpression(sql), false)).isEqualTo(expected);
   }
 
   @Test

@@ -84,7 +84,7 @@ class SystemCatalogsTest {
   void printsViewThatIsValidAfterRenames() {
     session.execute("ALTER TABLE child RENAME label TO title; ALTER TABLE child RENAME TO item");
     assertThat(session.query("SELECT pg_get_viewdef('labels')"))
-        .containsExactly(" SELECT label FROM item child(id, label);");
+        .containsExactly(" SELECT child.label\n   FROM item child(id, label);");
   }
 
   @Test
@@ -92,7 +92,7 @@ class SystemCatalogsTest {
     session.execute(
         "CREATE VIEW everything AS SELECT * FROM child; ALTER TABLE child ADD later int");
     assertThat(session.query("SELECT pg_get_viewdef('everything')"))
-        .containsExactly(" SELECT child.id, child.label FROM child;");
+        .containsExactly(" SELECT child.id,\n    child.label\n   FROM child;");
   }
 
   @Test
@@ -142,7 +142,7 @@ class SystemCatalogsTest {
     String query =
         "SELECT pg_get_expr(adbin, adrelid), pg_get_viewdef('public.fresh') FROM pg_attrdef WHERE adrelid = 'public.ticket'::regclass";
     assertThat(session.query(query))
-        .containsExactly("uuid_generate_v4()| SELECT uuid_generate_v4();");
+        .containsExactly("uuid_generate_v4()| SELECT uuid_generate_v4() AS uuid_generate_v4;");
     session.execute("SELECT set_config('search_path', '', false)");
     assertThat(session.query(query))
         .containsExactly("gen_random_uuid()| SELECT gen_random_uuid() AS uuid_generate_v4;");

@@ -267,7 +267,8 @@ public final class ExplicitForm {
     AddedCast added = addedCasts.get(operand);
     if (added == null) {
       DataType domain = domainsByValue.get(operand);
-      return domain == null || operator.equals("||")
+      // These operators are polymorphic, and may need the domain.
+      return domain == null || Set.of("||", "@>", "<@").contains(operator)
           ? operand
           : new Expr.Cast(
               operand,

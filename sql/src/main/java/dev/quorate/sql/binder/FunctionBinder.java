@@ -86,6 +86,11 @@ final class FunctionBinder {
 
   Scalar bindCall(Expr.FunctionCall call) {
     List<RoutineDefinition> routines = scope.resolver.findRoutines(call.name());
+    if (routines.isEmpty() && takesComputedArray(call)) {
+      rejectAggregateClauses(call);
+      return VariadicCalls.bindCall(
+          call.name().name(), expressions.bindAll(call.arguments()), statement);
+    }
     List<Scalar> arguments = bindArguments(call, routines);
     Scalar special = routines.isEmpty() ? tryBindSpecialForm(call, arguments) : null;
     if (special != null) {
@@ -116,6 +121,15 @@ final class FunctionBinder {
     return routine.implementation() instanceof Implementation.SetReturning
         ? registerSetCall(new SetCall(routine, bound.arguments()))
         : createCall(routine, bound.arguments());
+  }
+
+  private boolean takesComputedArray(Expr.FunctionCall call) {
+    return call.variadic()
+        && call.over() == null
+        && (call.name().schema() == null || call.name().schema().equals("pg_catalog"))
+        && (!(call.arguments().getLast() instanceof Expr.ArrayConstructor array)
+            || array.elements().stream().anyMatch(Expr.ArrayConstructor.class::isInstance))
+        && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V4);
   }
 
   private Scalar createCall(Routine routine, List<Scalar> arguments) {

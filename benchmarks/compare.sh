@@ -50,17 +50,27 @@ parse_run() {
     CLIENT_NODES=$hosts select_client_hosts "$system"
 }
 
+prepare_system() {
+    local warmup_seconds=${WARMUP:-40}
+    # The ports differ, so that both clusters can be up at once.
+    [[ $system == quorate ]] && base_port=$first_port || base_port=$((first_port + 300))
+    start_servers "$system"
+    endpoints_by_system[$system]="$port $user $conninfo"
+    parse_run "${runs[0]}"
+    "$ledger" load "$conninfo" "${SHIPMENTS:-1000000}"
+    # Only Quorate compiles its code, so PostgreSQL needs no more than to fill its caches.
+    [[ $system == quorate ]] || warmup_seconds=$((warmup_seconds / 4 + 1))
+    run_pgbench "$warmup_seconds" >&2
+}
+
 declare -A runs_by_system=([quorate]=${QUORATE_RUNS:-clients=128} [postgresql]=${POSTGRESQL_RUNS:-clients=64})
+declare -A endpoints_by_system=()
 for ((round = 1; round <= round_count; round++)); do
     for system in ${SYSTEMS:-quorate postgresql}; do
-        start_servers "$system"
         read -r -d '' -a runs <<<"${runs_by_system[$system]}" || true # Without a NUL, read reports the end of the input.
         unset closed_loop_rate
-        parse_run "${runs[0]}"
-        "$ledger" load "$conninfo" "${SHIPMENTS:-1000000}"
-        # Only Quorate compiles its code, so PostgreSQL needs no more than to fill its caches.
-        [[ $system == quorate ]] && warmup_seconds=${WARMUP:-40} || warmup_seconds=$((${WARMUP:-40} / 4 + 1))
-        run_pgbench "$warmup_seconds" >&2
+        [[ -n ${REUSE_CLUSTERS:-} && $round -gt 1 ]] || prepare_system
+        read -r port user conninfo <<<"${endpoints_by_system[$system]}"
         for run in "${runs[@]}"; do
             parse_run "$run"
             "measure_with_$driver" | tee "$work_directory/output" >&2
@@ -68,7 +78,7 @@ for ((round = 1; round <= round_count; round++)); do
             echo "round=$round system=$system $run offered_write_tps=$rate $result"
             ((rate > 0)) || closed_loop_rate=$(grep -oP 'write_tps=\K[0-9]+' <<<"$result")
         done
-        "$ledger" check "$conninfo" >&2
-        stop_servers
+        [[ -n ${REUSE_CLUSTERS:-} && $round -lt $round_count ]] || "$ledger" check "$conninfo" >&2
+        [[ -n ${REUSE_CLUSTERS:-} ]] || stop_servers
     done
 done

@@ -17,7 +17,6 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -56,8 +55,8 @@ public final class ExplicitForm {
   /** The type of the operand, and the target, of each cast that was added. */
   private record AddedCast(DataType source, DataType target) {}
 
-  private final Map<Object, AddedCast> addedCasts = new IdentityHashMap<>();
-  private final Map<Object, DataType> domainsByValue = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, AddedCast> addedCasts = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, DataType> domainsByValue = new IdentityHashMap<>();
   private @Nullable ResolvedNames names;
 
   private ExplicitForm() {}

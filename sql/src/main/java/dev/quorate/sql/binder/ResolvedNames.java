@@ -50,7 +50,7 @@ final class ResolvedNames {
   private final Map<Integer, Name> references = new HashMap<>();
   private final Map<Integer, Scalar> columnValues = new HashMap<>();
   private final Map<Integer, List<Name>> expansions = new HashMap<>();
-  private final Map<FromItem.Join, List<String>> joinColumns = new IdentityHashMap<>();
+  private final IdentityHashMap<FromItem.Join, List<String>> joinColumns = new IdentityHashMap<>();
   private final Set<Table> groupedTables = new LinkedHashSet<>();
   private final List<List<String>> positionalNames = new ArrayList<>();
   private boolean hasPositionalColumns;

@@ -12,6 +12,7 @@ import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -57,21 +58,13 @@ public final class SessionFunctions implements Extension {
     defineAccessor(builder, "pg_is_in_recovery() bool", _ -> false);
     defineAccessor(
         builder, "current_query() text", context -> context.getSession().findClientText());
-    defineAccessor(
+    defineClientAccessor(
         builder,
         "inet_client_addr() inet",
-        context ->
-            context.getSession().getClientAddress() instanceof InetSocketAddress client
-                ? Types.INET.parseText(
-                    client.getAddress().getHostAddress().replaceFirst("%.*", ""), context)
-                : null);
-    defineAccessor(
-        builder,
-        "inet_client_port() int4",
-        context ->
-            context.getSession().getClientAddress() instanceof InetSocketAddress client
-                ? Long.valueOf(client.getPort())
-                : null);
+        client ->
+            Types.INET.parseText(
+                client.getAddress().getHostAddress().replaceFirst("%.*", ""), TypeContext.DEFAULT));
+    defineClientAccessor(builder, "inet_client_port() int4", client -> (long) client.getPort());
     defineAccessor(
         builder,
         "pg_client_encoding() name",
@@ -105,6 +98,19 @@ public final class SessionFunctions implements Extension {
         .define(declaration)
         .markStable()
         .asNary((context, _) -> accessor.apply(ExecutionContext.from(context)));
+  }
+
+  private static void defineClientAccessor(
+      FunctionRegistry.Builder builder,
+      String declaration,
+      Function<InetSocketAddress, Object> accessor) {
+    defineAccessor(
+        builder,
+        declaration,
+        context -> {
+          InetSocketAddress client = context.getSession().getClientAddress();
+          return client == null ? null : accessor.apply(client);
+        });
   }
 
   private static List<String> getSchemaNames(ExecutionContext context, boolean includeImplicit) {

@@ -84,14 +84,16 @@ final class PrintedConstants {
   }
 
   private static Expr normalize(Expr expression, ExecutionContext context) {
-    if (expression instanceof Expr.Literal literal
-        && findQuotedType(literal) instanceof String typeName) {
-      return normalize(
-          new Expr.Cast(
-              new Expr.Literal(LiteralKind.STRING, literal.text(), literal.position()),
-              TypeName.ofBuiltin(typeName),
-              literal.position()),
-          context);
+    if (expression instanceof Expr.Literal literal) {
+      String typeName = findQuotedType(literal);
+      return typeName == null
+          ? literal
+          : normalize(
+              new Expr.Cast(
+                  new Expr.Literal(LiteralKind.STRING, literal.text(), literal.position()),
+                  TypeName.ofBuiltin(typeName),
+                  literal.position()),
+              context);
     }
     if (expression instanceof Expr.Cast(Expr.Cast inner, TypeName outerType, _)
         && inner.operand() instanceof Expr.Literal

@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: Fix each silent difference from PostgreSQL's regression suite that changes a row, value or count. Keep unspecified orders, equivalent printed definitions, and input that has one meaning
-- Measured: Of 27,527 statements, 200 differ silently, against 265 on c8213dc3. 55.0% have PostgreSQL's result, against 54.6%
+- Measured: Of 27,527 statements, 85.2% have PostgreSQL's result and 187 differ silently, against 54.6% and 265 on c8213dc3
 
 ## Problem
 
@@ -10,7 +10,7 @@ We sent each statement of 101 files of PostgreSQL 15.18's `src/test/regress` to 
 A second PostgreSQL server rolled back what Quorate refused. A silent difference is a success whose result neither server gave.
 Nobody knew which of the 265 were wrong answers. The classes below are model-labelled.
 
-## Classification
+## The first classification
 
 | Class | c8213dc3 | After | Verdict |
 |---|---|---|---|
@@ -48,6 +48,35 @@ The 265 understated the problem. 23 more files, and about 100 statements of our 
 | Ties in `pg_enum.enumsortorder` after over 20 labels at one position | An undefined label order |
 | An ungrouped fraction of `percentile_disc` | The last row's fraction was used |
 | `'2026-03-04 h10'` was read as a zone; `make_timestamptz` took `pm` as one | Wrong instants |
+
+## After functions, triggers, partitions and row security
+
+These features let 8,000 more statements run, and the silent differences rose from 200 to 266. The last column counts those at statements
+that had none on c8213dc3, where they failed. The classes are model-labelled.
+
+| Class | c8213dc3 | With the features | Now | New | Why it remains |
+|---|---|---|---|---|---|
+| Ties in a sort, or a window without a total order | 36 | 41 | 41 | 6 | Unspecified |
+| Accepted, where PostgreSQL gives an error, and the consequences | 53 | 48 | 36 | 10 | The input has one meaning. Five of the new ones update no row of a partition that lacks a replica identity; a row gets the error |
+| Storage in catalogs: OIDs, sizes, TOAST, node trees, internal triggers, names of array types | 78 | 32 | 26 | 12 | Internal to each server |
+| `pg_locks` during DDL | 0 | 18 | 18 | 18 | It has no rows for transaction IDs, by which 16 of these find their session, or for indexes |
+| Printed views and indexes | 75 | 77 | 17 | 0 | [Equivalent](printed-definitions.md) |
+| `EXPLAIN`, called by a function | 0 | 15 | 15 | 15 | Plan text |
+| Flags of clauses without effect: `UNLOGGED`, `CLUSTER ON`, default privileges on types | 16 | 16 | 14 | 0 | True here |
+| After a refused statement that the second server did not undo, such as a backward fetch | 7 | 7 | 8 | 2 | The error was not silent |
+| Printed `BEGIN ATOMIC` and `RETURN` bodies | 0 | 6 | 6 | 6 | Equivalent |
+| A moving aggregate whose two forms disagree on purpose | 0 | 4 | 4 | 4 | The manual requires them to agree |
+| Calls of a volatile function in `ROWS FROM` | 0 | 2 | 2 | 2 | The number of calls follows from the plan |
+| All | 265 | 266 | 187 | 75 | |
+
+With PostgreSQL's result, of all statements, including those that need rules or inheritance: `plpgsql` 97.4%, `triggers` 87.3%, `domain` 99.3%.
+
+**Protected rows.** In `rowsecurity`, `privileges` and `updatable_views`, every statement that succeeds here returns and changes what PostgreSQL does without
+the refused statements, except for four queries of catalogs or `aclitem` input. Refused inheritance makes later statements of two of these files use the wrong tables,
+so we ran them again with plain tables in its place. That gave 96.4% for `rowsecurity` and 87.4% for `updatable_views`, and no further difference.
+
+**Other files.** PL/pgSQL's own 13 test files and 31 more of the suite showed no wrong row of a table. They have five more accepted errors in PL/pgSQL, such as a record
+whose field changes its type between calls, and a `ROLLBACK` inside a loop over `UPDATE ... RETURNING`.
 
 ## Options
 

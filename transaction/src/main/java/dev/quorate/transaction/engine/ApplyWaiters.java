@@ -14,11 +14,26 @@ import org.jspecify.annotations.Nullable;
 final class ApplyWaiters {
   private record Round(CompletableFuture<Long> readLsn, CompletableFuture<Void> applied) {}
 
-  private final Duration timeout;
+  /** The timer has ticked {@code startTick} times before the wait. */
+  private record Waiter(CompletableFuture<Void> applied, long startTick) {}
+
+  /**
+   * One timer serves all waits, since setting and canceling one for each wakes the timer's thread.
+   * A wait therefore fails up to one tick late.
+   */
+  static final int TICKS_PER_TIMEOUT = 8;
+
+  private final Duration tickInterval;
   private final Database.Timer timer;
 
   @GuardedBy("this")
-  private final TreeMap<Long, CompletableFuture<Void>> waiters = new TreeMap<>();
+  private final TreeMap<Long, Waiter> waiters = new TreeMap<>();
+
+  @GuardedBy("this")
+  private long tickCount;
+
+  @GuardedBy("this")
+  private boolean isTickScheduled;
 
   private volatile @Nullable Round lastRound;
   private volatile long appliedLsn;
@@ -26,7 +41,7 @@ final class ApplyWaiters {
 
   ApplyWaiters(Duration timeout, Database.Timer timer) {
     this.timer = timer;
-    this.timeout = timeout;
+    tickInterval = timeout.dividedBy(TICKS_PER_TIMEOUT);
   }
 
   /**
@@ -52,18 +67,43 @@ final class ApplyWaiters {
       if (appliedLsn >= lsn) {
         return completedFuture(null);
       }
-      CompletableFuture<Void> waiter = waiters.get(lsn);
-      if (waiter == null || waiter.isDone()) {
-        waiter = new CompletableFuture<>();
-        timer.failAfter(waiter, timeout);
-        waiter.exceptionally(_ -> {
-          overdueLsn = lsn;
-          return null;
-        });
+      Waiter waiter = waiters.get(lsn);
+      if (waiter == null || waiter.applied().isDone()) {
+        waiter = new Waiter(new CompletableFuture<>(), tickCount);
         waiters.put(lsn, waiter);
       }
-      return waiter;
+      scheduleTickIfNeeded();
+      return waiter.applied();
     }
+  }
+
+  @GuardedBy("this")
+  private void scheduleTickIfNeeded() {
+    if (!isTickScheduled && !waiters.isEmpty()) {
+      isTickScheduled = true;
+      CompletableFuture<Void> tick = new CompletableFuture<>();
+      var _ = tick.whenComplete((_, timeout) -> failOverdueWaiters(timeout));
+      timer.failAfter(tick, tickInterval);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It holds the monitor.
+  private void failOverdueWaiters(Throwable timeout) {
+    List<Waiter> overdue = new ArrayList<>();
+    synchronized (this) {
+      tickCount++;
+      for (var entries = waiters.entrySet().iterator(); entries.hasNext(); ) {
+        var entry = entries.next();
+        if (tickCount - entry.getValue().startTick() > TICKS_PER_TIMEOUT) {
+          overdueLsn = Math.max(overdueLsn, entry.getKey());
+          overdue.add(entry.getValue());
+          entries.remove();
+        }
+      }
+      isTickScheduled = false;
+      scheduleTickIfNeeded();
+    }
+    overdue.forEach(waiter -> waiter.applied().completeExceptionally(timeout));
   }
 
   /** Returns whether an LSN whose wait timed out is still not applied. */
@@ -73,13 +113,13 @@ final class ApplyWaiters {
 
   /** Ends the waits up to {@code lsn}, whose snapshot has been published. */
   void advanceTo(long lsn) {
-    List<CompletableFuture<Void>> ready;
+    List<Waiter> ready;
     synchronized (this) {
       appliedLsn = lsn;
       var applied = waiters.headMap(lsn, true);
       ready = new ArrayList<>(applied.values());
       applied.clear();
     }
-    ready.forEach(waiter -> waiter.complete(null));
+    ready.forEach(waiter -> waiter.applied().complete(null));
   }
 }

@@ -2,6 +2,7 @@ package dev.quorate.storage.rows;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The structure and the order of keys, which compare as unsigned bytes. */
 public final class Keys {
@@ -28,6 +29,25 @@ public final class Keys {
 
   static byte[] getMin(byte[] key, byte[] otherKey) {
     return Arrays.compareUnsigned(key, otherKey) <= 0 ? key : otherKey;
+  }
+
+  /** Returns the smallest key above all that start as {@code key[0, length)}, or null. */
+  static byte @Nullable [] findPrefixEnd(byte[] key, int length) {
+    for (int index = length - 1; index >= 0; index--) {
+      if (key[index] != (byte) 0xff) {
+        byte[] end = Arrays.copyOf(key, index + 1);
+        end[index]++;
+        return end;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether both keys have {@code length} bytes or more, and those are equal. */
+  static boolean haveSamePrefix(byte[] key, byte[] otherKey, int length) {
+    return key.length >= length
+        && otherKey.length >= length
+        && Arrays.equals(key, 0, length, otherKey, 0, length);
   }
 
   /** Returns the smallest key above {@code key}. */

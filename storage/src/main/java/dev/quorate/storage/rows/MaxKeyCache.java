@@ -39,6 +39,10 @@ final class MaxKeyCache {
       this(batchNumber, key, null, null);
     }
 
+    byte @Nullable [] getKeyBefore(long bufferNumber) {
+      return newer != null && newer.bufferNumber() == bufferNumber ? newer.key() : key;
+    }
+
     MaxKey raiseTo(byte[] higherKey, long raisingBatchNumber, long bufferNumber) {
       if (newer != null && newer.bufferNumber() == bufferNumber) {
         return new MaxKey(batchNumber, higherKey, newer, older);
@@ -85,6 +89,24 @@ final class MaxKeyCache {
 
   private @Nullable MaxKey findMaxKey(byte[] key) {
     return key.length < TABLE_PREFIX_BYTES ? null : maxKeysByPrefix.get(Keys.getTablePrefix(key));
+  }
+
+  /**
+   * Marks the writes of {@code batch}, which is sorted, whose keys are above all that their table
+   * had before the active write buffer.
+   */
+  void markAppendedKeys(RowBatch batch) {
+    long prefix = -1;
+    SearchKey earlierMaxKey = null;
+    for (RowBatch.Write write : batch.writes) {
+      if (Keys.getTablePrefix(write.high) != prefix) {
+        prefix = Keys.getTablePrefix(write.high);
+        MaxKey maxKey = maxKeysByPrefix.get(prefix);
+        byte[] key = maxKey == null ? null : maxKey.getKeyBefore(pipeline.getSealedCount());
+        earlierMaxKey = key == null ? null : new SearchKey(key);
+      }
+      write.isAppended = earlierMaxKey != null && write.compareTo(earlierMaxKey) > 0;
+    }
   }
 
   /** Raises the maximum keys to cover {@code batch}, which is sorted, before it becomes visible. */

@@ -23,6 +23,9 @@ public final class RowBatch {
     /** Set by {@link #appendTo}. */
     long address;
 
+    /** Set by {@link MaxKeyCache#markAppendedKeys}. */
+    boolean isAppended;
+
     Write(byte[] key, byte @Nullable [] value) {
       super(key);
       this.value = value;
@@ -155,6 +158,20 @@ public final class RowBatch {
 
   public boolean hasStagedWrites() {
     return !stagedSegments.isEmpty() || sortedFiles != null;
+  }
+
+  /** Returns false if {@link #writes} has all changes to the table with {@code prefix}. */
+  boolean mayChangeTableIndirectly(long prefix) {
+    if (!hasStagedWrites() && !hasRangeDeletion()) {
+      return false;
+    }
+    int slot = RowCache.getTableSlot(ByteStringCodec.readWord(Keys.encodeTablePrefix(prefix), 0));
+    return stagedSegments.stream().anyMatch(segment -> segment.tableSlots.get(slot))
+        || (sortedFiles != null && sortedFiles.rangesByPrefix.containsKey(prefix))
+        || deletedRanges.stream()
+            .anyMatch(range ->
+                Keys.getTablePrefix(range.from()) <= prefix
+                    && prefix <= Keys.getTablePrefix(range.to()));
   }
 
   /** Returns the size of the keys and values that are not staged. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a lossy hash index into a {@link CacheLog}. Batches are numbered. Invariant: an indexed
  * entry is its key's value in every visible snapshot from its batch number on, unless its table was
  * invalidated after that batch. The writer keeps this by updating the cache before a batch becomes
- * visible.
+ * visible. An update replaces its entry in place where it fits, so it evicts nothing.
  */
 final class RowCache implements AutoCloseable {
   // A bucket is one cache line: the last batch that wrote any of its keys, then its slots. A slot
@@ -44,6 +44,12 @@ final class RowCache implements AutoCloseable {
   /** The writer loads this many buckets before it locks the first, so that their misses overlap. */
   private static final int GROUP_SIZE = 64;
 
+  /**
+   * The logs for rows that were appended to their tables. Most are never read, so they must not
+   * evict the others. A later miss moves a row to those.
+   */
+  private static final int APPENDED_LOG_COUNT = CacheLog.LOG_COUNT / 8;
+
   private static final VarHandle WORD = JAVA_LONG.varHandle();
 
   private final Arena arena = Arena.ofShared();
@@ -57,7 +63,7 @@ final class RowCache implements AutoCloseable {
   // Used by the writer alone.
   private final long[] groupHashes = new long[GROUP_SIZE];
   private final long[] groupAddresses = new long[GROUP_SIZE];
-  private int writerLog;
+  private int groupNumber;
 
   /** Never read. Storing it keeps the compiler from removing the loads that prefetch. */
   long prefetchResult;
@@ -82,14 +88,8 @@ final class RowCache implements AutoCloseable {
 
   /** Returns the value of {@code key} as of {@code batchNumber}, or null if it is not cached. */
   byte @Nullable [] get(long hash, byte[] key, long batchNumber) {
-    long bucket = getBucket(hash);
-    for (long offset = bucket + Long.BYTES; offset < bucket + BUCKET_BYTES; offset += Long.BYTES) {
-      long slot = (long) WORD.getAcquire(index, offset);
-      if (hasTag(slot, hash)) {
-        return entries.read(slot >>> TAG_BITS, key, getLastInvalidation(hash), batchNumber);
-      }
-    }
-    return null;
+    long address = findAddress(hash);
+    return address == 0 ? null : entries.read(address, key, getLastInvalidation(hash), batchNumber);
   }
 
   /** Returns a batch number after which no visible batch has written the key. */
@@ -112,11 +112,8 @@ final class RowCache implements AutoCloseable {
     if (lastWrite > batchNumber || !isCacheable(key, value)) {
       return;
     }
-    int log = ThreadLocalRandom.current().nextInt(CacheLog.LOG_COUNT);
-    long address;
-    synchronized (entries.getMonitor(log)) {
-      address = entries.append(log, key, value, lastWrite);
-    }
+    int log = ThreadLocalRandom.current().nextInt(APPENDED_LOG_COUNT, CacheLog.LOG_COUNT);
+    long address = entries.append(log, key, value, lastWrite);
     if (tryLock(hash, lastBucketWrite)) {
       storeAndUnlock(hash, address, lastBucketWrite);
     }
@@ -153,20 +150,18 @@ final class RowCache implements AutoCloseable {
 
   void update(List<RowBatch.Write> writes, long batchNumber) {
     for (int start = 0; start < writes.size(); start += GROUP_SIZE) {
-      int count = Math.min(GROUP_SIZE, writes.size() - start);
-      appendGroup(writes.subList(start, start + count), batchNumber);
-      long sum = 0;
-      for (int number = 0; number < count; number++) {
-        sum += index.get(JAVA_LONG, getBucket(groupHashes[number]));
-      }
-      prefetchResult = sum;
-      for (int number = 0; number < count; number++) {
+      List<RowBatch.Write> group =
+          writes.subList(start, Math.min(start + GROUP_SIZE, writes.size()));
+      groupNumber = (groupNumber + 1) & Integer.MAX_VALUE;
+      prefetchGroup(group);
+      for (int number = 0; number < group.size(); number++) {
         long hash = groupHashes[number];
+        long address = storeEntry(group.get(number), groupAddresses[number], batchNumber);
         while (!tryLock(hash, getLastBucketWrite(hash))) {
           // A reader holds the lock for nanoseconds, unless it has lost its core.
           LockSupport.parkNanos(1);
         }
-        storeAndUnlock(hash, groupAddresses[number], batchNumber);
+        storeAndUnlock(hash, address, batchNumber);
       }
     }
   }
@@ -176,19 +171,50 @@ final class RowCache implements AutoCloseable {
     arena.close();
   }
 
-  private void appendGroup(List<RowBatch.Write> group, long batchNumber) {
-    writerLog = (writerLog + 1) % CacheLog.LOG_COUNT;
-    synchronized (entries.getMonitor(writerLog)) {
-      for (int number = 0; number < group.size(); number++) {
-        byte[] key = group.get(number).bytes;
-        byte[] value = group.get(number).value;
-        groupHashes[number] = hashKey(key);
-        groupAddresses[number] =
-            value != null && isCacheable(key, value)
-                ? entries.append(writerLog, key, value, batchNumber)
-                : 0;
+  /** Sets the hashes, and the addresses of the keys' present entries, with overlapping misses. */
+  private void prefetchGroup(List<RowBatch.Write> group) {
+    for (int number = 0; number < group.size(); number++) {
+      groupHashes[number] = hashKey(group.get(number).bytes);
+    }
+    long sum = 0;
+    for (int number = 0; number < group.size(); number++) {
+      sum += index.get(JAVA_LONG, getBucket(groupHashes[number]));
+    }
+    for (int number = 0; number < group.size(); number++) {
+      groupAddresses[number] = findAddress(groupHashes[number]);
+    }
+    for (int number = 0; number < group.size(); number++) {
+      sum += groupAddresses[number] == 0 ? 0 : entries.prefetchEntry(groupAddresses[number]);
+    }
+    prefetchResult = sum;
+  }
+
+  /** Returns the address of the written value, or 0. {@code oldAddress} may be of another key. */
+  private long storeEntry(RowBatch.Write write, long oldAddress, long batchNumber) {
+    byte[] value = write.value;
+    if (value == null || !isCacheable(write.bytes, value)) {
+      return 0;
+    }
+    if (oldAddress != 0 && entries.tryReplace(oldAddress, write.bytes, value, batchNumber)) {
+      return oldAddress;
+    }
+    int log =
+        write.isAppended
+            ? groupNumber % APPENDED_LOG_COUNT
+            : APPENDED_LOG_COUNT + groupNumber % (CacheLog.LOG_COUNT - APPENDED_LOG_COUNT);
+    return entries.append(log, write.bytes, value, batchNumber);
+  }
+
+  /** Returns the address in the slot with this hash's tag, or 0. */
+  private long findAddress(long hash) {
+    long bucket = getBucket(hash);
+    for (long offset = bucket + Long.BYTES; offset < bucket + BUCKET_BYTES; offset += Long.BYTES) {
+      long slot = (long) WORD.getAcquire(index, offset);
+      if (hasTag(slot, hash)) {
+        return slot >>> TAG_BITS;
       }
     }
+    return 0;
   }
 
   /** Empty values are index entries, which are scanned rather than looked up. */
@@ -216,14 +242,15 @@ final class RowCache implements AutoCloseable {
   private long findSlot(long hash) {
     long bucket = getBucket(hash);
     long oldestOffset = 0;
-    long oldestAddress = Long.MAX_VALUE;
+    long oldestDistance = Long.MAX_VALUE;
     for (long offset = bucket + Long.BYTES; offset < bucket + BUCKET_BYTES; offset += Long.BYTES) {
       long slot = index.get(JAVA_LONG, offset);
       if (hasTag(slot, hash)) {
         return offset;
       }
-      if (slot >>> TAG_BITS < oldestAddress) {
-        oldestAddress = slot >>> TAG_BITS;
+      long distance = slot == 0 ? Long.MIN_VALUE : entries.getDistanceFromTail(slot >>> TAG_BITS);
+      if (distance < oldestDistance) {
+        oldestDistance = distance;
         oldestOffset = offset;
       }
     }

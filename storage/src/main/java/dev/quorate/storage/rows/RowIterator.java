@@ -89,6 +89,30 @@ public final class RowIterator implements AutoCloseable {
     snapshot.retain();
   }
 
+  /** Reads only {@code cached}, which has all rows of the range in the scan's order. */
+  RowIterator(
+      RowSnapshot snapshot,
+      byte[] from,
+      byte[] to,
+      StoredCursor cached,
+      boolean reverse,
+      DiskPolicy policy) {
+    this.snapshot = snapshot;
+    this.from = from;
+    this.to = to;
+    this.reverse = reverse;
+    this.policy = policy;
+    fillCache = true;
+    width = 0;
+    emptyRanges = RangeSet.EMPTY;
+    segment = new KeyRange(from, to);
+    timedStepCount = MAX_TIMED_STEP_COUNT;
+    base = snapshot.acquireLayers().base();
+    buffered = new RunCursor(WriteBuffer.NO_RUNS, from, to, reverse);
+    stored = cached;
+    snapshot.retain();
+  }
+
   /** Moves to the next row, or to the first on the first call; returns false at the end. */
   public boolean next() {
     return width == 0 ? moveToNextRow() : moveToNextWideRow();
@@ -119,7 +143,8 @@ public final class RowIterator implements AutoCloseable {
 
   private boolean moveToNextRow() {
     return switch (position) {
-      case BEFORE_FIRST -> findRowAndReport(null);
+      case BEFORE_FIRST ->
+          timedStepCount < MAX_TIMED_STEP_COUNT ? findRowAndReport(null) : findRow();
       case BUFFERED, STORED -> {
         byte[] copiedKey = position == Position.STORED ? storedKey : bufferedKey;
         yield (copiedKey != null && timedStepCount < MAX_TIMED_STEP_COUNT)

@@ -73,6 +73,10 @@ public final class RowSnapshot extends ReferenceCounted {
     long hash = RowCache.hashKey(key);
     byte[] value = cache.get(hash, key, batchNumber);
     if (value == null && !store.maxKeyCache.isAboveMaxKey(key, batchNumber)) {
+      PrefixRows siblings = store.prefixCache.findRowsAround(key, batchNumber);
+      if (siblings != null) {
+        return siblings.getValue(key);
+      }
       WideRows wideRows = store.wideRows;
       int width = wideRows.getWidth(key);
       wideRows.acquirePermits(width, policy);
@@ -173,10 +177,14 @@ public final class RowSnapshot extends ReferenceCounted {
 
   /** The iterator must not be used after {@code policy} has changed. */
   public RowIterator iterate(byte[] from, byte[] to, boolean reverse, DiskPolicy policy) {
-    return iterate(from, to, reverse, policy, policy.fillsBlockCache());
+    PrefixRows cached = store.prefixCache.findOrLoadRows(this, batchNumber, from, to);
+    return cached == null
+        ? iterate(from, to, reverse, policy, policy.fillsBlockCache())
+        : new RowIterator(this, from, to, cached.createCursor(reverse), reverse, policy);
   }
 
-  private RowIterator iterate(
+  /** Bypasses the {@link PrefixCache}. */
+  RowIterator iterate(
       byte[] from, byte[] to, boolean reverse, DiskPolicy policy, boolean fillCache) {
     if (store.pipeline.hasPendingDeletion(from, to)) {
       policy.requireDiskAccess();

@@ -51,8 +51,10 @@ public final class RowStore extends ReferenceCounted {
   /** An ingestion first flushes the memtable. This much takes about a fifth of a second. */
   private static final long MAX_MEMTABLE_BYTES_BEFORE_INGESTION = 32 << 20;
 
+  final RowCache cache;
   final EmptyRanges emptyRanges;
   final MaxKeyCache maxKeyCache;
+  final PrefixCache prefixCache;
   final WideRows wideRows;
   final WritePipeline pipeline;
   final FileResidency fileResidency;
@@ -68,7 +70,6 @@ public final class RowStore extends ReferenceCounted {
   private final BlockSeparators separators = new BlockSeparators();
   private final RowStoreOptions options;
   private final RocksDB rocksDb;
-  private final RowCache cache;
   private final CompactionMonitor compactionMonitor;
   private final RangeReclaimer reclaimer;
   private final Runnable onFreed;
@@ -90,6 +91,7 @@ public final class RowStore extends ReferenceCounted {
       long minGroupBytes,
       Runnable onFreed) {
     cache = new RowCache(cacheBytes);
+    prefixCache = new PrefixCache(cache, cacheBytes);
     FileIngester ingester =
         new FileIngester(rocksDb, separators, options, directory.resolve("ingestion"));
     pipeline =
@@ -170,7 +172,9 @@ public final class RowStore extends ReferenceCounted {
   public void write(RowBatch batch) {
     wideRows.update(batch);
     batch.sort();
+    maxKeyCache.markAppendedKeys(batch);
     cache.update(batch, ++lastBatchNumber);
+    prefixCache.update(batch, lastBatchNumber);
     maxKeyCache.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
     emptyRanges.update(batch, lastBatchNumber);

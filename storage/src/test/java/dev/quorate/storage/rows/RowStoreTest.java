@@ -102,6 +102,26 @@ class RowStoreTest {
   }
 
   @Test
+  void keepsCachedRowsWhileOthersAreUpdatedOrAppended() {
+    try (RowStore store = RowStore.open(directory, 32 << 20)) {
+      RowBatch first = new RowBatch();
+      first.put(encodeKey(0), new byte[] {7});
+      store.write(first);
+      // Each of the two tables writes several times the cache's size.
+      for (int round = 0; round < 500; round++) {
+        RowBatch batch = new RowBatch();
+        for (int id = 1; id <= 50; id++) {
+          batch.put(("updated" + id).getBytes(US_ASCII), new byte[1_000]);
+          batch.put("appended%05d%02d".formatted(round, id).getBytes(US_ASCII), new byte[1_000]);
+        }
+        store.write(batch);
+      }
+      assertThat(store.cache.get(RowCache.hashKey(encodeKey(0)), encodeKey(0), Long.MAX_VALUE))
+          .containsExactly(7);
+    }
+  }
+
+  @Test
   void reportsOnlyFlushedValuesAsDurable() {
     try (RowStore store = RowStore.open(directory, 0)) {
       RowBatch batch = new RowBatch();

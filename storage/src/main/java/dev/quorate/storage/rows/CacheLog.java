@@ -62,7 +62,11 @@ final class CacheLog {
 
   CacheLog(Arena arena, long capacityBytes) {
     this.arena = arena;
-    chunkBytes = Math.clamp(Long.highestOneBit(capacityBytes / LOG_COUNT / MIN_CHUNKS_PER_LARGE_LOG), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    chunkBytes =
+        Math.clamp(
+            Long.highestOneBit(capacityBytes / LOG_COUNT / MIN_CHUNKS_PER_LARGE_LOG),
+            MIN_CHUNK_BYTES,
+            MAX_CHUNK_BYTES);
     chunksPerLog = (int) Math.max(2, capacityBytes / LOG_COUNT / chunkBytes);
     chunks = new MemorySegment[LOG_COUNT * chunksPerLog];
     for (int log = 0; log < LOG_COUNT; log++) {
@@ -204,6 +208,7 @@ final class CacheLog {
   }
 
   private int getChunkIndex(int log, long position) {
-    return log * chunksPerLog + (int) ((position >>> Integer.numberOfTrailingZeros(chunkBytes)) % chunksPerLog);
+    return log * chunksPerLog
+        + (int) ((position >>> Integer.numberOfTrailingZeros(chunkBytes)) % chunksPerLog);
   }
 }

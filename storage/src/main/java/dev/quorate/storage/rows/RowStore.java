@@ -32,7 +32,7 @@ public final class RowStore extends ReferenceCounted {
   public static final int FILE_LIMIT_DIVISOR = 6;
 
   private static final long MIN_BUFFER_BYTES = 1 << 20;
-  private static final long MAX_BUFFER_BYTES = 32 << 20;
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
 
   /** Ingesting less of a load at a time would leave many small files. */
   private static final long MIN_GROUP_BYTES = 48 << 20;
@@ -124,7 +124,7 @@ public final class RowStore extends ReferenceCounted {
 
   static RowStore open(Path directory, long memoryBytes, long minGroupBytes, Runnable onFreed) {
     long cacheBytes = memoryBytes / 4;
-    // A drain takes a core for a quarter of a second. Equal buffers would fill on all replicas at
+    // A drain takes a core for up to half a second. Equal buffers would fill on all replicas at
     // once.
     long maxBufferBytes =
         ThreadLocalRandom.current().nextLong(MAX_BUFFER_BYTES * 3 / 4, MAX_BUFFER_BYTES);

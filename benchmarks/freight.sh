@@ -139,13 +139,17 @@ measure_trial() {
     measure_cpu "$2" >"$phase_directory/cpu.log"
 }
 
+# is_warmed_up NODE: whether its present process has finished the warm-up.
+is_warmed_up() { awk '/ listens on / { is_warm = 0 } /the warm-up (committed|failed)/ { is_warm = 1 } END { exit !is_warm }' "$cluster_directory/node$1.log"; }
+
 # recover_node TRIAL NODE: restarts it, and gives it back the coordination if the clients keep off the coordinator.
 recover_node() {
     [[ $1 == pause ]] || { kill_node "$2" && start_node "$2"; }
     wait_until_ready "$2"
     if [[ $1 != kill-follower && ${CLIENT_NODES:-all} != all ]]; then
-        # The cluster does that by itself, but at intervals that double.
+        # The cluster does that by itself after the node's warm-up, but at intervals that double.
         local deadline=$((SECONDS + ${RETURN_SECONDS:-40}))
+        until is_warmed_up "$2" || ((SECONDS >= deadline + 30)); do sleep 0.5; done
         while [[ $(get_status_field "$2" coordinator_id) != "$2" ]]; do
             ((SECONDS < deadline)) || "$quorate" switchover --hosts "$(get_address "$2")" --to "$2" >/dev/null || true
             ((SECONDS < deadline + 60)) || { echo "node $2 has not become the coordinator" >&2 && exit 1; }

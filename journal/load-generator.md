@@ -2,7 +2,7 @@
 
 - Area: Sessions and clients
 - Decision: `freight.sh` runs pgjdbc on a few threads that each poll their own sockets
-- Measured: 34,000 clients at 12,000 writes a second take about 4.2 cores, down from 6.7
+- Measured: 34,000 clients at 12,000 writes a second take 4.0 to 6.1 cores, by host, down from 6.7
 
 ## Problem
 
@@ -21,7 +21,8 @@ Four processes with 8,500 pgjdbc connections each ran side by side against one c
 | The same under G1 with huge pages | 1.5, 1.2 | 10.7 and 29; 9.9 and 33 |
 
 The loops slept 100 µs between polls in the first window, and blocked in the second. As two processes with three loops each, they took 4.8 cores at 100 µs, 4.0 at 300 µs,
-and 4.1 when they blocked. Blocking adds no delay of its own, so it was kept. The driver, TLS, SCRAM and the statements are unchanged: pgjdbc only gets a `socketFactory`.
+and 4.1 when they blocked. Eight blocking loops took 5.3 to 6.1 cores on a slower host, and waited 1.5 in run queues.
+So a loop with 1,000 clients pauses for 250 µs, and one with fewer blocks, since pauses would limit a closed loop. The driver, TLS, SCRAM and the statements are unchanged: pgjdbc only gets a `socketFactory`.
 
 - **Logins stay on the JDK's scheduler.** One takes about 7 ms of CPU, for which a loop would delay all its other clients.
 - **The prototype ran at most 64 tasks between polls.** In a backlog, each poll then reported the same thousands of sockets again, which took a third of the loop, and the backlog never ended. A loop now runs all tasks.

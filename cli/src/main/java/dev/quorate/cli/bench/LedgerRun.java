@@ -121,7 +121,7 @@ final class LedgerRun {
       throws SQLException, IOException, InterruptedException {
     TransactionMix mix = new TransactionMix(workload, LedgerLoader.readShipmentCount(target));
     while (loops.size() < workload.loopCount) {
-      loops.add(new ClientLoop());
+      loops.add(new ClientLoop(workload.clientCount / workload.loopCount));
     }
     addWorkers(
         workload.clientCount,

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +31,11 @@ public final class ClientLoop implements AutoCloseable {
   /** Its sockets come from {@link PolledSocketFactory}. */
   static final ScopedValue<ClientLoop> CURRENT = ScopedValue.newInstance();
 
+  /** With so many, an idle loop pauses instead of blocking, so that no reply has to wake it. */
+  static final int MIN_CLIENTS_TO_PAUSE = 1_000;
+
+  private static final long PAUSE_NANOS = 250_000;
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final ThreadFactory threadFactory = createThreadFactory(this::schedule);
   private final Selector selector = Selector.open();
@@ -37,7 +43,10 @@ public final class ClientLoop implements AutoCloseable {
   private final Thread carrier =
       Thread.ofPlatform().name("client-loop").daemon().unstarted(this::runUntilClosed);
 
-  public ClientLoop() throws IOException {
+  private final boolean hasManyClients;
+
+  public ClientLoop(int clientCount) throws IOException {
+    hasManyClients = clientCount >= MIN_CLIENTS_TO_PAUSE;
     carrier.start();
   }
 
@@ -122,9 +131,13 @@ public final class ClientLoop implements AutoCloseable {
         };
     try {
       while (selector.isOpen()) {
-        mayBlock.set(true);
-        var _ = tasks.isEmpty() ? selector.select(handler) : selector.selectNow(handler);
-        mayBlock.set(false);
+        if (!hasManyClients) {
+          mayBlock.set(true);
+          var _ = tasks.isEmpty() ? selector.select(handler) : selector.selectNow(handler);
+          mayBlock.set(false);
+        } else if (selector.selectNow(handler) == 0 && tasks.isEmpty()) {
+          LockSupport.parkNanos(PAUSE_NANOS);
+        }
         for (Runnable task; (task = tasks.poll()) != null; ) {
           task.run();
         }

@@ -20,16 +20,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass
+@ValueSource(ints = {1, ClientLoop.MIN_CLIENTS_TO_PAUSE})
 class ClientLoopTest {
+  @Parameter int clientCount;
+
   private ClientLoop loop;
   private Socket client;
   private Socket server;
 
   @BeforeEach
   void connect() throws IOException, SQLException {
-    loop = new ClientLoop();
+    loop = new ClientLoop(clientCount);
     client = loop.connect(ClientLoopTest::createSocket);
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       client.connect(listener.getLocalSocketAddress());

@@ -105,3 +105,22 @@ Six fixed loops were first rejected, because a node that takes all the clients o
 that takes all the clients was not measured. Three more trials with six gave 3.6, 2.3 and 2.3 s, and closed loops gave 24,200 to 27,800 writes a second with 35% of the host idle, against 28,100 to 31,400 on another
 host with 14: the coordinator's six loops are probably the limit. Why six are better is not known; fewer forwarding channels, and fewer starts by the pacer, are the candidates.
 Sharing now applies only to a node with nine loops or more, beside other programs or on a host of 45 cores or more. It also applies to [a node with 1,000 connections](many-connections.md#wake-ups).
+
+## Sharing on a large host
+
+Five nodes with six loops each and pgjdbc shared a 32-core host with 3 million shipments. Switches forced the number of threads in a warm cluster. Each figure is one window of 5 or 6 s, with up to 5 cores of steal.
+
+| Load | Threads of a follower and of the coordinator | Writes a second | The loops' wait for a core, in cores: followers, coordinator |
+|---|---|---|---|
+| 1,000 connections in a closed loop | 6 and 6, blocking (before) | 16,597 | 6.9, 1.4 |
+| | 4 and 5, polling | **22,469** | 2.2, 1.3 |
+| The same at READ COMMITTED | 6 and 6 | 9,397 | 6.2, 1.5 |
+| | 4 and 5 | **13,631** | 2.4, 0.8 |
+| 34,000 connections at a fixed rate | Polling, and 6 blocking | 12,000; p99 of a second 104 ms | 1.5, 1.2 |
+| | Polling, and 3 | 12,000; 55 ms | 0.9, 0.3 |
+
+The policy had three gaps. A node needed 1,000 connections of its own, so a coordinator never shared. A saturated node asked for six threads, which ended the sharing just when it gains most.
+And sharing ended once it had removed the contention. On a host with three cores for each loop, 200 sessions now suffice, forwarded ones included, and sharing lasts as long as the load.
+The policy itself was not run on that host before it was committed, and fewer than 250 connections for a node were not measured.
+
+A pause of 100 µs instead of 400 lowered the p50 from 10.4 to 7.4 ms on a faster host, for 0.9 cores more and the same p99. A target utilization of 80% was worse in two pairs on the slower one. Neither was kept.

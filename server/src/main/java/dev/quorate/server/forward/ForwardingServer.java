@@ -4,7 +4,9 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.transaction.engine.Coordinator;
 import io.netty.buffer.ByteBuf;
+import dev.quorate.server.loops.SharedLoopGroup;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -20,6 +22,7 @@ final class ForwardingServer extends FrameChannel {
   private static final long SILENCE_TIMEOUT_MILLIS = 700;
 
   private final Router router;
+  private final EventLoop eventLoop;
   private final IntObjectMap<ForwardedSession> sessions = new IntObjectHashMap<>();
   private long requestedTerm;
   private @Nullable Coordinator coordinator;
@@ -28,6 +31,7 @@ final class ForwardingServer extends FrameChannel {
   ForwardingServer(Channel channel, int peerId, Router router) {
     super(channel, peerId, SILENCE_TIMEOUT_MILLIS);
     this.router = router;
+    eventLoop = channel.eventLoop();
   }
 
   /**
@@ -73,6 +77,7 @@ final class ForwardingServer extends FrameChannel {
       case CLOSE_SESSION -> {
         if (session != null) {
           sessions.remove(streamId);
+          SharedLoopGroup.addForwardedSessions(eventLoop, -1);
           session.close();
         }
       }
@@ -88,6 +93,7 @@ final class ForwardingServer extends FrameChannel {
     }
     List<ForwardedSession> orphans = List.copyOf(sessions.values());
     sessions.clear();
+    SharedLoopGroup.addForwardedSessions(eventLoop, -orphans.size());
     orphans.forEach(ForwardedSession::close);
     if (transactionIds != null) {
       transactionIds.settleAll(
@@ -109,6 +115,7 @@ final class ForwardingServer extends FrameChannel {
       sessions.put(
           streamId,
           new ForwardedSession(this, router, streamId, state, backend, getTransactionIds()));
+      SharedLoopGroup.addForwardedSessions(eventLoop, 1);
     }
     Objects.requireNonNull(sessions.get(streamId), "session").handleRequest(flags, body);
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.quorate.sql.executor.SchedulerStatistics;
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
@@ -48,7 +50,8 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
    */
   private volatile int threadCount;
 
-  private volatile boolean hasManyConnections;
+  private volatile long pollIntervalNanos = POLL_INTERVAL_NANOS;
+  private final AtomicInteger forwardedSessionCount = new AtomicInteger();
 
   /** How often a sharing thread has found no work in any loop. */
   private final LongAdder idleCount = new LongAdder();
@@ -62,7 +65,7 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
     super(loopCount, threadFactory, EpollIoHandler.newFactory());
     forEach(loop -> loops.add((SharedLoop) loop));
     threadCount = loopCount;
-    policy = new ThreadCountPolicy(loopCount);
+    policy = new ThreadCountPolicy(loopCount, Runtime.getRuntime().availableProcessors());
   }
 
   /** Starts a group that adjusts its number of threads by {@link ThreadCountPolicy}. */
@@ -74,6 +77,13 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
     group.scheduleSamples(
         () -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
     return group;
+  }
+
+  /** Counts other nodes' sessions, which share a few channels, for the group of {@code loop}. */
+  public static void addForwardedSessions(EventLoop loop, int count) {
+    if (loop.parent() instanceof SharedLoopGroup group) {
+      group.forwardedSessionCount.addAndGet(count);
+    }
   }
 
   private void scheduleSamples(Runnable task) {
@@ -112,7 +122,7 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
         LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
       } else if (!pollLoops(threadIndex, count) && !pollLoops(0, 1)) {
         idleCount.increment();
-        LockSupport.parkNanos(hasManyConnections ? LONG_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
+        LockSupport.parkNanos(pollIntervalNanos);
       }
     }
   }
@@ -127,9 +137,12 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
   }
 
   private void adjustThreadCount() {
-    hasManyConnections =
-        loops.stream().mapToInt(SharedLoop::getChannelCount).sum()
-            >= ThreadCountPolicy.MANY_CONNECTIONS;
+    int channelCount = loops.stream().mapToInt(SharedLoop::getChannelCount).sum();
+    pollIntervalNanos =
+        channelCount >= ThreadCountPolicy.MANY_CONNECTIONS
+            ? LONG_POLL_INTERVAL_NANOS
+            : POLL_INTERVAL_NANOS;
+    boolean hasManyConnections = policy.hasManyConnections(channelCount, forwardedSessionCount.get());
     // A sample reads files of /proc and of the control group, for about 1% of a core.
     if (!isSharing() && !policy.mayShare(hasManyConnections)) {
       lastStatistics = List.of();

@@ -31,6 +31,18 @@ final class ThreadCountPolicy {
    */
   static final int MANY_CONNECTIONS = 1_000;
 
+  /**
+   * The same holds from this many sessions, forwarded ones included, on a host that has {@link
+   * #LARGE_HOST_CORES_PER_LOOP}. See journal/shared-loops.md.
+   */
+  private static final int LARGE_HOST_MANY_SESSIONS = 200;
+
+  /** Cores that the node does not own: with four for each node, {@link LoopPinner} is better. */
+  private static final int LARGE_HOST_CORES_PER_LOOP = 3;
+
+  /** Two threads would queue behind each other's bursts. */
+  private static final int LARGE_HOST_MIN_THREAD_COUNT = 3;
+
   private static final double MANY_CONNECTIONS_CONTENTION_TO_SHARE = 0.1;
   private static final double MANY_CONNECTIONS_UTILIZATION = 0.65;
 
@@ -61,12 +73,21 @@ final class ThreadCountPolicy {
   }
 
   private final int loopCount;
+  private final boolean isHostLarge;
 
   /** The number of threads that the recent peak of the load needed. */
   private double demand;
 
-  ThreadCountPolicy(int loopCount) {
+  ThreadCountPolicy(int loopCount, int coreCount) {
     this.loopCount = loopCount;
+    isHostLarge =
+        loopCount > LARGE_HOST_MIN_THREAD_COUNT
+            && coreCount >= LARGE_HOST_CORES_PER_LOOP * loopCount;
+  }
+
+  boolean hasManyConnections(int channelCount, int forwardedSessionCount) {
+    return channelCount >= MANY_CONNECTIONS
+        || (isHostLarge && channelCount + forwardedSessionCount >= LARGE_HOST_MANY_SESSIONS);
   }
 
   /** Returns {@code loopCount}, for one thread to each loop, or the number that share them. */
@@ -79,6 +100,10 @@ final class ThreadCountPolicy {
       neededCount = Math.max(neededCount, Math.min(1.5 * threadCount, loopCount - 1));
     }
     demand = isSharing ? Math.max(neededCount, DEMAND_DECAY * demand) : neededCount;
+    if (isSharing && isHostLarge && hasManyConnections) {
+      // Sharing itself ends the contention, and a saturated node gains most from it.
+      return load.running() < MIN_CORES_WHILE_SHARING ? loopCount : clampSharedDemand();
+    }
     double contentionToShare =
         hasManyConnections ? MANY_CONNECTIONS_CONTENTION_TO_SHARE : CONTENTION_TO_SHARE;
     boolean shouldShare =
@@ -87,9 +112,16 @@ final class ThreadCountPolicy {
                 && load.queued() >= MIN_CONTENTION_WHILE_SHARING * load.running()
             : load.running() >= MIN_CORES_TO_SHARE
                 && load.queued() >= contentionToShare * load.running();
-    return mayShare(hasManyConnections) && shouldShare
-        ? Math.clamp(Math.round(demand), 1, loopCount)
-        : loopCount;
+    if (!mayShare(hasManyConnections) || !shouldShare) {
+      return loopCount;
+    }
+    return isHostLarge && hasManyConnections
+        ? clampSharedDemand()
+        : Math.clamp(Math.round(demand), 1, loopCount);
+  }
+
+  private int clampSharedDemand() {
+    return Math.clamp(Math.round(demand), LARGE_HOST_MIN_THREAD_COUNT, loopCount - 1);
   }
 
   boolean mayShare(boolean hasManyConnections) {

@@ -35,14 +35,14 @@ class ThreadCountPolicyTest {
       boolean hasBacklog,
       int expectedCount) {
     Load load = new Load(running, queued, hasBacklog);
-    assertThat(new ThreadCountPolicy(loopCount).chooseThreadCount(threadCount, load, false))
+    assertThat(new ThreadCountPolicy(loopCount, 32).chooseThreadCount(threadCount, load, false))
         .as(scenario)
         .isEqualTo(expectedCount);
   }
 
   @Test
   void sixLoopsShareOnlyWhileTheyHaveManyConnections() {
-    ThreadCountPolicy policy = new ThreadCountPolicy(6);
+    ThreadCountPolicy policy = new ThreadCountPolicy(6, 32);
     Load load = new Load(2.7, 0.5, false);
     assertThat(policy.chooseThreadCount(6, load, false)).isEqualTo(6);
     assertThat(policy.chooseThreadCount(6, new Load(2.7, 0.1, false), true)).isEqualTo(6);
@@ -50,9 +50,42 @@ class ThreadCountPolicyTest {
     assertThat(policy.chooseThreadCount(4, load, false)).isEqualTo(6);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 32, 250, 0, true", "6, 32, 30, 400, true", "6, 32, 30, 64, false", "4, 4, 30, 34000, false", "4, 4, 1000, 0, true"})
+  void largeHostCountsFewerAndForwardedSessionsAsMany(
+      int loopCount, int coreCount, int channelCount, int forwardedCount, boolean isExpected) {
+    assertThat(
+            new ThreadCountPolicy(loopCount, coreCount)
+                .hasManyConnections(channelCount, forwardedCount))
+        .isEqualTo(isExpected);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "no contention while sharing, 32, 4, 2.6, 0.0, false, 4",
+    "saturated,                   32, 5, 4.8, 0.2, true,  5",
+    "saturated before sharing,    32, 6, 4.0, 2.0, false, 5",
+    "a coordinator,               32, 6, 1.4, 1.2, false, 3",
+    "the load has ended,          32, 3, 0.4, 0.1, false, 6",
+    "saturated on a small host,    6, 5, 4.8, 0.2, true,  6"
+  })
+  void manySessionsOnALargeHostKeepSharing(
+      String scenario,
+      int coreCount,
+      int threadCount,
+      double running,
+      double queued,
+      boolean hasBacklog,
+      int expectedCount) {
+    Load load = new Load(running, queued, hasBacklog);
+    assertThat(new ThreadCountPolicy(6, coreCount).chooseThreadCount(threadCount, load, true))
+        .as(scenario)
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void givesUpThreadsSlowly() {
-    ThreadCountPolicy policy = new ThreadCountPolicy(14);
+    ThreadCountPolicy policy = new ThreadCountPolicy(14, 32);
     int threadCount = policy.chooseThreadCount(4, new Load(4.4, 1, false), false);
     Load low = new Load(1.1, 0.3, false);
     assertThat(policy.chooseThreadCount(threadCount, low, false)).isEqualTo(8);

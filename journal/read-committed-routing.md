@@ -50,8 +50,23 @@ The medians differ by 10%, and the worst run by 20%. The p99 is still two to thr
 - **A confirmation carries no transaction ID.** The coordinator picks the ID if the first request is a plain one, and reports it with the first write. With the default level's reply, a commit in doubt would have had no ID to settle, and
   would have been replayed. A validation has its own reply for that reason. This was found by reading.
 
+## Hot rows on a shared host
+
+With all 32 cores shared and 1,000 connections, READ COMMITTED reached 64% of the default. The guess was the hot rows alone: the busiest gets 1.2% of the writes, and its next holder waits
+for the previous commit's sync and then for a client round trip. Switches were changed in one warm cluster. Each figure is one window of 5 s, so a tenth is noise.
+
+| Writes a second | Blocking loops | [Polling loops](shared-loops.md#sharing-on-a-large-host) |
+|---|---|---|
+| Before | 9,397, with 4.8 cores of steal | 13,631 |
+| **A commit that a lock holder awaits is shipped at once**, not with [the next group](protocol-groups.md) | 11,968 | 15,318 |
+| No wait for the previous holder's commit: [wrong](bugs/write-after-lock-wait-misses-commit.md), and only an upper bound | 12,659 | 15,105 |
+| The default level | 16,597 | 22,469 |
+
+So little of the wait for the sync is left to gain. **The ratio is still 68 to 72%, and CPU bounds it at about 76%** when all cores are shared: a write takes 1,650 µs against 1,250.
+The followers' loops take 790 against 600, and the coordinator's 210 against 90. That is the six further requests to the coordinator, each of which takes a lock before its reply.
+
 ## What is left
 
-1. A hot row is held for its previous holder's commit and then for a client round trip. That, and not CPU, probably makes the p99.
+1. A hot row is held for its previous holder's commit and then for a client round trip. That makes the p99, which is over a second with 1,000 connections in a closed loop.
 2. A write of a row that the transaction has already locked needs no request. That is one of the ledger's 14.
 3. An insert that draws from a sequence, a scan, and a statement with a trigger or a routine still run on the coordinator.

@@ -27,6 +27,9 @@ public interface TermLog {
    */
   default void flushEvents() {}
 
+  /** Ships the appended events without waiting for a larger group, since a lock holder awaits one. */
+  default void expediteEvents() {}
+
   /**
    * Completes when a quorum has confirmed this term in a round that began after the call. Callers
    * may share a future, and do not complete it.

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,9 @@ final class ReplicatedTermLog implements TermLog {
   private final BulkWindow bulkWindow = new BulkWindow();
   private final GroupPacer pacer;
 
+  /** Whether the next cycle starts a group although the pacer holds it. */
+  private final AtomicBoolean isExpedited = new AtomicBoolean();
+
   private volatile @Nullable TransactionException endReason;
 
   ReplicatedTermLog(long term, ProtocolThread protocolThread, PeerVersions versions) {
@@ -120,6 +124,13 @@ final class ReplicatedTermLog implements TermLog {
   }
 
   @Override
+  public void expediteEvents() {
+    if (!queue.isEmpty() && !isExpedited.getAndSet(true)) {
+      protocolThread.requestCycle();
+    }
+  }
+
+  @Override
   public CompletableFuture<?> confirmTerm() {
     return confirmations.requestReadLsn();
   }
@@ -139,7 +150,7 @@ final class ReplicatedTermLog implements TermLog {
 
   /** Passes the queued events and confirmation requests to the state machine, if they are due. */
   void submitQueuedWork(Replica replica, long nowNanos) {
-    if (!pacer.isHolding()) {
+    if (isExpedited.getAndSet(false) || !pacer.isHolding()) {
       appendGroup(replica, nowNanos);
     }
     confirmations.startRoundIfDue(replica, nowNanos);

@@ -109,6 +109,17 @@ class UndurableCommitTest extends DatabaseTest {
   }
 
   @Test
+  void onlyAWaitForALockHolderExpeditesTheLog() {
+    database.getStorage().setStalled(true);
+    commitWithoutWaiting("a = a + 1");
+    int earlierCount = database.getStorage().getExpeditionCount();
+    getBarrierAfter("READ COMMITTED", "SELECT a FROM item WHERE id = 1");
+    assertThat(database.getStorage().getExpeditionCount()).isEqualTo(earlierCount);
+    getBarrierAfter("READ COMMITTED", "UPDATE item SET a = a + 1 WHERE id = 1");
+    assertThat(database.getStorage().getExpeditionCount()).isGreaterThan(earlierCount);
+  }
+
+  @Test
   void replyWaitsIfOnlyAnIntermediateVersionFails() {
     database.getStorage().setStalled(true);
     commitWithoutWaiting("stock = 0");

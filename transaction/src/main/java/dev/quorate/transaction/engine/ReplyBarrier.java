@@ -138,6 +138,10 @@ final class ReplyBarrier {
     if (dependency == null) {
       return null;
     }
+    if (hasPendingLockHolder && !expectsCommit) {
+      // The lock is held meanwhile, so this wait limits how often a hot row can be updated.
+      coordinator.log.expediteEvents();
+    }
     if (confirmation == null) {
       confirmation = coordinator.log.confirmTerm();
     }

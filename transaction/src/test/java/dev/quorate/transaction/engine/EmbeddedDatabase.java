@@ -25,6 +25,7 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
   private final ExecutorService logThread = Executors.newSingleThreadExecutor();
   private final AtomicInteger confirmationCount = new AtomicInteger();
+  private final AtomicInteger expeditionCount = new AtomicInteger();
   private final Database database;
   private final MemoryLimits limits;
   private volatile Consumer<LogEvent> eventListener = event -> {};
@@ -74,6 +75,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
 
   public Transaction begin(Isolation isolation) {
     return coordinator.begin(isolation);
+  }
+
+  /** Returns the number of calls of {@link TermLog#expediteEvents}. */
+  public int getExpeditionCount() {
+    return expeditionCount.get();
   }
 
   /** Returns how many quorum rounds the coordinators have asked for. */
@@ -179,6 +185,11 @@ public final class EmbeddedDatabase implements AutoCloseable {
       Append append = createAppend(transactionId, status, payload);
       enqueue(append);
       return append.result();
+    }
+
+    @Override
+    public void expediteEvents() {
+      expeditionCount.incrementAndGet();
     }
 
     @Override

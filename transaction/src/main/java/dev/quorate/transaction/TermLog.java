@@ -27,7 +27,9 @@ public interface TermLog {
    */
   default void flushEvents() {}
 
-  /** Ships the appended events without waiting for a larger group, since a lock holder awaits one. */
+  /**
+   * Ships the appended events without waiting for a larger group, since a lock holder awaits one.
+   */
   default void expediteEvents() {}
 
   /**

@@ -2,9 +2,9 @@ package dev.quorate.server.forward;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.loops.SharedLoopGroup;
 import dev.quorate.transaction.engine.Coordinator;
 import io.netty.buffer.ByteBuf;
-import dev.quorate.server.loops.SharedLoopGroup;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CorruptedFrameException;

@@ -142,7 +142,8 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
         channelCount >= ThreadCountPolicy.MANY_CONNECTIONS
             ? LONG_POLL_INTERVAL_NANOS
             : POLL_INTERVAL_NANOS;
-    boolean hasManyConnections = policy.hasManyConnections(channelCount, forwardedSessionCount.get());
+    boolean hasManyConnections =
+        policy.hasManyConnections(channelCount, forwardedSessionCount.get());
     // A sample reads files of /proc and of the control group, for about 1% of a core.
     if (!isSharing() && !policy.mayShare(hasManyConnections)) {
       lastStatistics = List.of();

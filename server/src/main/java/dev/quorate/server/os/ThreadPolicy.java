@@ -107,6 +107,11 @@ public final class ThreadPolicy {
     }
   }
 
+  /** {@code name} is the kernel's name of the threads. */
+  public static List<Path> listThreadsNamed(String name) {
+    return listThreads().stream().filter(thread -> readName(thread).equals(name)).toList();
+  }
+
   /** Returns the first 15 bytes of the thread's name. */
   public static String readName(Path threadDirectory) {
     return readFile(threadDirectory.resolve("comm")).strip();

@@ -15,6 +15,8 @@ import java.util.Map;
  * nice value achieves. One thread calls it. See journal/compaction-priority.md.
  */
 final class CompactionPriority implements AutoCloseable {
+  static final String ROCKSDB_THREAD_NAME = "rocksdb:low";
+
   /** How long the threads have their normal policy after one has starved. */
   static final long NORMAL_DURATION_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -23,8 +25,8 @@ final class CompactionPriority implements AutoCloseable {
 
   private static final long SCAN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private record Sample(boolean isRunnable, long runNanos) {
-    static final Sample NONE = new Sample(false, 0);
+  private record Sample(boolean isRunnable, SchedulerStatistics times) {
+    static final Sample NONE = new Sample(false, SchedulerStatistics.ZERO);
   }
 
   private final String threadName;
@@ -56,21 +58,22 @@ final class CompactionPriority implements AutoCloseable {
       Sample before = entry.getValue();
       Sample after =
           new Sample(
-              ThreadPolicy.isRunnable(entry.getKey()),
-              SchedulerStatistics.read(entry.getKey()).runNanos());
+              ThreadPolicy.isRunnable(entry.getKey()), SchedulerStatistics.read(entry.getKey()));
       entry.setValue(after);
+      long runNanos = after.times().runNanos() - before.times().runNanos();
+      // A paced thread also runs little, but it sleeps for the rest and is not queued.
       hasStarved |=
           before.isRunnable()
               && after.isRunnable()
-              && after.runNanos() - before.runNanos() < intervalNanos / MIN_SHARE_DIVISOR;
+              && runNanos < intervalNanos / MIN_SHARE_DIVISOR
+              && runNanos <= after.times().queuedNanos() - before.times().queuedNanos();
     }
     return hasStarved;
   }
 
   private void addNewThreads() {
-    ThreadPolicy.listThreads().stream()
+    ThreadPolicy.listThreadsNamed(threadName).stream()
         .filter(thread -> !samplesByThread.containsKey(thread))
-        .filter(thread -> ThreadPolicy.readName(thread).equals(threadName))
         .forEach(thread -> {
           ThreadPolicy.setIdle(getThreadId(thread), true);
           samplesByThread.put(thread, Sample.NONE);

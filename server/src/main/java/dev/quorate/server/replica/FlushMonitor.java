@@ -22,6 +22,8 @@ final class FlushMonitor {
 
   private final Database database;
   private final ProtocolThread protocolThread;
+  private final ThreadCpuClock compactionClock =
+      new ThreadCpuClock(CompactionPriority.ROCKSDB_THREAD_NAME);
   private long flushedLsn;
   private long lastFlushNanos = System.nanoTime();
   private volatile boolean isFlushRequested;
@@ -51,7 +53,7 @@ final class FlushMonitor {
 
   void checkFlushedState() {
     database.checkIntact();
-    database.checkCompaction();
+    database.checkCompaction(compactionClock.readNanos());
     pendingCompactionBytes = database.getPendingCompactionBytes();
     blockCacheBytes = database.getBlockCacheBytes();
     AppliedState flushed = database.getFlushedState();

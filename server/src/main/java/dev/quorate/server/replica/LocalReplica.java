@@ -95,7 +95,8 @@ public final class LocalReplica {
               "cache-monitor", _ -> database.checkFileResidency(), protocolThread::fail));
     }
     if (ThreadPolicy.isReversible()) {
-      CompactionPriority priority = resources.add(new CompactionPriority("rocksdb:low"));
+      CompactionPriority priority =
+          resources.add(new CompactionPriority(CompactionPriority.ROCKSDB_THREAD_NAME));
       resources.add(
           new BatchWorker<Void>(
               "priority-monitor",

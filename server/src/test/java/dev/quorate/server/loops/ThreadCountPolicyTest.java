@@ -51,7 +51,13 @@ class ThreadCountPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 32, 250, 0, true", "6, 32, 30, 400, true", "6, 32, 30, 64, false", "4, 4, 30, 34000, false", "4, 4, 1000, 0, true"})
+  @CsvSource({
+    "6, 32, 250, 0, true",
+    "6, 32, 30, 400, true",
+    "6, 32, 30, 64, false",
+    "4, 4, 30, 34000, false",
+    "4, 4, 1000, 0, true"
+  })
   void largeHostCountsFewerAndForwardedSessionsAsMany(
       int loopCount, int coreCount, int channelCount, int forwardedCount, boolean isExpected) {
     assertThat(

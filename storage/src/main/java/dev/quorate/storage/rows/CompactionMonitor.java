@@ -7,8 +7,9 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Adapts RocksDB's {@link CompactionLimits} to a store that grows, and makes bulk writers wait for
- * an overfull base level. See journal/compaction-space.md.
+ * Adapts RocksDB's {@link CompactionLimits} to a store that grows, applies the {@link
+ * CompactionPacer}'s rate, and makes bulk writers wait for an overfull base level. See
+ * journal/compaction-space.md.
  *
  * <p>Each compaction of level 0 rewrites the whole base level, and keeps others from draining it.
  * Under a load, the base level would grow without bound, and so would the copy that is being
@@ -25,6 +26,8 @@ final class CompactionMonitor implements AutoCloseable {
   /** The lines of {@code rocksdb.levelstats} before that of level 0. */
   private static final int HEADER_LINE_COUNT = 2;
 
+  final CompactionPacer pacer = new CompactionPacer(System.nanoTime());
+
   private final RocksDB rocksDb;
   private final RowStoreOptions options;
   private CompactionLimits limits;
@@ -39,7 +42,11 @@ final class CompactionMonitor implements AutoCloseable {
 
   /** Returns null, or a future for the end of the backlog. */
   @Nullable CompletableFuture<?> getBackpressure() {
-    return backpressure;
+    CompletableFuture<?> current = backpressure;
+    if (current != null) {
+      pacer.requestFullSpeed();
+    }
+    return current;
   }
 
   /** One thread calls this, several times a second. */
@@ -62,6 +69,20 @@ final class CompactionMonitor implements AutoCloseable {
               .setMaxCompactionBytes(limits.getMaxCompactionBytes())
               .build());
     }
+  }
+
+  /** The caller of {@link #checkLevels} calls it. */
+  void updateRate(long cpuNanos) throws RocksDBException {
+    pacer.recordProgress(options.compactionLimiter.getTotalBytesThrough(), cpuNanos);
+    // A store that fits its cache has short compactions, and its reads notice each file of level 0.
+    if (!StoredSnapshot.exceedsBlockCache(rocksDb)
+        || Integer.parseInt(rocksDb.getProperty("rocksdb.num-files-at-level0"))
+            >= 2 * limits.level0FileCount()) {
+      pacer.requestFullSpeed();
+    }
+    long pendingBytes =
+        StoredSnapshot.getProperty(rocksDb, "rocksdb.estimate-pending-compaction-bytes");
+    options.compactionLimiter.setBytesPerSecond(pacer.chooseRate(pendingBytes, System.nanoTime()));
   }
 
   private boolean isBaseLevelOverfull() throws RocksDBException {

@@ -26,6 +26,7 @@ final class RangeReclaimer implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("range-reclaimer").daemon().factory());
+  private volatile boolean isCompacting;
 
   /** {@code minDelay} precedes each check of a range. */
   RangeReclaimer(RocksDB rocksDb, WritePipeline pipeline, Duration minDelay, long minRangeBytes) {
@@ -48,6 +49,10 @@ final class RangeReclaimer implements AutoCloseable {
     }
   }
 
+  boolean isCompacting() {
+    return isCompacting;
+  }
+
   private void compactIfLarge(RowBatch.KeyRange range) {
     if (pipeline.hasPendingDeletion(range.from(), range.to())) {
       schedule(() -> compactIfLarge(range));
@@ -63,6 +68,7 @@ final class RangeReclaimer implements AutoCloseable {
       schedule(() -> compactAfterSnapshots(range, sequence));
       return;
     }
+    isCompacting = true;
     try (CompactRangeOptions options =
         new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
@@ -71,6 +77,8 @@ final class RangeReclaimer implements AutoCloseable {
       rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), range.from(), range.to(), options);
     } catch (RocksDBException _) {
       // The store is closing, or RocksDB reports the failure to the next write.
+    } finally {
+      isCompacting = false;
     }
   }
 

@@ -178,6 +178,10 @@ public final class RowStore extends ReferenceCounted {
     maxKeyCache.update(batch, lastBatchNumber);
     pipeline.add(batch, lastBatchNumber);
     emptyRanges.update(batch, lastBatchNumber);
+    compactionMonitor.pacer.recordWrite(batch.getSizeBytes());
+    if (batch.hasStagedWrites()) {
+      compactionMonitor.pacer.requestFullSpeed();
+    }
     if (batch.hasRangeDeletion()) {
       reclaimer.addDeletedRanges(batch.deletedRanges);
     }
@@ -192,10 +196,18 @@ public final class RowStore extends ReferenceCounted {
     return drainBackpressure != null ? drainBackpressure : compactionMonitor.getBackpressure();
   }
 
-  /** Calls {@link CompactionMonitor#checkLevels}. */
-  public void checkCompaction() {
+  /**
+   * Calls {@link CompactionMonitor#checkLevels}. {@code cpuNanos} is the CPU time of all
+   * compactions so far.
+   */
+  public void checkCompaction(long cpuNanos) {
+    // The backlog, which sets the rate, does not include a deleted range.
+    if (reclaimer.isCompacting()) {
+      compactionMonitor.pacer.requestFullSpeed();
+    }
     try {
       compactionMonitor.checkLevels(pipeline.isIngestingLoad());
+      compactionMonitor.updateRate(cpuNanos);
     } catch (RocksDBException e) {
       throw new RowStoreException(e);
     }

@@ -20,6 +20,8 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
@@ -64,6 +66,17 @@ final class RowStoreOptions implements AutoCloseable {
 
   /** Above the jobs of one store, so that it and the scratch stores do not queue for a thread. */
   private static final int BACKGROUND_THREAD_COUNT = 8;
+
+  /** Short, so that a paced compaction runs for milliseconds at a time. */
+  private static final long RATE_PERIOD_MICROS = 10_000;
+
+  /** It counts the reads of compactions, and of the index of a new file, but no write or query. */
+  final RateLimiter compactionLimiter =
+      new RateLimiter(
+          CompactionPacer.UNLIMITED_BYTES_PER_SECOND,
+          RATE_PERIOD_MICROS,
+          RateLimiter.DEFAULT_FAIRNESS,
+          RateLimiterMode.READS_ONLY);
 
   private final Cache blockCache;
 
@@ -144,6 +157,7 @@ final class RowStoreOptions implements AutoCloseable {
             .setMaxCompactionBytes(initialLimits.getMaxCompactionBytes())
             // RocksDB adds jobs only under a backlog. Subcompactions would take cores in bursts.
             .setMaxBackgroundJobs(Math.clamp(coreCount / 2, 2, 8))
+            .setRateLimiter(compactionLimiter)
             // RocksDB's defaults throttle early and hard, which stalls the applier for seconds.
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(80)
@@ -258,6 +272,7 @@ final class RowStoreOptions implements AutoCloseable {
     options.close();
     deletionCollector.close();
     partitioner.close();
+    compactionLimiter.close();
     bloomFilter.close();
     blockCache.close();
   }

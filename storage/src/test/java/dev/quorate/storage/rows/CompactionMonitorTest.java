@@ -17,6 +17,7 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.OptionsUtil;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
 
 class CompactionMonitorTest {
@@ -63,6 +64,25 @@ class CompactionMonitorTest {
       writeToLevel(rocksDb, 9, LAST_LEVEL);
       monitor.checkLevels(false);
       assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=6");
+    }
+  }
+
+  @Test
+  void limiterCountsCompactionsButNoQuery() throws RocksDBException {
+    try (RowStoreOptions options = new RowStoreOptions(0, 0);
+        RocksDB rocksDb = openWithoutCompaction(options)) {
+      writeToLevel(rocksDb, 2, LAST_LEVEL);
+      long countedBytes = options.compactionLimiter.getTotalBytesThrough();
+      assertThat(countedBytes).isBetween(2L << 20, 3L << 20);
+
+      try (RocksIterator rows = rocksDb.newIterator()) {
+        rows.seekToFirst();
+        assertThat(rocksDb.get(rows.key())).hasSize(1_024);
+        while (rows.isValid()) {
+          rows.next();
+        }
+      }
+      assertThat(options.compactionLimiter.getTotalBytesThrough()).isEqualTo(countedBytes);
     }
   }
 

@@ -145,7 +145,7 @@ class GroupIngestionTest {
         }
         batch.endTransaction(0);
         store.write(batch);
-        store.checkCompaction();
+        store.checkCompaction(0);
         store.pipeline.drain();
         // These span both tables, as the applied state and the catalog do.
         RowBatch spanning = new RowBatch();

@@ -331,9 +331,9 @@ public final class Database implements AutoCloseable {
   }
 
   /** Calls {@link RowStore#checkCompaction} of the current store. */
-  public void checkCompaction() {
+  public void checkCompaction(long cpuNanos) {
     try (RowStore rows = acquireStore()) {
-      rows.checkCompaction();
+      rows.checkCompaction(cpuNanos);
     }
   }
 

@@ -1,9 +1,7 @@
 package dev.quorate.server.os;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,31 +24,24 @@ public final class HeapPrefaulter {
 
   private final Path heapFile;
   private final long softMaxBytes;
-  private final boolean sharesHost;
   private long endOffset;
 
-  HeapPrefaulter(Path heapFile, long softMaxBytes, boolean sharesHost) {
-    this.sharesHost = sharesHost;
+  HeapPrefaulter(Path heapFile, long softMaxBytes) {
     this.heapFile = heapFile;
     this.softMaxBytes = softMaxBytes;
   }
 
   /** Returns null under another collector, and where small pages would displace huge ones. */
-  public static @Nullable HeapPrefaulter findForProcess(boolean sharesHost) throws IOException {
+  public static @Nullable HeapPrefaulter findForProcess() throws IOException {
     if (Files.exists(HUGE_PAGE_SETTING)
         && Files.readString(HUGE_PAGE_SETTING).contains("[advise]")) {
       return null;
     }
-    long softMaxBytes =
-        Long.parseLong(
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("SoftMaxHeapSize")
-                .getValue());
     try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
       return descriptors
           .filter(HeapPrefaulter::isHeapFile)
           .findFirst()
-          .map(file -> new HeapPrefaulter(file, softMaxBytes, sharesHost))
+          .map(file -> new HeapPrefaulter(file, HeapExpander.getSoftMaxBytes()))
           .orElse(null);
     }
   }
@@ -64,15 +55,22 @@ public final class HeapPrefaulter {
   }
 
   /**
-   * Allocates up to one chunk past {@code committedBytes}, and returns false if the reserve was
-   * complete. There is none until load has taken the heap to a third of its soft limit. It is then
-   * the rest of the heap, or a smaller part where several nodes would displace the page cache.
+   * Returns up to which size a node that shares its host should have pages. More would displace the
+   * page cache, and a node without load needs none.
    */
-  public boolean prefaultChunk(long committedBytes) throws IOException {
+  public long computeReserveEnd(long committedBytes) {
+    return committedBytes < softMaxBytes / 2
+        ? 0
+        : Math.min(committedBytes * 3 / 2, 2 * softMaxBytes);
+  }
+
+  /**
+   * Allocates the next chunk past {@code committedBytes}, or returns false if that would end after
+   * {@code limitBytes}.
+   */
+  public boolean prefaultChunk(long committedBytes, long limitBytes) throws IOException {
     long offset = Math.max(endOffset, committedBytes);
-    long limitBytes =
-        sharesHost ? Math.min(committedBytes * 3 / 2, 2 * softMaxBytes) : Long.MAX_VALUE;
-    if (committedBytes < softMaxBytes / 3 || offset + CHUNK_BYTES > limitBytes) {
+    if (offset + CHUNK_BYTES > limitBytes) {
       return false;
     }
     try (FileChannel file = FileChannel.open(heapFile);

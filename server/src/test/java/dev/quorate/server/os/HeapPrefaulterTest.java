@@ -22,7 +22,7 @@ class HeapPrefaulterTest {
   static final class PrefaultingProcess {
     static void main() throws IOException {
       countChunks(
-          Objects.requireNonNull(HeapPrefaulter.findForProcess(true)),
+          Objects.requireNonNull(HeapPrefaulter.findForProcess()),
           Runtime.getRuntime().totalMemory());
       System.out.println("done");
       System.in.readAllBytes();
@@ -32,7 +32,7 @@ class HeapPrefaulterTest {
   private static int countChunks(HeapPrefaulter prefaulter, long committedBytes)
       throws IOException {
     int chunkCount = 0;
-    while (prefaulter.prefaultChunk(committedBytes)) {
+    while (prefaulter.prefaultChunk(committedBytes, prefaulter.computeReserveEnd(committedBytes))) {
       chunkCount++;
     }
     return chunkCount;
@@ -62,22 +62,15 @@ class HeapPrefaulterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "false, 16, 0",
-    "false, 32, 104",
-    "true, 16, 0",
-    "true, 32, 16",
-    "true, 112, 16",
-    "true, 128, 0"
-  })
+  @CsvSource({"16, 256, 0", "32, 256, 16", "112, 256, 16", "128, 256, 0", "64, 72, 8"})
   void limitsReserve(
-      boolean sharesHost, long committedMebibytes, long expectedMebibytes, @TempDir Path directory)
+      long committedMebibytes, long maxMebibytes, long expectedMebibytes, @TempDir Path directory)
       throws IOException {
     Path heapFile = directory.resolve("heap");
     try (RandomAccessFile file = new RandomAccessFile(heapFile.toFile(), "rw")) {
-      file.setLength(136 * MEBIBYTE);
+      file.setLength(maxMebibytes * MEBIBYTE);
     }
-    HeapPrefaulter prefaulter = new HeapPrefaulter(heapFile, 64 * MEBIBYTE, sharesHost);
+    HeapPrefaulter prefaulter = new HeapPrefaulter(heapFile, 64 * MEBIBYTE);
 
     assertThat(countChunks(prefaulter, committedMebibytes * MEBIBYTE) * HeapPrefaulter.CHUNK_BYTES)
         .isEqualTo(expectedMebibytes * MEBIBYTE);

@@ -74,4 +74,5 @@ It is serialized at its snapshot too (`FencedInsert`), which needs a target that
 | When are the reads waived? | At the end; after the query | After the query, whose rows are buffered. A locked read moves the snapshot once its history is pruned |
 
 The side transaction also marks the table as altered. Without that, a transaction could read the target before the fence and write the source after the snapshot.
-A foreign key's check, a trigger or a policy would read other tables at a later snapshot, so such targets are excluded. A `READ ONLY` transaction cannot take a lock or move its snapshot, so it gets 40001.
+A foreign key's check, a trigger or a policy would read other tables at a later snapshot, so such targets are excluded. A `READ ONLY` transaction cannot take a lock or move its snapshot. At first it got 40001, which failed half of the reports beside repeated statements, and would fail `pg_dump`.
+It now sends the coordinator a query of no rows, which makes the statement yield.

@@ -441,10 +441,7 @@ public final class SqlEngine {
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);
     }
-    if (context.getSession().isSerializable()) {
-      catalogStore.readFences.checkReads(
-          transaction, compiled.readIds(), context.getSession().isReadOnly());
-    }
+    context.checkReadFences(catalogStore.readFences, compiled.readIds());
     return compiled;
   }
 

@@ -10,10 +10,13 @@ import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,34 +30,57 @@ import org.jspecify.annotations.Nullable;
 public final class ReadFences {
   private record Versioned(long schemaVersion, Map<Integer, Long> ownerIdsByTableOid) {}
 
+  private static final Duration MAX_OUTCOME_WAIT = Duration.ofSeconds(5);
+  private static final Duration OUTCOME_POLL_INTERVAL = Duration.ofMillis(2);
+
   private volatile @Nullable Versioned newest;
 
   ReadFences() {}
 
+  public boolean hasFences(Transaction transaction) {
+    return !getFences(transaction).isEmpty();
+  }
+
   /**
    * Must follow the recording of {@code readIds}, and precede a serializable read of their rows. It
-   * waits for the owners of their fences, and reruns the statement if one has committed.
+   * waits for the owners of their fences, and reruns or fails the statement if one has committed.
+   *
+   * @param remoteWait for a snapshot that can neither lock nor move: waits on the coordinator for
+   *     the lock of a table, and returns whether it got it
    */
-  public void checkReads(Transaction transaction, long[] readIds, boolean isReadOnly) {
+  public void checkReads(
+      Transaction transaction, long[] readIds, @Nullable IntPredicate remoteWait) {
     Map<Integer, Long> fences = getFences(transaction);
-    if (fences.isEmpty()) {
-      return;
-    }
     for (long readId : readIds) {
       Long ownerId = readId == (int) readId ? fences.get((int) readId) : null;
-      if (ownerId != null && !isVoid(transaction.getOutcome(ownerId))) {
-        if (isReadOnly) {
+      if (ownerId == null || isVoid(transaction.getOutcome(ownerId))) {
+        continue;
+      }
+      if (remoteWait != null) {
+        if (!remoteWait.test((int) readId) || !isVoid(awaitOutcome(transaction, ownerId))) {
           throw createError();
         }
-        transaction.lockTable(readId, TableLockMode.ACCESS_SHARE);
-        transaction.advanceToNewestSchema();
-        // A fence that remains beside this lock has an aborted owner, or is this transaction's.
-        if (!ownerId.equals(getFences(transaction).get((int) readId))) {
-          transaction.requestRerun();
-          throw createError();
-        }
+        continue;
+      }
+      transaction.lockTable(readId, TableLockMode.ACCESS_SHARE);
+      transaction.advanceToNewestSchema();
+      // A fence that remains beside this lock has an aborted owner, or is this transaction's.
+      if (!ownerId.equals(getFences(transaction).get((int) readId))) {
+        transaction.requestRerun();
+        throw createError();
       }
     }
+  }
+
+  /** Waits until this node has applied the end of {@code ownerId}. */
+  private static Outcome awaitOutcome(Transaction transaction, long ownerId) {
+    long deadlineNanos = System.nanoTime() + MAX_OUTCOME_WAIT.toNanos();
+    while (transaction.getOutcome(ownerId) == Outcome.IN_PROGRESS
+        && System.nanoTime() - deadlineNanos < 0) {
+      transaction.countWork(1);
+      LockSupport.parkNanos(OUTCOME_POLL_INTERVAL.toNanos());
+    }
+    return transaction.getOutcome(ownerId);
   }
 
   private static boolean isVoid(Outcome outcome) {

@@ -308,8 +308,6 @@ final class DdlContext {
   /** Precedes a query that has been bound with {@code resolver}. */
   void recordQueryReads(ExecutionContext queryContext, NameResolver resolver) {
     CatalogReads.record(transaction, resolver.getReadIds());
-    if (queryContext.getSession().isSerializable()) {
-      store.readFences.checkReads(transaction, resolver.getReadIds(), false);
-    }
+    queryContext.checkReadFences(store.readFences, resolver.getReadIds());
   }
 }

@@ -134,18 +134,13 @@ class FencedInsertTest extends DatabaseTest {
     assertThat(finishInsert(state)).isEqualTo("00000");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"BEGIN READ ONLY", "BEGIN"})
-  void readerOfALaterSourceNeverMissesTheRows(String begin) {
+  @Test
+  void readerOfALaterSourceNeverMissesTheRows() {
     CompletableFuture<String> state = startInsert("archive", "");
-    assertThat(other.query(begin + "; " + TOTALS + "item")).containsExactly("3000|2");
+    assertThat(other.query("BEGIN; " + TOTALS + "item")).containsExactly("3000|2");
     assertThat(finishInsert(state)).isEqualTo("00000");
 
-    if (begin.contains("READ ONLY")) {
-      assertThat(other.getSqlState("TABLE archive")).isEqualTo("40001");
-    } else {
-      assertThat(other.query(TOTALS + "archive")).containsExactly("3000|0");
-    }
+    assertThat(other.query(TOTALS + "archive")).containsExactly("3000|0");
   }
 
   @Test

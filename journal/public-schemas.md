@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: A schema counts as supported when its operations and its dumps give PostgreSQL's results
-- Measured: 15 ledgers, queues and audit schemas load. Running the operations of 13 found two gaps that loading had hidden
+- Measured: 19 of 25 ledgers, queues and audit schemas load, 3 fail only as they do on PostgreSQL, and 3 need refused features. Running the operations of 13 found two gaps that loading had hidden
 
 ## Problem
 
@@ -26,7 +26,9 @@ was then restored into the other, the data was compared, and the operations ran 
 | Absurd, Procrastinate, Que | The life cycle of a job | The same |
 | supa_audit | Its test scripts | The same, except for `SET log_min_messages`, and a numbering of hashed OIDs |
 | River, queue_classic | Only loads and dumps | The same |
-| pgMemento | | Needs event triggers (0A000) |
+| Cala, Midaz, Eventuous, sqlxmq | Only loads | The same |
+| pgflow, SQLStreamStore, Logidze | Only loads, without their own tools | The same errors, but for a `LOAD`. pgflow calls `jsonb_array_element`, which was missing |
+| pgMemento, pg-audit-json, PgQue | | Need event triggers, `CREATE OPERATOR` and `pg_snapshot` in turn (0A000) |
 
 After a restore from Quorate, sequences continue from their last reserved value, so later IDs are higher.
 

@@ -34,6 +34,28 @@ public final class FunctionRegistry {
       return new FunctionDeclaration(signature, definitions::add);
     }
 
+    /**
+     * Gives the operator of {@code identity}, such as {@code "->(json,int4)"}, a function's name.
+     */
+    void defineAlias(String name, String identity) {
+      FunctionDefinition operator =
+          definitions.stream()
+              .filter(definition -> definition.signature().formatIdentity().equals(identity))
+              .findFirst()
+              .orElseThrow();
+      Signature signature = operator.signature();
+      definitions.add(
+          new FunctionDefinition(
+              new Signature(name, signature.parameters(), false, signature.resultType(), ""),
+              operator.kind(),
+              operator.volatility(),
+              operator.effects(),
+              operator.isStrict(),
+              operator.isLeakproof(),
+              null,
+              operator.factory()));
+    }
+
     public FunctionRegistry build() {
       return new FunctionRegistry(definitions);
     }

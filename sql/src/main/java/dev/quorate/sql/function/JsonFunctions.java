@@ -54,6 +54,11 @@ final class JsonFunctions {
     defineAccessor(registry, dialect, "->>(J, int4) text")
         .asBinary((context, json, index) ->
             dialect.toText(findElement(dialect, checkEscapes(context, json), (Long) index)));
+    String type = dialect.typeName;
+    registry.defineAlias(type + "_object_field", "->(" + type + ",text)");
+    registry.defineAlias(type + "_array_element", "->(" + type + ",int4)");
+    registry.defineAlias(type + "_object_field_text", "->>(" + type + ",text)");
+    registry.defineAlias(type + "_array_element_text", "->>(" + type + ",int4)");
     define(registry, dialect, "#>(J, text[]) J")
         .asBinary((context, json, path) ->
             findPath(context, dialect, json, ((ArrayValue) path).elements()));

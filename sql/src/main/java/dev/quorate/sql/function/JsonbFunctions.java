@@ -38,6 +38,8 @@ final class JsonbFunctions {
         .define("<@(jsonb, jsonb) bool")
         .asBinary(
             (context, inner, outer) -> containsDocument(context, (Jsonb) outer, (Jsonb) inner));
+    registry.defineAlias("jsonb_contains", "@>(jsonb,jsonb)");
+    registry.defineAlias("jsonb_contained", "<@(jsonb,jsonb)");
     // JDBC applications use the function names, because ? is their parameter marker.
     for (List<String> names :
         List.of(
@@ -79,6 +81,7 @@ final class JsonbFunctions {
     registry
         .define("#-(jsonb, text[]) jsonb")
         .as((Jsonb json, ArrayValue path) -> edit(json, path, Edit.DELETE, json));
+    registry.defineAlias("jsonb_delete_path", "#-(jsonb,_text)");
     registry
         .define(
             "jsonb_set(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true) jsonb")

@@ -221,15 +221,16 @@ final class RoutinePrinter {
       return null;
     }
     DataType type = RoutineTypes.getType(context.getCatalog(), parameter.typeOid());
-    String printed =
-        new DefinitionPrinter(context, false).printExpression("ROW(" + text + ")", null);
     boolean isUntyped =
         Parser.parseExpression(text) instanceof Expr.Literal literal
             && (literal.kind() == Expr.LiteralKind.STRING
                 || literal.kind() == Expr.LiteralKind.NULL);
-    return isUntyped && !PolymorphicTypes.isPolymorphic(type)
-        ? printed + "::" + printCastType(type)
-        : printed;
+    DefinitionPrinter printer = new DefinitionPrinter(context, false);
+    if (!isUntyped || PolymorphicTypes.isPolymorphic(type)) {
+      return printer.printExpression("ROW(" + text + ")", null);
+    }
+    String typed = text + "::" + printCastType(type);
+    return Types.isBuiltIn(type) ? printer.printExpression(typed, null) : typed;
   }
 
   /** The SQL name, character, would imply a length of 1. */

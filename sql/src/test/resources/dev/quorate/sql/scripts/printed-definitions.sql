@@ -227,3 +227,6 @@ SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'tg'
   CREATE TRIGGER tg AFTER UPDATE ON public.t FOR EACH ROW WHEN ((((old.v)::text <> (new.v)::text) AND (new.t = 'a'::text) AND (old.* IS DISTINCT FROM new.*))) EXECUTE FUNCTION tf()
 SELECT replace(qual, E'\n', '~') FROM pg_policies
   (((v)::text = CURRENT_USER) AND (id IN ( SELECT o.id~   FROM o~  WHERE ((o.w = t.t) AND ((o.z)::text = 'a'::text)))) AND (i = (current_setting('a.b'::text))::integer))
+CREATE FUNCTION retry(delay interval = '60 seconds', count int = '3', label char = 'a', state mood = 'a', note text = NULL) RETURNS int LANGUAGE sql AS 'SELECT 1'
+SELECT pg_get_function_arguments('retry'::regproc)
+  delay interval DEFAULT '00:01:00'::interval, count integer DEFAULT 3, label character DEFAULT 'a'::bpchar, state mood DEFAULT 'a'::mood, note text DEFAULT NULL::text

@@ -683,20 +683,34 @@ public final class SqlEngine {
       // Other callers share the plans of dynamic SQL, and have no such tables.
       return new StatementCompiler(this, catalogStore, context, statement).compile();
     }
-    CompiledStatement plan =
-        findCachedPlan(
-            statement,
-            context.getCatalog(),
-            context.getPlanEnvironment(),
-            context.getStatementTimestamp());
+    CompiledStatement plan = findCachedPlan(statement, context);
+    if (plan != null) {
+      return plan;
+    }
+    plan = statement.tryReusePlan(context.getCatalog(), context.getPlanEnvironment());
+    if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
+      return statement.sharedPlanning.plan(context, () -> compileIfAbsent(statement, context));
+    }
+    statementCache.addPlan(statement, plan);
+    return plan;
+  }
+
+  private CompiledStatement compileIfAbsent(SqlStatement statement, ExecutionContext context) {
+    CompiledStatement plan = findCachedPlan(statement, context);
     if (plan == null) {
-      plan = statement.tryReusePlan(context.getCatalog(), context.getPlanEnvironment());
-      if (plan == null || plan.expiryTimestamp() < context.getStatementTimestamp()) {
-        plan = new StatementCompiler(this, catalogStore, context, statement).compile();
-      }
+      plan = new StatementCompiler(this, catalogStore, context, statement).compile();
       statementCache.addPlan(statement, plan);
     }
     return plan;
+  }
+
+  private static @Nullable CompiledStatement findCachedPlan(
+      SqlStatement statement, ExecutionContext context) {
+    return findCachedPlan(
+        statement,
+        context.getCatalog(),
+        context.getPlanEnvironment(),
+        context.getStatementTimestamp());
   }
 
   private static @Nullable CompiledStatement findCachedPlan(

@@ -56,6 +56,8 @@ public final class SqlStatement {
   /** Computed on first use, since only a {@link LiteralTemplate} needs it. */
   private volatile @Nullable BitSet replaceableLiterals;
 
+  final SharedPlanning sharedPlanning = new SharedPlanning(SharedPlanning.DEFAULT_TIMEOUT);
+
   private final LockDeferral lockDeferral;
   private final ValidationBackoff validationBackoff = new ValidationBackoff();
 

@@ -95,7 +95,7 @@ So large writes on a small node are 13 to 23% slower. Which change costs that wa
 
 ## Left
 
-- A burst of several hundred new sessions or pipelines still delays a loop's short statements, since each gets its first 400 rows there.
+- A burst of several hundred sessions still delays the loop of a follower, which plans each statement before it hands it over.
 - A refusal can come after 30 s, when a slow statement is shed late.
 - Forwarded frames and RocksDB's copies of a large row are in no budget. Blob files, or a limit on concurrent reads of large rows, are untried.
 
@@ -103,3 +103,7 @@ So large writes on a small node are 13 to 23% slower. Which change costs that wa
 
 The queue was in arrival order, so the ledger's batch waited behind 600 inserts. Priority for small statements would need their size in advance, and turns by
 session or role do not separate a burst from one application. The query IDs now take turns.
+
+`TransactionPacer` had the same fault: 560 first attempts of one `INSERT ... SELECT`, at about 3 ms each, kept short writes waiting for 2.0 to 2.7 s, or until 53000. Favoring sessions
+with a history would change the order in a storm of logins, and does nothing for a pool. After eight long statements of one query ID in quick succession, a loop now starts one
+such transaction in each iteration, after all others. With that load alone, on three nodes and four cores, the longest short write fell from 2.7 s and three refusals to 0.81 s (one run each).

@@ -56,3 +56,7 @@ replays were negligible: about 20 transactions were handed over for each rotatio
 | Record every lookup in the catalog itself, and keep plans only across changes of tables that nothing refers to | Chosen. Any other change still ends every plan |
 
 A plan that uses a user's routine is never kept. A walk of every data plan of the `sql` tests found no reference to a catalog, a resolver or a context.
+
+The statements on the partitioned table itself need a new plan. The ledger's join takes 7 to 25 ms with 101 partitions, and every event loop made it at once: in a closed loop on 32 cores, each
+second with a rotation had 15% less throughput and twice the p99. Charging partitions more work would move it to a worker, but a local transaction hands over instead, and its node would never get the plan.
+Now one thread plans a statement whose last plan allocated over 512 KiB, and the others wait for up to 250 ms.

@@ -101,3 +101,4 @@ The first rule for mutual suspicion withdrew only if the rival's vote was needed
 been paused suspected a healthy rival, with a faulty sixth voter still answering. A candidate has had a majority's pre-votes, so one node's suspicion now counts for nothing there.
 
 The longest outages that remain are a stall and two takeovers, each of five round trips, at 2.7 to 2.8 s. One lost message in such a chain can pass 3 s.
+With the final build, 20,000 fresh seeds from 508,000,000 passed in each of the seven modes at the first attempt, with at most 2,897 ms in `slow-links` and 2,739 in `zones`.

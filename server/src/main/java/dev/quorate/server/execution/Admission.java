@@ -24,12 +24,17 @@ final class Admission {
   }
 
   /** Completes on the event loop when the transaction may begin, or fails with the reason. */
-  CompletableFuture<?> acquire(long waitedNanos) {
-    CompletableFuture<Long> start = pacer.awaitStart(TransactionPacer.Work.REQUEST, waitedNanos);
+  CompletableFuture<?> acquire(long waitedNanos, Request request) {
+    CompletableFuture<Long> start =
+        pacer.awaitStart(TransactionPacer.Work.REQUEST, waitedNanos, request);
     wait = start;
     return start
         .thenCompose(queuedNanos -> acquirePermit(waitedNanos + queuedNanos))
         .whenComplete((_, _) -> wait = null);
+  }
+
+  void recordLongStatement(StatementSource source) {
+    pacer.recordLongStatement(source);
   }
 
   boolean isWaiting() {

@@ -255,7 +255,7 @@ public final class LocalBackend implements Backend {
       return dispatch(request);
     }
     return admission
-        .acquire(waitedNanos)
+        .acquire(waitedNanos, request)
         .handle((_, refusal) -> {
           long nowNanos = System.nanoTime();
           services
@@ -392,18 +392,21 @@ public final class LocalBackend implements Backend {
     boolean isLong = source.text().length() > StatementSource.MAX_INLINE_LENGTH;
     SessionState.Checkpoint checkpoint = session.createCheckpoint();
     Function<RunningStatement, Reply> boundedAttempt =
-        statement -> {
+        current -> {
           session.restore(checkpoint);
           return isLong
-              ? services.planningMemory().runWithin(source.text(), () -> attempt.apply(statement))
-              : attempt.apply(statement);
+              ? services.planningMemory().runWithin(source.text(), () -> attempt.apply(current))
+              : attempt.apply(current);
         };
-    running = createStatement(open, commitFollows, boundedAttempt);
-    running.setSource(source);
-    return trackStatement(
-        open,
-        source.parsed() == null ? source.offset() : 0,
-        firstFailure == null ? running.start(isLong) : running.continueAfter(firstFailure));
+    RunningStatement statement = createStatement(open, commitFollows, boundedAttempt);
+    running = statement;
+    statement.setSource(source);
+    CompletableFuture<Reply> reply =
+        firstFailure == null ? statement.start(isLong) : statement.continueAfter(firstFailure);
+    if (!isLong && statement.isLong()) {
+      admission.recordLongStatement(source);
+    }
+    return trackStatement(open, source.parsed() == null ? source.offset() : 0, reply);
   }
 
   private RunningStatement createStatement(

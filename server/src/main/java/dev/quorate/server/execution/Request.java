@@ -30,6 +30,15 @@ public sealed interface Request {
     return this == Step.COMMIT;
   }
 
+  /** Returns the statement that this request runs for the first time, if any. */
+  default @Nullable StatementSource findNewStatement() {
+    return switch (this) {
+      case Execute execute -> execute.source();
+      case Replay(_, _, _, ReplayStep last) when last != null -> last.request().findNewStatement();
+      default -> null;
+    };
+  }
+
   /**
    * Brings the transaction up to date with what its client has been told, and then continues it. If
    * a step of {@code answered} gives another reply or fails, the transaction is rolled back and the

@@ -156,6 +156,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     this.mayOnlyRead = mayOnlyRead;
   }
 
+  boolean isLong() {
+    return isLong;
+  }
+
   void setSource(StatementSource source) {
     this.source = source;
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts only a few transactions in each iteration of an event loop, while every open one advances
@@ -55,8 +56,10 @@ public final class TransactionPacer {
     final Work work;
     final long arrivalNanos;
     final long deadlineNanos;
+    final @Nullable Request request;
 
-    Waiter(Work work, long arrivalNanos, long deadlineNanos) {
+    Waiter(Work work, @Nullable Request request, long arrivalNanos, long deadlineNanos) {
+      this.request = request;
       this.work = work;
       this.arrivalNanos = arrivalNanos;
       this.deadlineNanos = deadlineNanos;
@@ -66,8 +69,12 @@ public final class TransactionPacer {
   private final Executor nextIteration;
   private final LongSupplier clock;
   private final Runnable iterationTask = this::runIteration;
-  private final Queue<Waiter> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.deadlineNanos));
+  private final Queue<Waiter> waiters = createQueue();
+
+  /** Those that begin with the statement of a burst. One starts in each iteration. */
+  private final Queue<Waiter> burstWaiters = createQueue();
+
+  private final BurstDetector burstDetector = new BurstDetector();
   private int remainingCost = COST_PER_ITERATION;
   private boolean isIterationScheduled;
 
@@ -93,14 +100,25 @@ public final class TransactionPacer {
     this.clock = clock;
   }
 
+  private static Queue<Waiter> createQueue() {
+    return new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.deadlineNanos));
+  }
+
+  /** Records that the first attempt of {@code source} has proved too long for this loop. */
+  void recordLongStatement(StatementSource source) {
+    burstDetector.recordLongStatement(source.computeQueryId(), clock.getAsLong());
+  }
+
   /**
    * Completes on the event loop, with the nanoseconds that it waited, when a transaction may start;
    * or fails with 53000. To leave the queue, fail the result.
    *
    * @param waitedNanos how long the transaction has waited elsewhere, which it need not wait again
+   * @param request the transaction's first, or null
    */
-  public CompletableFuture<Long> awaitStart(Work work, long waitedNanos) {
-    if (remainingCost > 0 && waiters.isEmpty()) {
+  public CompletableFuture<Long> awaitStart(
+      Work work, long waitedNanos, @Nullable Request request) {
+    if (remainingCost > 0 && waiters.isEmpty() && burstWaiters.isEmpty()) {
       remainingCost -= work.cost;
       return STARTED;
     }
@@ -114,7 +132,7 @@ public final class TransactionPacer {
         QueueDeadline.limitTimeout(
             Math.max(TIMEOUT_NANOS - waitedNanos, MIN_TIMEOUT_NANOS), waitedNanos);
     // The increment keeps the arrivals of one iteration in order.
-    Waiter waiter = new Waiter(work, ++clockNanos, clockNanos + timeoutNanos);
+    Waiter waiter = new Waiter(work, request, ++clockNanos, clockNanos + timeoutNanos);
     waiters.add(waiter);
     return waiter;
   }
@@ -132,23 +150,46 @@ public final class TransactionPacer {
     clockNanos += countedNanos;
     lastIterationNanos = nowNanos;
     remainingCost = COST_PER_ITERATION;
+    if (!burstDetector.hasBurst(nowNanos)) {
+      waiters.addAll(burstWaiters);
+      burstWaiters.clear();
+    }
     while (remainingCost > 0 && !waiters.isEmpty()) {
       Waiter waiter = waiters.remove();
-      remainingCost -= waiter.work.cost;
-      waiter.complete(clockNanos - waiter.arrivalNanos);
+      if (burstDetector.hasBurst(nowNanos) && beginsWithBurstStatement(waiter)) {
+        burstWaiters.add(waiter);
+      } else {
+        start(waiter);
+      }
+    }
+    if (!burstWaiters.isEmpty()) {
+      start(burstWaiters.remove());
     }
     // A starved loop's next iteration could be seconds past a deadline.
     long horizonNanos = clockNanos + Math.max(0, countedNanos - MAX_ITERATION_NANOS);
-    if (waiters.size() <= SHORT_QUEUE_LENGTH) {
-      horizonNanos -= QueueDeadline.EXTENSION_NANOS;
-    }
-    while (!waiters.isEmpty() && waiters.element().deadlineNanos <= horizonNanos) {
-      Waiter overdue = waiters.remove();
-      overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));
-    }
+    refuseOverdueWaiters(waiters, horizonNanos);
+    refuseOverdueWaiters(burstWaiters, horizonNanos);
     isIterationScheduled = false;
-    if (!waiters.isEmpty()) {
+    if (!waiters.isEmpty() || !burstWaiters.isEmpty()) {
       scheduleIteration();
+    }
+  }
+
+  private boolean beginsWithBurstStatement(Waiter waiter) {
+    StatementSource source = waiter.request == null ? null : waiter.request.findNewStatement();
+    return source != null && source.computeQueryId() == burstDetector.getQueryId();
+  }
+
+  private void start(Waiter waiter) {
+    remainingCost -= waiter.work.cost;
+    waiter.complete(clockNanos - waiter.arrivalNanos);
+  }
+
+  private void refuseOverdueWaiters(Queue<Waiter> queue, long horizonNanos) {
+    long extensionNanos = queue.size() <= SHORT_QUEUE_LENGTH ? QueueDeadline.EXTENSION_NANOS : 0;
+    while (!queue.isEmpty() && queue.element().deadlineNanos + extensionNanos <= horizonNanos) {
+      Waiter overdue = queue.remove();
+      overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
+import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
@@ -114,8 +115,9 @@ public final class Router implements Routes {
   }
 
   @Override
-  public CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos) {
-    return pacer.awaitStart(work, waitedNanos);
+  public CompletableFuture<Long> awaitStart(
+      TransactionPacer.Work work, long waitedNanos, Request request) {
+    return pacer.awaitStart(work, waitedNanos, request);
   }
 
   @Override

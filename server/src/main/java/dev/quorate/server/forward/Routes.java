@@ -28,7 +28,7 @@ public interface Routes {
   CompletableFuture<Route> awaitRouteWithDeadline();
 
   /** See {@link TransactionPacer#awaitStart}. */
-  CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos);
+  CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos, Request request);
 
   /** Returns whether there is no route, or was none in the last few seconds. */
   boolean hadRecentOutage();

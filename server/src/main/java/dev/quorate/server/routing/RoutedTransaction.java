@@ -189,7 +189,7 @@ public final class RoutedTransaction {
     isFirstTransaction = false;
     CompletableFuture<Long> start =
         routes.awaitStart(
-            session.isInTransactionBlock() ? Work.BLOCK : Work.REQUEST, earlierWaitNanos);
+            session.isInTransactionBlock() ? Work.BLOCK : Work.REQUEST, earlierWaitNanos, request);
     if (start.isDone()) {
       return start(request, expectsNoWrites, earlierWaitNanos);
     }

@@ -40,7 +40,7 @@ class QueueDeadlineTest {
     TransactionPacer pacer = new TransactionPacer(iterations::add, () -> waitedNanos);
     CompletableFuture<Long> last = null;
     for (int count = 0; count < 100 * TransactionPacer.COST_PER_ITERATION; count++) {
-      last = pacer.awaitStart(Work.REQUEST, waitedNanos);
+      last = pacer.awaitStart(Work.REQUEST, waitedNanos, null);
     }
     while (!last.isCompletedExceptionally()) {
       waitedNanos += STEP_NANOS;

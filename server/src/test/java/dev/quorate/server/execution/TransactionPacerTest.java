@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ class TransactionPacerTest {
   private final TransactionPacer queue = new TransactionPacer(iterations::add, () -> nowNanos);
 
   private List<CompletableFuture<Long>> request(int count, Work work) {
-    return Stream.generate(() -> queue.awaitStart(work, 0)).limit(count).toList();
+    return Stream.generate(() -> queue.awaitStart(work, 0, null)).limit(count).toList();
   }
 
   private void runIterations(int count, long durationMillis) {
@@ -31,6 +32,35 @@ class TransactionPacerTest {
       nowNanos += Duration.ofMillis(durationMillis).toNanos();
       iterations.remove().run();
     }
+  }
+
+  @Test
+  void otherTransactionsPassABurstOfOneLongStatement() {
+    request(COST_PER_ITERATION, Work.REQUEST);
+    List<CompletableFuture<Long>> burst =
+        IntStream.range(0, 500)
+            .mapToObj(index -> "INSERT INTO t SELECT " + index + " FROM u")
+            .map(sql -> new StatementSource(sql, new int[0], 0, null))
+            .map(source ->
+                queue
+                    .awaitStart(Work.REQUEST, 0, createExecute(source))
+                    .whenComplete((_, _) -> queue.recordLongStatement(source)))
+            .toList();
+    CompletableFuture<Long> other =
+        queue.awaitStart(
+            Work.REQUEST, 0, createExecute(new StatementSource("SELECT 1", new int[0], 0, null)));
+
+    runIterations(1, 1);
+    assertThat(other).isCompleted();
+    assertThat(burst)
+        .filteredOn(CompletableFuture::isDone)
+        .hasSize(BurstDetector.MIN_STATEMENT_COUNT + 1);
+    runIterations(burst.size() - BurstDetector.MIN_STATEMENT_COUNT - 1, 1);
+    assertThat(burst).allSatisfy(start -> assertThat(start).isCompleted());
+  }
+
+  private static Request createExecute(StatementSource source) {
+    return new Request.Execute(source, null, null, null, 0, 0, null);
   }
 
   @Test
@@ -57,7 +87,7 @@ class TransactionPacerTest {
   @Test
   void transactionThatWaitedElsewhereGoesFirst() {
     List<CompletableFuture<Long>> starts = request(4 * COST_PER_ITERATION, Work.REQUEST);
-    CompletableFuture<Long> delayed = queue.awaitStart(Work.REQUEST, 2 * TIMEOUT_NANOS);
+    CompletableFuture<Long> delayed = queue.awaitStart(Work.REQUEST, 2 * TIMEOUT_NANOS, null);
     runIterations(1, 10);
     assertThat(delayed).isCompleted();
     assertThat(starts.getLast()).isNotDone();
@@ -79,7 +109,7 @@ class TransactionPacerTest {
   @Test
   void shortQueueAfterASlowElectionRefusesNothing() {
     List<CompletableFuture<Long>> starts =
-        Stream.generate(() -> queue.awaitStart(Work.BLOCK, TIMEOUT_NANOS)).limit(24).toList();
+        Stream.generate(() -> queue.awaitStart(Work.BLOCK, TIMEOUT_NANOS, null)).limit(24).toList();
     runIterations(7, 100);
     assertThat(starts).allMatch(start -> start.state() == CompletableFuture.State.SUCCESS);
   }

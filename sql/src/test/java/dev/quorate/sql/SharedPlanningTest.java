@@ -27,15 +27,16 @@ class SharedPlanningTest extends DatabaseTest {
     assertThat(attemptLongPlanning(loop).isLongStatement()).isTrue();
     List<WouldBlockException> waits = new ArrayList<>();
 
-    catchThrowableOfType(
-        IllegalStateException.class,
-        () ->
-            planning.plan(
-                worker,
-                () -> {
-                  waits.add(attemptLongPlanning(loop));
-                  throw new IllegalStateException("the worker's planning fails");
-                }));
+    var _ =
+        catchThrowableOfType(
+            IllegalStateException.class,
+            () ->
+                planning.plan(
+                    worker,
+                    () -> {
+                      waits.add(attemptLongPlanning(loop));
+                      throw new IllegalStateException("the worker's planning fails");
+                    }));
 
     assertThat(waits).singleElement().satisfies(wait -> assertThat(wait.getReadiness()).isDone());
     assertThat(attemptLongPlanning(loop).isLongStatement()).isTrue();

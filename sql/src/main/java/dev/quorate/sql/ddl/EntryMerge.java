@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +112,13 @@ final class EntryMerge {
     List<Slice> slices = new ArrayList<>();
     activeSources.removeIf(source -> moveEntries(source.takenSlices, limit, slices));
     int sizeBytes = Math.toIntExact(slices.stream().mapToLong(Slice::getSizeBytes).sum());
+    Supplier<byte[]> merge = () -> mergeSlices(slices, sizeBytes);
+    // This thread would only wait for a helper that took the only range.
+    boolean isOnlyRange = queue.isEmpty() && ranges.isEmpty();
     ranges.addLast(
-        new RangeMerge(HelperThreads.startTask(() -> mergeSlices(slices, sizeBytes)), sizeBytes));
+        new RangeMerge(
+            isOnlyRange ? HelperThreads.deferTask(merge) : HelperThreads.startTask(merge),
+            sizeBytes));
   }
 
   /**

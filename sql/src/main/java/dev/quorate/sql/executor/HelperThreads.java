@@ -97,6 +97,11 @@ public final class HelperThreads {
     return new Task<>(task, trySupply(task));
   }
 
+  /** Returns a task that no helper takes. */
+  public static <T> Task<T> deferTask(Supplier<T> task) {
+    return new Task<>(task, CompletableFuture.completedFuture(null));
+  }
+
   /** A short task whose result is not null. */
   public static final class Task<T> {
     private final Supplier<T> work;

@@ -64,6 +64,7 @@ final class Publisher implements AutoCloseable {
                       PGProperty.ASSUME_MIN_SERVER_VERSION, "10",
                       PGProperty.PREFER_QUERY_MODE, "simple",
                       PGProperty.LOGIN_TIMEOUT, "30",
+                      PGProperty.SOCKET_FACTORY, PollingSocketFactory.class.getName(),
                       PGProperty.APPLICATION_NAME, subscription.name()));
     } catch (SQLException e) {
       throw new SQLException(

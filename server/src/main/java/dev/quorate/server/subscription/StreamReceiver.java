@@ -26,8 +26,10 @@ final class StreamReceiver implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
   private static final int MAX_QUEUED_CHUNKS = 4;
   private static final long POLL_TIMEOUT_MILLIS = 100;
-  private static final long MIN_IDLE_NANOS = Duration.ofMillis(1).toNanos();
-  private static final long MAX_IDLE_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** After it, many transactions share a read and a commit, and the publisher's sends coalesce. */
+  private static final long IDLE_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final long REPORT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** The driver hides keepalives, so after this silence another connection checks the slot. */
@@ -126,7 +128,6 @@ final class StreamReceiver implements AutoCloseable {
   private void receiveMessages() throws SQLException, InterruptedException {
     List<StreamMessage> chunk = new ArrayList<>();
     long chunkBytes = 0;
-    long idleNanos = MIN_IDLE_NANOS;
     boolean isInTransaction = false;
     long announcedLsn = -1;
     long positionNanos = System.nanoTime();
@@ -155,25 +156,24 @@ final class StreamReceiver implements AutoCloseable {
         chunk.add(new StreamMessage.Position(announcedLsn));
       }
       reportIfDue();
-      if (chunk.isEmpty()) {
-        LockSupport.parkNanos(idleNanos);
-        idleNanos = Math.min(2 * idleNanos, MAX_IDLE_NANOS);
-        continue;
+      if (!chunk.isEmpty()) {
+        queueChunk(chunk);
+        chunk = new ArrayList<>();
       }
-      // An applier that keeps up would read the same rows at the same time.
-      if (!chunks.isEmpty()) {
-        prefetcher.startPrefetch(chunk);
-      }
-      while (!isClosed && !chunks.offer(chunk, POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
-        reportIfDue();
-      }
-      chunk = new ArrayList<>();
       chunkBytes = 0;
-      idleNanos = MIN_IDLE_NANOS;
       if (input == null) {
-        // The next transactions then share one commit.
-        LockSupport.parkNanos(MIN_IDLE_NANOS);
+        LockSupport.parkNanos(IDLE_NANOS);
       }
+    }
+  }
+
+  private void queueChunk(List<StreamMessage> chunk) throws SQLException, InterruptedException {
+    // An applier that keeps up would read the same rows at the same time.
+    if (!chunks.isEmpty()) {
+      prefetcher.startPrefetch(chunk);
+    }
+    while (!isClosed && !chunks.offer(chunk, POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+      reportIfDue();
     }
   }
 

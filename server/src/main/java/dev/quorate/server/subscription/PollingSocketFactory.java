@@ -1,0 +1,61 @@
+package dev.quorate.server.subscription;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import javax.net.SocketFactory;
+
+/**
+ * Makes the driver's {@code readPending} return at once if no byte has arrived. It otherwise waits
+ * for a millisecond, and so wakes for each message, which PostgreSQL sends separately. Those
+ * wake-ups more than halve the publisher's rate; see journal/subscriptions.md.
+ */
+public final class PollingSocketFactory extends SocketFactory {
+  /** The timeout that the driver sets while it checks for a pending message. */
+  private static final int POLL_TIMEOUT_MILLIS = 1;
+
+  /** A poll does not notice the end of the connection, but the next status report does. */
+  private static final class PollingSocket extends Socket {
+    @Override
+    public InputStream getInputStream() throws IOException {
+      return new FilterInputStream(super.getInputStream()) {
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+          if (getSoTimeout() == POLL_TIMEOUT_MILLIS && in.available() == 0) {
+            throw new SocketTimeoutException();
+          }
+          return in.read(buffer, offset, length);
+        }
+      };
+    }
+  }
+
+  /** The driver uses only this method, and connects the socket itself. */
+  @Override
+  public Socket createSocket() {
+    return new PollingSocket();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -64,7 +64,7 @@ They are now validated at each move of the snapshot, and a change only sets a fl
 
 ### A long INSERT ... SELECT
 
-It is serialized at its snapshot too (`FencedInsert`), which needs a target that nobody uses between the snapshot and the commit. Otherwise a reader could see a later change of the source, but not the rows.
+It still needs `READ COMMITTED`. Commits 56d31439 and abf7e114 serialized it at its snapshot too (`FencedInsert`), and were reverted. That design needs a target that nobody uses between the snapshot and the commit. Otherwise a reader could see a later change of the source, but not the rows.
 
 | Question | Options | Choice |
 |---|---|---|
@@ -74,5 +74,9 @@ It is serialized at its snapshot too (`FencedInsert`), which needs a target that
 | When are the reads waived? | At the end; after the query | After the query, whose rows are buffered. A locked read moves the snapshot once its history is pruned |
 
 The side transaction also marks the table as altered. Without that, a transaction could read the target before the fence and write the source after the snapshot.
-A foreign key's check, a trigger or a policy would read other tables at a later snapshot, so such targets are excluded. A `READ ONLY` transaction cannot take a lock or move its snapshot. At first it got 40001, which failed half of the reports beside repeated statements, and would fail `pg_dump`.
-It now sends the coordinator a query of no rows, which makes the statement yield.
+A foreign key's check, a trigger or a policy would read other tables at a later snapshot, so such targets are excluded.
+
+**Why it was removed.** It gave no wrong answer to 60 combinations of readers and routes, but it failed transactions that only read, which an earlier release promises never happens.
+A `READ ONLY` transaction can neither lock nor move its snapshot, so in 56d31439 it got 40001 at any live fence: `pg_dump` failed for as long as the statement ran. With abf7e114, such a
+reader made the statement yield instead. One that first uses the target after the commit still failed: its snapshot can have later changes of the source, and cannot get the rows.
+To prevent that, every snapshot would have to stop the statement, which then never ends beside a workload. An error for the one long statement, which `READ COMMITTED` avoids, is the smaller cost.

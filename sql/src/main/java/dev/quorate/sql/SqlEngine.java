@@ -16,7 +16,6 @@ import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.dml.DeferredTriggers;
 import dev.quorate.sql.dml.DomainConstraints;
-import dev.quorate.sql.dml.FencedInsert;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
@@ -351,18 +350,9 @@ public final class SqlEngine {
 
   /** Executes a client's statement in {@code context}, in which no other has run. */
   public CommandResult execute(SqlStatement statement, ExecutionContext context, ResultSink sink) {
-    return execute(statement, context, sink, false);
-  }
-
-  /**
-   * With {@code mayFence}, {@code statement} is its transaction's only one, and may be a {@link
-   * FencedInsert}.
-   */
-  public CommandResult execute(
-      SqlStatement statement, ExecutionContext context, ResultSink sink, boolean mayFence) {
     context.setClientSink(sink);
     try {
-      return executeInContext(statement, context, sink, mayFence);
+      return executeInContext(statement, context, sink);
     } finally {
       StatementMemory.forgetScannedRows();
     }
@@ -441,17 +431,11 @@ public final class SqlEngine {
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);
     }
-    context.checkReadFences(catalogStore.readFences, compiled.readIds());
     return compiled;
   }
 
   private CommandResult executeInContext(
       SqlStatement statement, ExecutionContext context, ResultSink sink) {
-    return executeInContext(statement, context, sink, false);
-  }
-
-  private CommandResult executeInContext(
-      SqlStatement statement, ExecutionContext context, ResultSink sink, boolean mayFence) {
     SessionState session = context.getSession();
     Transaction transaction = context.getTransaction();
     CompiledStatement compiled = prepareExecution(statement, context);
@@ -464,7 +448,12 @@ public final class SqlEngine {
       CommandResult result =
           context.isNested() && compiled.hasScans()
               ? executeNestedScan(statement, compiled, context, sink)
-              : executePlan(statement, compiled, context, sink, mayFence);
+              : BulkInsertPlan.choosePlan(
+                      context,
+                      catalogStore,
+                      choosePlan(statement, compiled, context, transaction.isBlocking()),
+                      compiled.effects())
+                  .execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -490,28 +479,6 @@ public final class SqlEngine {
       }
       context.close();
     }
-  }
-
-  private CommandResult executePlan(
-      SqlStatement statement,
-      CompiledStatement compiled,
-      ExecutionContext context,
-      ResultSink sink,
-      boolean mayFence) {
-    StatementPlan plan =
-        choosePlan(statement, compiled, context, context.getTransaction().isBlocking());
-    if (!mayFence) {
-      return BulkInsertPlan.choosePlan(context, catalogStore, plan, compiled.effects())
-          .execute(context, sink);
-    }
-    CommandResult result =
-        Objects.requireNonNullElseGet(
-            new FencedInsert(context, catalogStore.readFences)
-                .tryExecute(statement.getSyntaxTree(), plan, compiled.effects()),
-            () -> plan.execute(context, sink));
-    // An earlier attempt may have added them, even if this one ran in the usual way.
-    catalogStore.readFences.deleteOwnFences(context.getTransaction());
-    return result;
   }
 
   /**

@@ -199,7 +199,7 @@ final class StatementCompiler {
       case UtilityStatement.Vacuum vacuum ->
           (execution, _) -> Maintenance.vacuum(execution, catalogs, vacuum);
       case UtilityStatement.LockTables lock ->
-          (execution, _) -> Maintenance.lockTables(execution, catalogs, lock);
+          (execution, _) -> Maintenance.lockTables(execution, lock);
       case UtilityStatement.SetConstraints set ->
           (execution, _) -> {
             DeferredChecks.setConstraints(execution, set);

@@ -96,7 +96,6 @@ public final class TestSession implements AutoCloseable {
   private final SessionState state;
   private final Map<String, Savepoint> savepoints = new HashMap<>();
   private UnaryOperator<Transaction> transactionDecorator = UnaryOperator.identity();
-  private boolean mayFence;
   private Transaction transaction;
   private SessionSettings settingsAfterEnd;
 
@@ -113,11 +112,6 @@ public final class TestSession implements AutoCloseable {
 
   public void setTransactionDecorator(UnaryOperator<Transaction> decorator) {
     transactionDecorator = decorator;
-  }
-
-  /** Runs later statements as the server runs a long INSERT that has failed validation. */
-  public void allowFences() {
-    mayFence = true;
   }
 
   public SessionState getState() {
@@ -242,10 +236,8 @@ public final class TestSession implements AutoCloseable {
       state.restore(checkpoint);
       Result result = new Result();
       result.copyInput = copyInput;
-      SqlEngine engine = database.getEngine();
       CommandResult command =
-          engine.execute(
-              statement, engine.createContext(state, transaction, parameters), result, mayFence);
+          database.getEngine().execute(statement, state, transaction, parameters, result);
       result.tag = command.getTag();
       return result;
     });

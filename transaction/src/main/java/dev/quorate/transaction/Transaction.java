@@ -21,13 +21,6 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   /** Returns whether the transaction has written or revealed its ID. */
   boolean hasEffects();
 
-  /**
-   * Returns whether another transaction has waited for a lock of this one. Any thread may call it.
-   */
-  default boolean hasBlockedOthers() {
-    return false;
-  }
-
   /** Counts {@code sizeBytes} that the caller keeps toward the size limit, until the end. */
   void reserveMemory(long sizeBytes);
 

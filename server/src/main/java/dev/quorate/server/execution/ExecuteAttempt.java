@@ -219,8 +219,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       if (request.hasFlag(Execute.PAUSE_AT_ROW_LIMIT)) {
         rowEffects = engine.findRowEffects(statement, session, transaction);
       }
-      String tag =
-          engine.execute(statement, context, this, request.hasFlag(Execute.FENCE_TARGET)).getTag();
+      String tag = engine.execute(statement, context, this).getTag();
       if (isCopyOutput) {
         BackendEncoder.writeSignal(output, BackendEncoder.Signal.COPY_DONE);
       }

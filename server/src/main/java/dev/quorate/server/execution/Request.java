@@ -138,13 +138,6 @@ public sealed interface Request {
     /** The rows are a cursor's; see {@link ResultEncoder#includeOtherFormat}. */
     public static final int BOTH_FORMATS = 128;
 
-    /**
-     * The statement is alone in its transaction, returns no rows, and may be a {@code
-     * FencedInsert}. It is sent as the sign of the row limit, which cluster version 3 ignores for
-     * such a statement.
-     */
-    public static final int FENCE_TARGET = 256;
-
     public Execute(
         StatementSource source,
         Parameters parameters,

@@ -220,21 +220,17 @@ final class ForwardingCodec {
     BackendEncoder.writeValues(output, execute.parameters().values());
     execute.resultFormats().write(output);
     writeSignature(output, execute.expectedResult());
-    output.writeInt(
-        execute.hasFlag(Request.Execute.FENCE_TARGET) ? ~execute.rowLimit() : execute.rowLimit());
-    output.writeByte(execute.flags());
+    output.writeInt(execute.rowLimit()).writeByte(execute.flags());
   }
 
   private static Request.Execute readExecute(ByteBuf input) {
-    StatementSource source = readSource(input);
-    Request.Parameters parameters =
-        new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input));
-    Formats resultFormats = Formats.read(input);
-    ResultSignature signature = readSignature(input);
-    int rowLimit = input.readInt();
-    int flags = input.readUnsignedByte() | (rowLimit < 0 ? Request.Execute.FENCE_TARGET : 0);
     return new Request.Execute(
-        source, parameters, resultFormats, signature, rowLimit < 0 ? ~rowLimit : rowLimit, flags);
+        readSource(input),
+        new Request.Parameters(Formats.read(input), FrontendDecoder.readValues(input)),
+        Formats.read(input),
+        readSignature(input),
+        input.readInt(),
+        input.readByte());
   }
 
   private static void writeSignature(ByteBuf output, @Nullable ResultSignature signature) {

@@ -40,17 +40,8 @@ final class ForwardedFunctionRequests {
       values[index] = encoding.encode(call.arguments().get(index));
       typeOids[index] = call.signature().parameters().get(index).type().getOid();
     }
-    return createRequest(sql.toString(), typeOids, values);
-  }
-
-  static Request.Execute createRequest(ForwardedFunctionCalls.TableProbe probe) {
-    return createRequest(
-        "SELECT FROM " + probe.quotedName() + " LIMIT 0", new int[0], new byte[0][]);
-  }
-
-  private static Request.Execute createRequest(String sql, int[] typeOids, byte[][] values) {
     return new Request.Execute(
-        new StatementSource(sql, typeOids, 0, null),
+        new StatementSource(sql.toString(), typeOids, 0, null),
         new Request.Parameters(Formats.TEXT, values),
         Formats.TEXT,
         null,

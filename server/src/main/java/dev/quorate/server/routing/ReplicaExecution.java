@@ -18,7 +18,6 @@ import dev.quorate.sql.runtime.ForwardedFunctionCalls.Result;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -194,9 +193,6 @@ final class ReplicaExecution {
                   function.effects())
               .thenApply(reply ->
                   ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
-      case ForwardedFunctionCalls.TableProbe probe ->
-          forward(ForwardedFunctionRequests.createRequest(probe), PlanEffects.NONE)
-              .thenApply(reply -> new Result(null, List.of(), reply.error()));
       // The coordinator confirms its term for this demand, and compares no schema version.
       case ForwardedFunctionCalls.SequenceRead(long sequenceId) ->
           link.allocateSequenceValues(

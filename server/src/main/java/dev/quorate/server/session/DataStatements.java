@@ -39,10 +39,7 @@ final class DataStatements {
   /** Later attempts may lock whole tables, which delays other writers. */
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
 
-  /**
-   * A longer INSERT does not lock the tables that it reads, as {@link WriterExclusion} would. Every
-   * other attempt fences its target instead.
-   */
+  /** A longer INSERT does not lock the tables that it reads. See {@link WriterExclusion}. */
   private static final long MAX_LOCKING_INSERT_NANOS = 1_500_000_000;
 
   private static final int COPY_BATCH_BYTES = 256 << 10;
@@ -93,7 +90,7 @@ final class DataStatements {
       return copyInPipeline(portal, options);
     }
     if ((options.isLast() || portal.prepared.commitsAtOnce()) && session.block.isImplicit()) {
-      return executeAndCommit(portal, options, rowLimit, 1, false);
+      return executeAndCommit(portal, options, rowLimit, 1);
     }
     boolean isLimitedQuery = rowLimit != 0 && getStatement(portal).isQueryWithoutWrites();
     if (isLimitedQuery && session.transaction.supportsPortalCalls()) {
@@ -309,15 +306,14 @@ final class DataStatements {
    * commit is requested, so it survives the coordinator's death with the commit in doubt.
    */
   private CompletableFuture<?> executeAndCommit(
-      Portal portal, ExecuteOptions options, int rowLimit, int attempt, boolean wasLongInsert) {
+      Portal portal, ExecuteOptions options, int rowLimit, int attempt) {
     boolean isAlone = !session.state.isInTransactionBlock();
     SessionState.Checkpoint checkpoint = session.state.createCheckpoint();
-    long startNanos = portal.prepared.getCommand() == Command.PLAIN_INSERT ? System.nanoTime() : 0;
+    long startNanos = attempt == MAX_OPTIMISTIC_ATTEMPTS ? System.nanoTime() : 0;
     return start(
             portal,
             options.describeFlags()
                 | Request.Execute.COMMIT_FOLLOWS
-                | (wasLongInsert && attempt % 2 == 0 ? Request.Execute.FENCE_TARGET : 0)
                 | (attempt > MAX_OPTIMISTIC_ATTEMPTS ? Request.Execute.EXCLUDE_WRITERS : 0),
             rowLimit,
             !session.transaction.isStarted())
@@ -335,11 +331,9 @@ final class DataStatements {
                     && error != null
                     && error.getState() == SqlState.SERIALIZATION_FAILURE
                     && !FailoverBacklog.isRefusal(error)) {
-                  boolean isLongInsert =
-                      wasLongInsert
-                          || (startNanos != 0
-                              && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS);
-                  if (attempt == MAX_OPTIMISTIC_ATTEMPTS && isLongInsert) {
+                  if (attempt == MAX_OPTIMISTIC_ATTEMPTS
+                      && portal.prepared.getCommand() == Command.PLAIN_INSERT
+                      && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS) {
                     throw error.with(SqlException.Field.HINT, WriterExclusion.LONG_STATEMENT_HINT);
                   }
                   return session
@@ -350,8 +344,7 @@ final class DataStatements {
                         session.block.startStatement(false);
                         return portal.bindArguments();
                       })
-                      .thenCompose(_ ->
-                          executeAndCommit(portal, options, rowLimit, attempt + 1, isLongInsert))
+                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1))
                       .thenAccept(_ -> {});
                 }
                 writeFinal(portal, reply);

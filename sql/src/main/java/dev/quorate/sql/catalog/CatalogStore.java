@@ -46,8 +46,6 @@ public final class CatalogStore {
 
   private record Versioned(long schemaVersion, String stamp, Catalog catalog) {}
 
-  public final ReadFences readFences = new ReadFences();
-
   private final Catalog initialCatalog;
 
   /** Has only what is never stored. */

@@ -26,9 +26,7 @@ public enum KeySpace {
   /** The catalog records that schema changes replaced, for the decoding of earlier log. */
   CATALOG_HISTORY(13),
   /** How far each unfinished concurrent index build has come, by storage ID. */
-  INDEX_BUILD(17),
-  /** The ID of the transaction whose uncommitted rows precede the snapshot, by the table's OID. */
-  READ_FENCE(23);
+  INDEX_BUILD(17);
 
   public static final int PREFIX_LENGTH = 5;
 

@@ -6,7 +6,6 @@ import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.DefaultPrivileges;
@@ -303,11 +302,5 @@ final class DdlContext {
   /** Frees the rows and the index entries of {@code table} at commit. */
   void discardStorage(Table table) {
     table.getStorageIds().forEach(this::discardStorage);
-  }
-
-  /** Precedes a query that has been bound with {@code resolver}. */
-  void recordQueryReads(ExecutionContext queryContext, NameResolver resolver) {
-    CatalogReads.record(transaction, resolver.getReadIds());
-    queryContext.checkReadFences(store.readFences, resolver.getReadIds());
   }
 }

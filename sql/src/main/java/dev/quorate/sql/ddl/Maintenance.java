@@ -90,7 +90,7 @@ public final class Maintenance {
 
   /** Readers use snapshots and take no locks, so no level blocks them. */
   public static CommandResult lockTables(
-      ExecutionContext context, CatalogStore store, UtilityStatement.LockTables statement) {
+      ExecutionContext context, UtilityStatement.LockTables statement) {
     if (!context.getSession().isInTransactionBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
@@ -103,10 +103,6 @@ public final class Maintenance {
               : resolver.resolvePlainTable(name);
       lockRecursively(
           context, statement, relation, name.isOnly(), context.getCurrentRole(), new HashSet<>());
-      if (context.getTransaction().isReadOnly()) {
-        // pg_dump locks each table at its start, when a fence's owner can still yield.
-        context.checkReadFences(store.readFences, new long[] {relation.oid()});
-      }
     }
     return CommandResult.of("LOCK TABLE");
   }

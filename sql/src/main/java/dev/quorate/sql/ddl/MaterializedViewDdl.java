@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Materialization;
@@ -124,7 +125,7 @@ final class MaterializedViewDdl {
           binder.enableCustomPlans();
           Query tree = Parser.parseQuery(query.query());
           DataPlan plan = new DataPlan(binder, tree);
-          context.recordQueryReads(execution, resolver);
+          CatalogReads.record(context.transaction, resolver.getReadIds());
           return QueryLoad.fillStorage(context, execution, tree, binder, plan, output);
         });
   }

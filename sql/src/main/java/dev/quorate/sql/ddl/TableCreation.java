@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.PartitionClause;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TableConstraint;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.DefaultPrivileges;
 import dev.quorate.sql.catalog.NameResolver;
@@ -109,7 +110,7 @@ final class TableCreation {
     binder.enableVariables();
     binder.enableCustomPlans();
     DataPlan plan = new DataPlan(binder, statement.query());
-    context.recordQueryReads(execution, resolver);
+    CatalogReads.record(context.transaction, resolver.getReadIds());
     for (Column column :
         ColumnDefinitions.fromResult(plan.getQueryPlan().columns(), statement.columnNames())) {
       table = ColumnDefinitions.append(table, column);

@@ -111,27 +111,6 @@ public final class DataPlan implements StatementPlan {
     return new CommandResult(command, ((Insert) plan.root()).prepareRows(frame, context, output));
   }
 
-  /** Returns the target if this is an INSERT of a query's rows that locks and returns none. */
-  @Nullable Table findQueryTarget() {
-    return plan.root() instanceof Insert insert
-            && insert.source() != null
-            && !returnsRows
-            && !locksRows
-        ? insert.table()
-        : null;
-  }
-
-  /**
-   * Is {@link #execute} for a plan with a {@link #findQueryTarget}. See {@link
-   * Insert#insertAfterQuery}.
-   */
-  CommandResult insertAfterQuery(ExecutionContext context, Runnable onQueryEnd) {
-    long rowCount =
-        ((Insert) plan.root()).insertAfterQuery(new Object[plan.frameSize()], context, onQueryEnd);
-    context.runEndActions();
-    return new CommandResult(command, rowCount);
-  }
-
   /** Precedes the rows of each attempt. It does nothing without a locking clause. */
   public void declareRowLocks(ExecutionContext context) {
     if (locksRows) {

@@ -1,8 +1,6 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.executor.BufferedRows;
 import dev.quorate.sql.executor.Cursor;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
@@ -50,8 +48,7 @@ record Insert(
       @Override
       public boolean next() {
         while (input == null ? nextRowIndex < rows.length : input.next()) {
-          Object[] row = evaluateRow(rows[input == null ? nextRowIndex++ : 0], frame, context);
-          if (insertRow(row, frame, context)) {
+          if (insertRow(rows[input == null ? nextRowIndex++ : 0], frame, context)) {
             return true;
           }
         }
@@ -93,27 +90,6 @@ record Insert(
     return rowCount;
   }
 
-  /** Computes all rows, runs {@code onQueryEnd}, and then writes them. Returns their count. */
-  long insertAfterQuery(Object[] frame, ExecutionContext context, Runnable onQueryEnd) {
-    context.getTransaction().lockTable(table.oid(), TableLockMode.WRITE);
-    // The end of the statement closes the workspace, and so the buffer.
-    BufferedRows buffer =
-        new BufferedRows(
-            table.columns().stream().map(Column::type).toList(), context.getWorkspace());
-    try (Cursor input = Objects.requireNonNull(source).open(frame, context)) {
-      while (input.next()) {
-        buffer.add(evaluateRow(rows[0], frame, context));
-      }
-    }
-    onQueryEnd.run();
-    long rowCount = 0;
-    for (long index = 0; index < buffer.getRowCount(); index++) {
-      context.chargeWork(1);
-      rowCount += insertRow(buffer.getRow(index).clone(), frame, context) ? 1 : 0;
-    }
-    return rowCount;
-  }
-
   private Object[] evaluateRow(Scalar[] values, Object[] frame, ExecutionContext context) {
     Object[] row = new Object[defaults.length];
     for (int position : evaluationOrder) {
@@ -124,7 +100,8 @@ record Insert(
     return row;
   }
 
-  private boolean insertRow(Object[] row, Object[] frame, ExecutionContext context) {
+  private boolean insertRow(Scalar[] values, Object[] frame, ExecutionContext context) {
+    Object[] row = evaluateRow(values, frame, context);
     if (!inserter.fireBeforeTriggers(context, row)) {
       return false;
     }

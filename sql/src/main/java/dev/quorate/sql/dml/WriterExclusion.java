@@ -88,7 +88,7 @@ public final class WriterExclusion {
     sources.forEach(table -> tryLockTable(context, table));
   }
 
-  static boolean mayLockTable(ExecutionContext context, Table table) {
+  private static boolean mayLockTable(ExecutionContext context, Table table) {
     return Stream.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
         .anyMatch(privilege ->
             context.getCatalog().hasPrivilege(context.getCurrentRole(), table.acl(), privilege));
@@ -117,24 +117,18 @@ public final class WriterExclusion {
 
   /** Without the lock the statement still runs, and is validated as usual. */
   private static void tryLockTable(ExecutionContext context, Relation target) {
-    // A writer of a partition does not lock its parent.
-    List<? extends Relation> members =
-        target instanceof Table table ? context.getCatalog().listSubtree(table) : List.of(target);
-    var _ = tryLockTables(context, members, TableLockMode.SHARE_ROW_EXCLUSIVE);
-  }
-
-  static boolean tryLockTables(
-      ExecutionContext context, List<? extends Relation> tables, TableLockMode mode) {
     Transaction transaction = context.getTransaction();
     transaction.setLockTimeout(LOCK_TIMEOUT_MILLIS);
     try {
-      tables.forEach(table -> transaction.lockTable(table.oid(), mode));
-      return true;
+      // A writer of a partition does not lock its parent.
+      List<? extends Relation> members =
+          target instanceof Table table ? context.getCatalog().listSubtree(table) : List.of(target);
+      members.forEach(
+          member -> transaction.lockTable(member.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE));
     } catch (TransactionException failure) {
       if (failure.getReason() != Reason.LOCK_TIMEOUT && failure.getReason() != Reason.DEADLOCK) {
         throw failure;
       }
-      return false;
     } finally {
       transaction.setLockTimeout(context.getSession().getSettings().getLockTimeoutMillis());
     }

@@ -1,13 +1,10 @@
 package dev.quorate.sql.runtime;
 
-import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
-import dev.quorate.sql.catalog.ReadFences;
 import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
@@ -22,7 +19,6 @@ import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.function.VolatileSource;
-import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
@@ -566,26 +562,6 @@ public final class ExecutionContext implements QueryContext {
             instanceof String text
         ? signature.resultType().parseText(text, this)
         : null;
-  }
-
-  /** Calls {@link ReadFences#checkReads} if the transaction is serializable. */
-  public void checkReadFences(ReadFences fences, long[] readIds) {
-    if (session.isSerializable() && fences.hasFences(transaction)) {
-      boolean isRemote = transaction.isReadOnly() && session.canForwardCalls();
-      fences.checkReads(transaction, readIds, isRemote ? this::tryProbeOnCoordinator : null);
-    }
-  }
-
-  private boolean tryProbeOnCoordinator(int tableOid) {
-    Table table = catalog.get(Table.class, tableOid);
-    QualifiedName name =
-        QualifiedName.of(catalog.get(Schema.class, table.schemaOid()).name(), table.name());
-    requireBlocking();
-    transaction.forbidRerun();
-    return session
-            .forwardCall(new ForwardedFunctionCalls.TableProbe(Identifiers.quote(name)))
-            .error()
-        == null;
   }
 
   private @Nullable Object forwardCall(ForwardedFunctionCalls.Call call) {

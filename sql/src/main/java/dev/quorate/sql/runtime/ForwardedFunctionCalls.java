@@ -22,9 +22,6 @@ public final class ForwardedFunctionCalls {
   /** Its result is a {@code SequenceState}, or null if the sequence has none. */
   public record SequenceRead(long sequenceId) implements Call {}
 
-  /** A query of no rows of a table, which waits for its fence. It has no result. */
-  public record TableProbe(String quotedName) implements Call {}
-
   /** The outcome of a call. */
   public record Result(@Nullable Object value, List<Notice> notices, @Nullable SqlException error) {
     public static Result createFailure(SqlException error) {

@@ -438,11 +438,6 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
-  public boolean hasBlockedOthers() {
-    return locks.hasBlockedOthers();
-  }
-
-  @Override
   public boolean hasEffects() {
     return idRevealed || writes.size() > 0;
   }

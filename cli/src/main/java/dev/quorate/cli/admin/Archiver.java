@@ -174,7 +174,14 @@ final class Archiver implements Closeable {
     IntervalTimer progressTimer = new IntervalTimer(PROGRESS_INTERVAL);
     while (true) {
       List<LogEvent> events = connection.readEvents(nextLsn);
-      output.appendEvents(events);
+      try {
+        if (!events.isEmpty()) {
+          storeTableNames(connection);
+        }
+      } finally {
+        // The names need a quorum, and these may be the last events of a cluster that has lost it.
+        output.appendEvents(events);
+      }
       nextLsn += events.size();
       if (syncTimer.restartIfElapsed()) {
         output.syncEvents();
@@ -262,15 +269,18 @@ final class Archiver implements Closeable {
 
   /** Lets the nodes trim their logs before {@code nextLsn}. Everything before it must be synced. */
   private void reportPosition(AdminConnection connection, ArchiveManifest synced, long nextLsn)
-      throws IOException, SQLException {
-    // The names come first, so that a reported position can be listed by table.
+      throws SQLException {
+    connection.callFunction(
+        "quorate_record_archive", synced.archiveId(), nextLsn - 1, synced.lastCommitMicros());
+  }
+
+  /** Precedes the appending of events, so that each archived one can be listed by table. */
+  private void storeTableNames(AdminConnection connection) throws IOException, SQLException {
     long schemaVersion = connection.fetchBackupStatus().schemaVersion();
     if (schemaVersion != knownSchemaVersion) {
       connection.fetchTableNames().mergeInto(directory);
       knownSchemaVersion = schemaVersion;
     }
-    connection.callFunction(
-        "quorate_record_archive", synced.archiveId(), nextLsn - 1, synced.lastCommitMicros());
   }
 
   @Override

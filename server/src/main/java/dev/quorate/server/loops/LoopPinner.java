@@ -32,6 +32,12 @@ final class LoopPinner {
   private static final Pattern BACKGROUND_THREAD_NAME =
       Pattern.compile("row-writer.*|rocksdb:high|ZWorker.*|C2 Compiler.*");
 
+  /** Their lower priority applies whenever they are not under {@code SCHED_IDLE}. */
+  private static final Pattern COMPACTION_THREAD_NAME = Pattern.compile("rocksdb:low");
+
+  /** One compaction takes tens of seconds, so only two minutes without a pause show a backlog. */
+  private static final int STARVED_COMPACTION_SAMPLE_COUNT = 240;
+
   // Fractions of all cores. Below either, an unpinned thread is likely to find a free core, or the
   // cores are shared with other processes, against which no thread should lose priority.
   private static final double MIN_LOOP_UTILIZATION = 0.3;
@@ -43,10 +49,23 @@ final class LoopPinner {
   /** A thread can start another between a scan's listing and its reset. */
   private static final int SCANS_AFTER_UNPINNING = 3;
 
+  /** The background threads that have one pattern of names. */
+  private record ThreadClass(Pattern name, Set<Path> threads, StarvationDetector detector) {
+    boolean mayLowerPriority(Path thread) {
+      return threads.contains(thread) && !detector.isStarved(thread);
+    }
+  }
+
   private final int referenceThreadId;
   private final LongSupplier processCpuNanos;
   private final boolean canRestorePriority = ThreadPolicy.isReversible();
-  private final StarvationDetector starvationDetector = new StarvationDetector();
+  private final List<ThreadClass> threadClasses =
+      List.of(
+          new ThreadClass(BACKGROUND_THREAD_NAME, new HashSet<>(), new StarvationDetector()),
+          new ThreadClass(
+              COMPACTION_THREAD_NAME,
+              new HashSet<>(),
+              new StarvationDetector(STARVED_COMPACTION_SAMPLE_COUNT, true)));
   private BitSet cores = new BitSet();
   private List<Path> loopThreads = List.of();
   private boolean isPinned;
@@ -54,7 +73,6 @@ final class LoopPinner {
   private long lastLoopNanos;
   private long lastProcessNanos;
   private Set<Path> knownThreads = Set.of();
-  private final Set<Path> backgroundThreads = new HashSet<>();
   private int remainingScanCount;
 
   /**
@@ -80,10 +98,12 @@ final class LoopPinner {
         && nowNanos - lastSampleNanos >= LOAD_INTERVAL_NANOS) {
       long intervalNanos = nowNanos - lastSampleNanos;
       setPinned(sampleLoad(nowNanos));
-      starvationDetector.sampleThreads(
-          isPinned ? List.copyOf(backgroundThreads) : List.of(), intervalNanos);
+      for (ThreadClass threadClass : threadClasses) {
+        threadClass.detector().sampleThreads(
+            isPinned ? List.copyOf(threadClass.threads()) : List.of(), intervalNanos);
+      }
       if (isPinned) {
-        backgroundThreads.forEach(this::updatePriority);
+        updateBackgroundPriorities();
       }
     }
     if (isPinned || remainingScanCount > 0) {
@@ -117,8 +137,8 @@ final class LoopPinner {
     if (shouldPin && remainingScanCount == 0) {
       knownThreads = Set.copyOf(ThreadPolicy.listThreads());
     }
-    knownThreads.stream().filter(LoopPinner::isBackground).forEach(backgroundThreads::add);
-    backgroundThreads.forEach(this::updatePriority);
+    knownThreads.forEach(this::classifyThread);
+    updateBackgroundPriorities();
     int[] coreIds = cores.stream().toArray();
     for (int index = 0; index < loopThreads.size(); index++) {
       BitSet affinity = cores;
@@ -142,26 +162,33 @@ final class LoopPinner {
     for (Path thread : threads) {
       if (!knownThreads.contains(thread) && !loopIds.contains(getThreadId(thread))) {
         ThreadPolicy.setAffinity(getThreadId(thread), cores);
-        if (isBackground(thread)) {
-          backgroundThreads.add(thread);
-        }
+        classifyThread(thread);
         updatePriority(thread);
       }
     }
     knownThreads = Set.copyOf(threads);
-    backgroundThreads.retainAll(knownThreads);
+    threadClasses.forEach(threadClass -> threadClass.threads().retainAll(knownThreads));
+  }
+
+  private void updateBackgroundPriorities() {
+    threadClasses.forEach(threadClass -> threadClass.threads().forEach(this::updatePriority));
   }
 
   private void updatePriority(Path thread) {
     if (canRestorePriority) {
-      boolean isLowered = isPinned && isBackground(thread) && !starvationDetector.isStarved(thread);
+      boolean isLowered = isPinned && threadClasses.stream().anyMatch(threadClass -> threadClass.mayLowerPriority(thread));
       int increment = isLowered ? BACKGROUND_NICE_INCREMENT : 0;
       ThreadPolicy.trySetNice(
           getThreadId(thread), ThreadPolicy.getNice(referenceThreadId) + increment);
     }
   }
 
-  private static boolean isBackground(Path thread) {
-    return BACKGROUND_THREAD_NAME.matcher(ThreadPolicy.readName(thread)).matches();
+  private void classifyThread(Path thread) {
+    String name = ThreadPolicy.readName(thread);
+    for (ThreadClass threadClass : threadClasses) {
+      if (threadClass.name().matcher(name).matches()) {
+        threadClass.threads().add(thread);
+      }
+    }
   }
 }

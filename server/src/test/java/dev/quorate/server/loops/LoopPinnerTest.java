@@ -132,6 +132,35 @@ class LoopPinnerTest {
     assertThat(collector.getNice()).isGreaterThan(normalNice);
   }
 
+  @Test
+  void keepsTheLowPriorityOfCompactionThroughoutOneJob() throws Exception {
+    int normalNice = reference.getNice();
+    assumeTrue(ThreadPolicy.isReversible() && normalNice <= 0);
+    TestThread compactor = startThread();
+    compactor.executor().submit(() -> Thread.currentThread().setName("rocksdb:low")).get();
+    pinLoops();
+
+    for (int index = 0; index < StarvationDetector.MIN_SAMPLE_COUNT; index++) {
+      stayRunnable(compactor);
+      pinLoops();
+    }
+    assertThat(compactor.getNice()).isGreaterThan(normalNice);
+    adjustAffinity(loops);
+    assertThat(compactor.getNice()).isEqualTo(normalNice);
+  }
+
+  @Test
+  void findsAPoolStarvedWhoseThreadsTakeTurns() throws Exception {
+    StarvationDetector detector = new StarvationDetector(2, true);
+    detector.sampleThreads(listDirectories(loops), LoopPinner.LOAD_INTERVAL_NANOS);
+    for (TestThread thread : loops) {
+      assertThat(detector.isStarved(thread.directory())).isFalse();
+      stayRunnable(thread);
+      detector.sampleThreads(listDirectories(loops), LoopPinner.LOAD_INTERVAL_NANOS);
+    }
+    assertThat(loops).allMatch(thread -> detector.isStarved(thread.directory()));
+  }
+
   private static void stayRunnable(TestThread thread) throws Exception {
     long endNanos = readRunnableNanos(thread) + LoopPinner.LOAD_INTERVAL_NANOS;
     thread

@@ -64,7 +64,7 @@ final class CompactionMonitor implements AutoCloseable {
       rocksDb.setOptions(
           MutableColumnFamilyOptions.builder()
               .setLevel0FileNumCompactionTrigger(
-                  Math.max(limits.level0FileCount(), isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
+                  Math.max(CompactionLimits.LEVEL0_FILE_COUNT, isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
               .setTargetFileSizeBase(limits.baseFileBytes())
               .setMaxCompactionBytes(limits.getMaxCompactionBytes())
               .build());
@@ -77,7 +77,7 @@ final class CompactionMonitor implements AutoCloseable {
     // A store that fits its cache has short compactions, and its reads notice each file of level 0.
     if (!StoredSnapshot.exceedsBlockCache(rocksDb)
         || Integer.parseInt(rocksDb.getProperty("rocksdb.num-files-at-level0"))
-            >= 2 * limits.level0FileCount()) {
+            >= 2 * CompactionLimits.LEVEL0_FILE_COUNT) {
       pacer.requestFullSpeed();
     }
     long pendingBytes =

@@ -151,7 +151,7 @@ final class RowStoreOptions implements AutoCloseable {
             .setCompressionPerLevel(COMPRESSION_PER_LEVEL)
             .setMaxBytesForLevelBase(Math.clamp(128 * MIB, 2 * memtableBytes, 6 * memtableBytes))
             .setMaxBytesForLevelMultiplier(LEVEL_FAN_OUT)
-            .setLevel0FileNumCompactionTrigger(initialLimits.level0FileCount())
+            .setLevel0FileNumCompactionTrigger(CompactionLimits.LEVEL0_FILE_COUNT)
             .setTargetFileSizeBase(initialLimits.baseFileBytes())
             .setTargetFileSizeMultiplier(2)
             .setMaxCompactionBytes(initialLimits.getMaxCompactionBytes())
@@ -202,7 +202,7 @@ final class RowStoreOptions implements AutoCloseable {
   }
 
   CompactionLimits computeLimits(long storedBytes) {
-    return CompactionLimits.compute(storedBytes, cacheBytes, maxOpenFiles);
+    return CompactionLimits.compute(storedBytes, maxOpenFiles);
   }
 
   CompactionLimits getInitialLimits() {

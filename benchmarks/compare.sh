@@ -40,11 +40,12 @@ parse_run() {
     local setting
     driver=pgbench rate=0 seconds=$default_seconds isolation='' hosts=all clients=128
     for setting in ${1//,/ }; do
-        [[ $setting =~ ^(driver=(pgbench|jdbc)|(clients|rate|seconds)=(0|[1-9][0-9]*)|rate=[1-9][0-9]*%|hosts=(all|followers|coordinator)|isolation=read-committed)$ ]] ||
+        [[ $setting =~ ^(driver=(pgbench|jdbc)|(clients|rate|seconds)=(0|[1-9][0-9]*)|rate=[1-9][0-9]*[%x]|hosts=(all|followers|coordinator)|isolation=read-committed)$ ]] ||
             { echo "invalid setting of a run: $setting" >&2 && exit 2; }
         declare -g "$setting"
     done
     [[ $rate != *% ]] || rate=$((${closed_loop_rate:?a rate in percent must follow a closed-loop run} * ${rate%\%} / 100))
+    [[ $rate != *x ]] || rate=$((${best_postgresql_rate:?a rate as a multiple must follow a run of PostgreSQL} * ${rate%x}))
     # One transaction in five is a read.
     offered_rate=$((rate * 5 / 4))
     CLIENT_NODES=$hosts select_client_hosts "$system"
@@ -77,6 +78,9 @@ for ((round = 1; round <= round_count; round++)); do
             result=$(tail -n 1 "$work_directory/output")
             echo "round=$round system=$system $run offered_write_tps=$rate $result"
             ((rate > 0)) || closed_loop_rate=$(grep -oP 'write_tps=\K[0-9]+' <<<"$result")
+            if [[ $system == postgresql ]] && ((rate == 0 && closed_loop_rate > ${best_postgresql_rate:-0})); then
+                best_postgresql_rate=$closed_loop_rate
+            fi
         done
         [[ -n ${REUSE_CLUSTERS:-} && $round -lt $round_count ]] || "$ledger" check "$conninfo" >&2
         [[ -n ${REUSE_CLUSTERS:-} ]] || stop_servers

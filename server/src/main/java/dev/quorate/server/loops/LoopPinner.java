@@ -99,8 +99,10 @@ final class LoopPinner {
       long intervalNanos = nowNanos - lastSampleNanos;
       setPinned(sampleLoad(nowNanos));
       for (ThreadClass threadClass : threadClasses) {
-        threadClass.detector().sampleThreads(
-            isPinned ? List.copyOf(threadClass.threads()) : List.of(), intervalNanos);
+        threadClass
+            .detector()
+            .sampleThreads(
+                isPinned ? List.copyOf(threadClass.threads()) : List.of(), intervalNanos);
       }
       if (isPinned) {
         updateBackgroundPriorities();
@@ -176,7 +178,10 @@ final class LoopPinner {
 
   private void updatePriority(Path thread) {
     if (canRestorePriority) {
-      boolean isLowered = isPinned && threadClasses.stream().anyMatch(threadClass -> threadClass.mayLowerPriority(thread));
+      boolean isLowered =
+          isPinned
+              && threadClasses.stream()
+                  .anyMatch(threadClass -> threadClass.mayLowerPriority(thread));
       int increment = isLowered ? BACKGROUND_NICE_INCREMENT : 0;
       ThreadPolicy.trySetNice(
           getThreadId(thread), ThreadPolicy.getNice(referenceThreadId) + increment);

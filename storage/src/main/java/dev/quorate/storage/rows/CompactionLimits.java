@@ -21,7 +21,7 @@ record CompactionLimits(long baseFileBytes) {
     // At terabytes, the last level's files are at least 8 times this size, so all can stay open.
     long baseFileBytes = Long.highestOneBit(storedBytes / maxOpenFiles / 2);
     return new CompactionLimits(
-Math.clamp(baseFileBytes, MIN_BASE_FILE_BYTES, MAX_BASE_FILE_BYTES));
+        Math.clamp(baseFileBytes, MIN_BASE_FILE_BYTES, MAX_BASE_FILE_BYTES));
   }
 
   long getMaxCompactionBytes() {

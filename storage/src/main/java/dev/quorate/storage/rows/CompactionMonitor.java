@@ -64,7 +64,8 @@ final class CompactionMonitor implements AutoCloseable {
       rocksDb.setOptions(
           MutableColumnFamilyOptions.builder()
               .setLevel0FileNumCompactionTrigger(
-                  Math.max(CompactionLimits.LEVEL0_FILE_COUNT, isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
+                  Math.max(
+                      CompactionLimits.LEVEL0_FILE_COUNT, isLoading ? LOAD_LEVEL0_FILE_COUNT : 0))
               .setTargetFileSizeBase(limits.baseFileBytes())
               .setMaxCompactionBytes(limits.getMaxCompactionBytes())
               .build());

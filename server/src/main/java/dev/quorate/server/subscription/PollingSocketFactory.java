@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the driver's {@code readPending} return at once if no byte has arrived. It otherwise waits
@@ -17,10 +19,22 @@ public final class PollingSocketFactory extends SocketFactory {
   /** The timeout that the driver sets while it checks for a pending message. */
   private static final int POLL_TIMEOUT_MILLIS = 1;
 
+  private static final int BUFFER_BYTES = 64 << 10;
+
   /** A poll does not notice the end of the connection, but the next status report does. */
   private static final class PollingSocket extends Socket {
+    private @Nullable InputStream input;
+
+    /** The buffer saves TLS several system calls for each message. */
     @Override
-    public InputStream getInputStream() throws IOException {
+    public synchronized InputStream getInputStream() throws IOException {
+      if (input == null) {
+        input = new BufferedInputStream(openPollingStream(), BUFFER_BYTES);
+      }
+      return input;
+    }
+
+    private InputStream openPollingStream() throws IOException {
       return new FilterInputStream(super.getInputStream()) {
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {

@@ -47,6 +47,12 @@ A context with another database's catalog is not enough to run its routines: the
 `quorate verify` therefore ran a tenant's index functions in the operator's database, and now uses an internal session. An error of
 such a function also ended the verification and the migration of all later databases; it is now a problem of its table.
 
+## Privileges of the system schemas
+
+`pg_catalog` and `information_schema` have fixed OIDs, which key their records for the whole cluster, so a `REVOKE` on them applied to all databases.
+Copies under new OIDs would have broken every comparison with OID 11. A database's definition now holds its own ACLs of the two, and `Catalog` substitutes them in lookups.
+The default database keeps the shared records, which is the format of cluster version 3. `DROP ROLE` missed such grants at first, since it searched only the objects that another database stores.
+
 ## Not done
 
 The schema lock is still one for the cluster. Publication changes and serializable migrations that read the catalogs take it

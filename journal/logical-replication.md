@@ -2,7 +2,7 @@
 
 - Area: Replication and failover
 - Decision: Writers of published tables log self-contained annotations, which any node decodes from its log; slots are replicated state with a lease
-- Measured: One slot on a follower decodes 140,000 ledger transactions a second, and lags 13 to 30 ms at p99 under 12,000; publishing costs writers about 7.5%
+- Measured: One slot on a follower decodes 145,000 to 182,000 ledger transactions a second, and lags 16 to 28 ms at p99 under 12,000; publishing costs writers up to 6%
 
 ## Problem
 
@@ -36,6 +36,7 @@ from any node's present one, and follows it from the log. A table without a publ
 - With [concurrent DDL](concurrent-schema-changes.md), a schema change that overlapped the first publication would have had no annotations. Changes of publications now exclude the others.
 - The test of real consumers twice seemed to find a stalled stream. First, it killed the coordinator during Debezium's start, whose `txid_current()` gives its
   transaction 40001 in a failover; Debezium retries that by default, which the test turns off. Second, Debezium confirms a transaction only when it receives a later one.
+- A review suspected that a restored cluster's slots would skip commits at reused positions, and gave them a cluster ID. Its test showed that a restore already deletes them.
 - The test of concurrent schema changes found no decoding error, but [one in the protocol](bugs/described-portal-returns-other-columns.md).
 
 ## Measurements
@@ -43,6 +44,10 @@ from any node's present one, and follows it from the log. A table without a publ
 [docs/performance.md](../docs/performance.md#logical-replication) has the runs. The decoder reached almost three times its goal of 50,000 a second untuned, so it was not profiled.
 The cost to writers is uncertain: the three pairs of 5 s gave +6%, -8% and -13%, and the first unpublished run had the coldest JVMs. The cost of an unused feature was not measured.
 A time limit ended the third lag run, and PostgreSQL's runs on the same machine after their first pair.
+
+With 4 cores for each node (0ddd748c, runs of 7 s), writers reached 15,974, 17,000 and 18,202 a second with a publication, against 15,322, 18,121 and 18,177. The slot decoded 167,261, 182,472 and 145,361
+a second, and lagged 27.6, 15.5 and 19.0 ms. PostgreSQL 15 (5 s) reached 3,850, 4,642 and 4,185 against 4,449, 3,916 and 4,225, decoded 10,924, 13,522 and 11,946, and lagged 76 and 49 ms under 3,500 and 4,000.
+Its decoding is [limited by the client's wake-ups](subscriptions.md#speed), and is three times as fast for a client that reads in bursts.
 
 What remains, in the expected order of gain:
 

@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: A policy's conditions are hidden views, bound behind a barrier; one `WriteTarget` resolves views, privileges and policies for every write
-- Measured: A policy on every ledger table costs 7% more CPU on the session's node; throughput runs on a busy host lost 6% and 12%
+- Measured: A policy on every ledger table costs 2.5 to 8.3% of the throughput, and 7% more CPU on the session's node
 
 ## Problem
 
@@ -34,6 +34,7 @@ COPY FROM is refused as in PostgreSQL, and a subscription runs as a superuser, s
 ## Where PostgreSQL's behavior was not copied
 
 - `ON CONFLICT DO UPDATE ... WHERE` evaluates its condition on a hidden row, so `WHERE note::int > 0` quotes the note. Here the policy comes first.
+- `ON CONFLICT DO UPDATE` on a `security_barrier` view reads and changes a row that the view hides. Here it gets 42501. A plain view behaves as in PostgreSQL, since applications revive soft-deleted rows that way.
 - A view's default writes a column without a privilege check, and any role can create a view.
 - A prepared statement kept its policies after `ALTER ROLE ... BYPASSRLS` in another session. Here every change of a role invalidates plans.
 - Adding a foreign key to a table with `FORCE ROW LEVEL SECURITY` validated only the rows that its owner could see.
@@ -53,6 +54,14 @@ Nodes and pgbench shared four cores of a host with a load average of 30, where i
 
 Only the last method exposes both roles to the same noise. In a profile, the policies were about 5% of a follower's Java samples:
 reading and casting the setting in each statement, and a separate `LockRows` step, because a filtered row must not be locked.
+
+With 4 cores for each node and clients on the followers (0ddd748c, four pairs of 8 s), policies gave 14,724, 14,996, 15,163 and 16,428 writes a second, against 16,062, 15,848, 15,553 and 17,326.
+
+## Tests as a tenant
+
+An ordinary role ran about 110 statements against a policy, a partitioned table with one, column privileges, and views with a barrier or an invoker: failing casts and functions in conditions,
+joins, aggregates, windows, upserts, MERGE, COPY, cursors and copies of the table. It also searched every catalog view, and every function of one OID, for another database's names and values.
+Only the upsert through a barrier view showed a hidden row.
 
 ## Random tests
 

@@ -89,7 +89,9 @@ final class LookupPlanner {
     // Probes stay cheap if the table has grown since it was planned for, and a hash table does not.
     boolean prefersHash =
         hashed.getCost(comparison) < direct.getCost(comparison)
-            && !(isIndexed && request.loopCount() <= MAX_PREFERRED_PROBE_COUNT);
+            && !(isIndexed
+                && request.loopCount() <= MAX_PREFERRED_PROBE_COUNT
+                && !rescansRange(direct, equalities));
     Slot probeKey = isIndexed ? findProbeKey(direct, equalities) : null;
     boolean mayAdapt =
         node instanceof LogicalNode.TableScan
@@ -117,6 +119,16 @@ final class LookupPlanner {
                 equalities.stream()
                     .allMatch(
                         equality -> Arrays.asList(bounds.prefix()).contains(equality.right())));
+  }
+
+  /**
+   * Returns whether {@code direct} tests {@code equalities} on each row of a range, whose size is a
+   * guess.
+   */
+  private static boolean rescansRange(Plan direct, List<Compare> equalities) {
+    return !equalities.isEmpty()
+        && Measured.unwrap(direct.operator()) instanceof TableScan scan
+        && scan.bounds().stream().allMatch(bounds -> bounds.prefix().length == 0);
   }
 
   /** Returns the outer slot in whose order {@code indexed} would read its index sequentially. */

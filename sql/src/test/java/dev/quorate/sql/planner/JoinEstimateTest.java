@@ -25,4 +25,21 @@ class JoinEstimateTest extends DatabaseTest {
                 "EXPLAIN SELECT item.id FROM product JOIN item ON product_id = product.id WHERE name = 'product 7'"))
         .anyMatch(line -> line.contains("item_product") && line.contains("rows=150)"));
   }
+
+  @Test
+  void equalityIsHashedInsteadOfFilteringAnOpenRange() {
+    session.execute(
+        """
+        CREATE TABLE customer (id int PRIMARY KEY, email text);
+        INSERT INTO customer SELECT n, md5(n::text) FROM generate_series(1, 7000) n;
+        SET plan_cache_mode = force_custom_plan
+        """);
+    database.getStorage().waitUntilApplied();
+
+    assertThat(
+            session.query(
+                "EXPLAIN SELECT count(*) FROM customer a JOIN customer b ON a.email = b.email AND a.id < b.id"))
+        .anyMatch(line -> line.contains("Hash Cond"))
+        .noneMatch(line -> line.contains("Index Cond"));
+  }
 }

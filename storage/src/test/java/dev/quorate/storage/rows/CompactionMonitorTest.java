@@ -54,14 +54,15 @@ class CompactionMonitorTest {
   }
 
   @Test
-  void storeThatOutgrowsItsCacheCompactsLevel0LessOften() throws RocksDBException, IOException {
+  void level0IsCompactedLessOftenOnlyDuringALoad() throws RocksDBException, IOException {
     try (RowStoreOptions options = new RowStoreOptions(0, 0);
         RocksDB rocksDb = openWithoutCompaction(options);
         CompactionMonitor monitor = new CompactionMonitor(rocksDb, options)) {
       writeToLevel(rocksDb, 1, LAST_LEVEL);
       monitor.checkLevels(false);
-      assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=4");
-      writeToLevel(rocksDb, 9, LAST_LEVEL);
+      assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=6");
+      monitor.checkLevels(true);
+      assertThat(readOptionsFile()).containsPattern("level0_file_num_compaction_trigger=\\d\\d");
       monitor.checkLevels(false);
       assertThat(readOptionsFile()).contains("level0_file_num_compaction_trigger=6");
     }

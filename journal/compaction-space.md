@@ -26,3 +26,16 @@ Ingested files get Zstandard once the store has a level below the base. One that
 ## Results
 
 One load of 25 million shipments on five nodes of a 32-core host took 209 s. The data directories peaked at 16,071 MiB. The same load was not run without the limit, so its cost in time is not known.
+
+## The space of a dropped table
+
+The compaction that follows a drop freed nothing on an idle node. A `RowSnapshot` kept every RocksDB snapshot that it had ever read from, in case a reader still used one. The newest `RowSnapshot`
+is made before the deletion is drained, and an idle node never replaces it.
+
+| Option | Verdict |
+|---|---|
+| `deleteFilesInRanges`, which ignores snapshots | Rejected. It can delete the file with the tombstone and keep one with older rows |
+| The applier waits for the drain, or renews its snapshot | Not built. The first delays each drop under load, and the second needs the coordinator's history too |
+| **Each reader holds the RocksDB snapshot that it uses**, and the compaction waits until none precedes the deletion | Chosen. It costs two atomic operations for each read of RocksDB |
+
+`benchmarks/growth.sh 2500000` now ends: three quarters of the space were free after 9.7 s.

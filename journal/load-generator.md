@@ -33,3 +33,4 @@ So a loop with 1,000 clients pauses for 250 µs, and one with fewer blocks, sinc
 
 After ten minutes it had taken over 150 s. It sent 2,000 keys in a query, each process to the same node. Those are long statements, of which a busy node starts 20 a second, and there were about 4,000.
 That is the probable cause; it was not reproduced at full size. A query now has 20,000 keys, and the queries are spread over all nodes. The comparison is the same.
+After a run of about four minutes, stopping the clients, the lookup and the count took 16 s.

@@ -121,6 +121,6 @@ Five nodes with six loops each and pgjdbc shared a 32-core host with 3 million s
 
 The policy had three gaps. A node needed 1,000 connections of its own, so a coordinator never shared. A saturated node asked for six threads, which ended the sharing just when it gains most.
 And sharing ended once it had removed the contention. On a host with three cores for each loop, 200 sessions now suffice, forwarded ones included, and sharing lasts as long as the load.
-The policy itself was not run on that host before it was committed, and fewer than 250 connections for a node were not measured.
+The policy itself then gave 20,048 writes a second, and 13,143 at READ COMMITTED, in one run of 8 s each at 7% steal. Fewer than 250 connections for a node were not measured.
 
 A pause of 100 µs instead of 400 lowered the p50 from 10.4 to 7.4 ms on a faster host, for 0.9 cores more and the same p99. A target utilization of 80% was worse in two pairs on the slower one. Neither was kept.

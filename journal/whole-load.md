@@ -31,12 +31,35 @@ The steady run's seconds were sorted by each figure. The table compares the lowe
 Disk writes follow compaction, so this does not separate its CPU from its I/O. The batch was a suspect, but a local profile gave it only about 5 ms of each applier.
 Of a follower's resident memory, the heap stayed at about 3,000 MiB. The rest rose with the block cache, which was full at 3,400 MiB after five minutes.
 
+## A second round, on 3 to 5 million shipments
+
+It brought [cheaper clients](load-generator.md), [paced compaction](compaction-pacing.md) and [a coordinator that polls](shared-loops.md#sharing-on-a-large-host). The load now takes 21 to 22 cores, on data that
+fits the block cache. Each row has 34,000 connections at 12,000 writes a second, on another 32-core host.
+
+| Build | Duration | Steal, cores | Cores | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| Prototype clients beside the old ones | Two windows of 6 and 8 s | 0.1-0.3 | 23.5 | 9.5-11.1 | 20-33 in the median second |
+| Prototype clients, the same host | Seven windows of 7 s, with several numbers of threads | 0.7-2.9 | 19.8-21.8 | 7.4-12.0 | 18-41 in the median second, and 25-130 in the worst |
+| The new clients | Eight windows of 6 s, the first four soon after the ramp | 0.5-1.8 | 22.4-25.2 | 11.8-93.5 | 55-577 in the median second |
+| All three changes | 60 s | 0.9 | 21.6 | 10.7 | **123.6**, and 32.8 for reads |
+
+**The last two rows are worse than the first round, and the cause was not found.** All rows with a high p99 had steal, which the first round had not, but the second row had as much. In the last,
+writes never stopped for over 15 ms and no batch took over 88, so 1 or 2% of the writes wait by themselves. The coordinator's loops and the queues of hot rows are the suspects;
+`quorate_lock_wait_seconds` would tell them apart.
+
+**The p50** was not traced request by request. A write has nine client round trips and three internal ones. Shortening the loops' pause from 400 to 100 µs took 3 ms off 10.4, which is about
+0.3 ms for each round trip. Spacing [groups](protocol-groups.md) by at most 0.5 ms instead of 2 changed nothing that could be seen, and cost up to 0.6 cores.
+
+**The capacity rose, so the overload's share fell.** With 80,000 transactions a second offered to 34,000 connections, READ COMMITTED committed 8,862 and 9,063 in windows of 7 s, beside 6,200 refusals a second.
+That is 59 to 74% of its capacity with 1,000 connections. The default level committed 12,032 in one window directly afterwards, or 54 to 72%. The host was saturated, at 2.9 and 2.4 ms of CPU for each commit:
+a cold connection costs more than a busy one, and each waiting one gets keep-alive messages.
+
 ## Remaining bottlenecks, ranked
 
-1. The event loops and the clients, at 18 cores, which leave no slack for a compaction. Five cores for each node lowered the p50 by a quarter, in one shorter run.
-2. Bursts of compaction on several nodes at once. They are not paced.
+1. The event loops and the clients, at 16 cores, which leave no slack for a compaction. Five cores for each node lowered the p50 by a quarter, in one shorter run.
+2. The slow writes on a host with steal, above.
 3. The logins after the death of a node with clients.
-4. At READ COMMITTED, a refused wait for a hot row wastes nearly a whole transaction. A longer deadline and a lower admission limit are untried.
+4. READ COMMITTED has [six more requests](read-committed-routing.md#hot-rows-on-a-shared-host) for each write. In an overload, a longer deadline and a lower admission limit are untried.
 
 ## Earlier figures with connections.sh
 

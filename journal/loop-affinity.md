@@ -46,7 +46,4 @@ On loopback, a server pays for waking its client: 8 to 19% of a loop's samples. 
 
 ## Remaining bottlenecks
 
-1. Nine client round trips for each write. Sends, receives and `epoll_wait` are 41% of a follower's loops.
-2. RocksDB's reads, 13%: rows that have left the row cache, the absent key of a new event, and the reverse seek of the tracking query.
-3. The followers' other threads, 140 µs a write.
-4. With clients on the followers, the coordinator has 1.3 idle cores. With clients on all five nodes it is the limit.
+[A later profile](prefix-cache.md#remaining-bottlenecks-ranked) ranks them. That entry also explains why compaction now gets the lower priority too.

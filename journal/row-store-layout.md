@@ -73,7 +73,7 @@ Each figure is one run on a busy host, in µs of compaction for each transaction
 | **200, 6, 6** | **Default** | | | 17.8 | 1,145 | 22.7 |
 | 200, 6, 6 | -1 | | | 16.8 | 1,345 | |
 
-Six files cost a scan 6 to 18% more, so a store that fits its block cache when it opens keeps four.
+Six files cost a scan 6 to 18% more, so a store that fits its block cache kept four, until [short scans were cached](prefix-cache.md).
 
 - **Short runs mislead.** Over 1.2 million transactions, the old settings took 14.7, because the last level had hardly been rewritten.
   In those runs, universal compaction took 32.1, Zstandard in the base level 16.9, and LZ4 throughout 8.9 for 1.8 times the disk.

@@ -37,7 +37,7 @@ A batch is sorted, its bytes are appended to large pages, and its 24-byte index 
 while one is under eight times the size of the next, so there are about four. Merging is sequential, and drops the
 older value of a rewritten key. A snapshot is the array of runs and a RocksDB snapshot, so readers take no lock.
 
-At 32 MiB the buffer is sealed, and the `row-writer` thread writes it to RocksDB in key order as one atomic batch.
+At 32 MiB ([now up to 64](prefix-cache.md)) the buffer is sealed, and the `row-writer` thread writes it to RocksDB in key order as one atomic batch.
 That is the dense batch of the earlier experiment, with no reader waiting for it. No disk format changes.
 
 - **Point reads** that miss the row cache would search every run. The cache's bucket already records the last batch

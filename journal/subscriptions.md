@@ -2,7 +2,7 @@
 
 - Area: Operations
 - Decision: One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted
-- Measured: 25,000 ledger transactions a second on one node that shares 4 cores with the publisher, against a goal of 24,000. A cutover stopped writes for 1.2 s
+- Measured: 24,900 to 28,500 ledger transactions a second on five nodes, against a goal of 24,000. A cutover stopped writes for 1.2 s
 
 A dump was the only way in, and stops writers for its whole duration.
 
@@ -45,7 +45,7 @@ poll waits for 1 ms, so every message woke the receiver. A slow applier had hidd
 | 20 or 40 ms | 30,000 to 47,000 |
 | 10 to 100 ms, over TLS | 12,000 to 21,500: the publisher encrypts each message separately |
 
-With all changes, the one node applied 26,658, 24,754 and 23,783 a second (13,422 before), and 13,938 over TLS. Remaining bottlenecks:
+With all changes, the five nodes applied 24,900 to 28,500 a second (d07b0b8b; PostgreSQL: 8,500 to 9,300). The one node applied 26,658, 24,754 and 23,783 a second (13,422 before), and 13,938 over TLS. Remaining bottlenecks:
 
 1. The publisher's sender, at 24 to 30 µs, and at twice that over TLS. Only several slots would divide it, and lose the commit order.
 2. The applying thread, at 30 µs: locking and reading old rows 23%, checking that inserted keys are absent 21%, parsing values 12%.

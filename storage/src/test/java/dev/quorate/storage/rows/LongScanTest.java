@@ -28,7 +28,7 @@ class LongScanTest {
 
         long actual =
             rows.computeChecksum(_ -> {
-              if (rowCount.incrementAndGet() <= 4) {
+              if (rowCount.incrementAndGet() <= CompactionLimits.LEVEL0_FILE_COUNT) {
                 writeTableFile(store, rowCount.get());
                 if (rowCount.get() == 1) {
                   secondFiles.addAll(
@@ -38,7 +38,7 @@ class LongScanTest {
                               .listFiles(file ->
                                   file.getName().endsWith(".sst") && !file.equals(firstFile))));
                 }
-              } else if (rowCount.get() == 5) {
+              } else if (rowCount.get() == CompactionLimits.LEVEL0_FILE_COUNT + 1) {
                 // The next iterator must be opened after the compaction, or it keeps firstFile.
                 secondFiles.forEach(LongScanTest::waitForDeletion);
               } else if (rowCount.get() == ROW_COUNT) {

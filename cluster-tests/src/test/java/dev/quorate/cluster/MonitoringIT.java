@@ -114,7 +114,13 @@ final class MonitoringIT {
           "SELECT locktype, database, relation::regclass, classid, objid, objsubid, mode FROM pg_locks WHERE granted AND pid = "
               + processId,
           "advisory|5|null|4294967295|7|2|ExclusiveLock",
-          "relation|5|locked|null|null|null|ShareLock");
+          "relation|5|locked|null|null|null|ShareLock",
+          "transactionid|null|null|null|null|null|ExclusiveLock");
+      assertThat(
+              queryValue(
+                  holder,
+                  "SELECT count(*) FROM pg_locks WHERE transactionid = pg_current_xact_id()::xid"))
+          .isEqualTo("1");
       // Later versions of postgres_exporter also read these.
       assertThat(
               queryValue(

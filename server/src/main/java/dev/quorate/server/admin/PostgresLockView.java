@@ -14,8 +14,10 @@ import dev.quorate.transaction.LockInfo;
 import dev.quorate.transaction.ReservedKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,10 @@ final class PostgresLockView {
           + " transactionid xid, classid oid, objid oid, objsubid int2, virtualtransaction text,"
           + " pid int4, mode text, granted bool, fastpath bool, waitstart timestamptz";
 
+  private static final int DATABASE_INDEX = 1;
+  private static final int RELATION_INDEX = 2;
+  private static final int TRANSACTION_ID_INDEX = 6;
+  private static final int CLASS_ID_INDEX = 7;
   private static final Map<String, String> TABLE_MODES =
       Map.of(
           "ACCESS_SHARE", "AccessShareLock",
@@ -49,6 +55,7 @@ final class PostgresLockView {
 
   private final Map<Integer, Long> databaseOidsByTableOid = new HashMap<>();
   private final Map<Integer, Long> tableOidsByStorageId = new HashMap<>();
+  private final Set<Long> listedTransactionIds = new HashSet<>();
   private final List<Object[]> rows = new ArrayList<>();
 
   private PostgresLockView(Catalog catalog) {
@@ -83,6 +90,10 @@ final class PostgresLockView {
 
   private void addLock(LockInfo lock) {
     LockTargets.Type type = LockTargets.Type.of(lock.key());
+    // The owner of an advisory lock may be a session.
+    if (type != LockTargets.Type.ADVISORY && listedTransactionIds.add(lock.transactionId())) {
+      addTransactionRow(lock);
+    }
     switch (type) {
       case RELATION ->
           addRows(lock, type, TABLE_MODES, (long) ReservedKeys.findLockedTableId(lock.key()), null);
@@ -98,6 +109,13 @@ final class PostgresLockView {
     }
   }
 
+  /** A transaction holds the lock of its own ID, by which a query finds its other locks. */
+  private void addTransactionRow(LockInfo lock) {
+    Object[] row = createRow(lock, "transactionid", "ExclusiveLock", true);
+    row[TRANSACTION_ID_INDEX] = Integer.toUnsignedLong((int) lock.transactionId());
+    rows.add(row);
+  }
+
   private void addRows(
       LockInfo lock,
       LockTargets.Type type,
@@ -106,25 +124,39 @@ final class PostgresLockView {
       AdvisoryLocks.@Nullable Key advisory) {
     Long databaseOid = tableOid == null ? null : databaseOidsByTableOid.get(tableOid.intValue());
     for (String mode : lock.mode().split(", ", -1)) {
-      rows.add(
-          new Object[] {
-            type.getLabel(),
-            advisory == null ? databaseOid : (Object) (long) advisory.databaseOid(),
-            tableOid,
-            null,
-            null,
-            null,
-            null,
-            advisory == null ? null : advisory.value() >>> Integer.SIZE,
-            advisory == null ? null : Integer.toUnsignedLong((int) advisory.value()),
-            advisory == null ? null : (Object) (long) advisory.argumentCount(),
-            lock.processId() + "/" + lock.transactionId(),
-            lock.processId() == 0 ? null : (Object) (long) lock.processId(),
-            modeNames.getOrDefault(mode, mode),
-            lock.granted(),
-            false,
-            null
-          });
+      Object[] row =
+          createRow(lock, type.getLabel(), modeNames.getOrDefault(mode, mode), lock.granted());
+      row[DATABASE_INDEX] = databaseOid;
+      row[RELATION_INDEX] = tableOid;
+      if (advisory != null) {
+        row[DATABASE_INDEX] = (long) advisory.databaseOid();
+        row[CLASS_ID_INDEX] = advisory.value() >>> Integer.SIZE;
+        row[CLASS_ID_INDEX + 1] = Integer.toUnsignedLong((int) advisory.value());
+        row[CLASS_ID_INDEX + 2] = (long) advisory.argumentCount();
+      }
+      rows.add(row);
     }
+  }
+
+  /** Returns a row in which the columns that identify the locked object are null. */
+  private static Object[] createRow(LockInfo lock, String type, String mode, boolean granted) {
+    return new Object[] {
+      type,
+      null,
+      null,
+      null,
+      null,
+      null,
+      null,
+      null,
+      null,
+      null,
+      lock.processId() + "/" + lock.transactionId(),
+      lock.processId() == 0 ? null : (Object) (long) lock.processId(),
+      mode,
+      granted,
+      false,
+      null
+    };
   }
 }

@@ -27,6 +27,7 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,10 +178,10 @@ final class RoutineBinder {
     }
     RoutineDefinition.Aggregation aggregation = routine.body().aggregation();
     if (aggregation != null) {
-      DataType stateType =
-          bindings.resolveResult(RoutineTypes.getType(catalog, aggregation.stateTypeOid()));
+      IntFunction<DataType> stateTypes =
+          oid -> bindings.resolveResult(RoutineTypes.getType(catalog, oid));
       return new BoundCall(
-          createAggregate(aggregation, stateType, parameterTypes, resultType), inputs, "");
+          createAggregate(aggregation, stateTypes, parameterTypes, resultType), inputs, "");
     }
     statement.effects.addAll(RoutineInvoker.getEffects(routine));
     List<RoutineDefinition.Parameter> outputs = routine.listOutputs();
@@ -205,7 +206,7 @@ final class RoutineBinder {
 
   private Routine createAggregate(
       RoutineDefinition.Aggregation aggregation,
-      DataType stateType,
+      IntFunction<DataType> stateTypes,
       List<DataType> parameterTypes,
       DataType resultType) {
     RoutineInvoker.requireExecute(routine, catalog, statement.context.getCurrentRole());
@@ -216,7 +217,7 @@ final class RoutineBinder {
         Volatility.STABLE,
         false,
         false,
-        UserAggregate.bind(scope, aggregation, stateType, parameterTypes));
+        UserAggregate.bind(scope, aggregation, stateTypes, parameterTypes));
   }
 
   private Routine createRoutine(

@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.function.Volatility;
 import java.util.List;
@@ -85,13 +86,28 @@ public record RoutineDefinition(
    *
    * @param finalOid 0 if the state is the result
    * @param passesInputTypes whether the final function also takes a null for each input
+   * @param inverseOid the function that removes an input from the state of a moving form, or 0
+   * @param movingForm the form for a window frame whose start moves
    */
   public record Aggregation(
       int stateTypeOid,
       @Nullable String initialState,
       int transitionOid,
       int finalOid,
-      boolean passesInputTypes) {}
+      boolean passesInputTypes,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int inverseOid,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aggregation movingForm) {
+    public Aggregation withMovingForm(Aggregation newMovingForm) {
+      return new Aggregation(
+          stateTypeOid,
+          initialState,
+          transitionOid,
+          finalOid,
+          passesInputTypes,
+          inverseOid,
+          newMovingForm);
+    }
+  }
 
   /**
    * What ALTER FUNCTION can change.

@@ -19,6 +19,7 @@ import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.PolymorphicTypes;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
@@ -42,17 +43,24 @@ final class AggregateCreation {
           "deserialfunc",
           "finalfunc_modify",
           "sortop",
+          "msspace",
+          "mfinalfunc_modify");
+
+  private static final Set<String> USED_OPTIONS =
+      Set.of(
+          "sfunc",
+          "finalfunc",
+          "finalfunc_extra",
+          "initcond",
+          "parallel",
           "msfunc",
           "minvfunc",
           "mstype",
-          "msspace",
           "mfinalfunc",
           "mfinalfunc_extra",
-          "mfinalfunc_modify",
           "minitcond");
 
-  private static final Set<String> USED_OPTIONS =
-      Set.of("sfunc", "finalfunc", "finalfunc_extra", "initcond", "parallel");
+  private record Form(RoutineDefinition.Aggregation aggregation, DataType resultType) {}
 
   private AggregateCreation() {}
 
@@ -78,51 +86,18 @@ final class AggregateCreation {
     if (parameters.getParameters().stream().anyMatch(parameter -> parameter.mode().isOutput())) {
       throw RoutineParameters.createError("aggregates cannot have output arguments");
     }
-    DataType stateType = parameters.resolveResultType(statement.resultType());
-    List<DataType> types = new ArrayList<>(List.of(stateType));
-    parameters
-        .getParameters()
-        .forEach(parameter ->
-            types.add(RoutineTypes.getType(context.getCatalog(), parameter.typeOid())));
-
-    Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
-    SupportFunction transition = resolveSupportFunction(binder, execution, transitionName, types);
-    if (!transition.resultType().is(PolymorphicTypes.instantiateSample(stateType))) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "return type of transition function " + transitionName.value() + " is not " + stateType);
-    }
-    String initialState = statement.clauses().findValue("initcond");
-    if (initialState == null
-        && transition.isStrict()
-        && (types.size() < 2 || !types.get(1).is(stateType))) {
+    Form plain = resolveForm(execution, parameters, statement.resultType(), options, "");
+    RoutineDefinition.Aggregation aggregation = plain.aggregation();
+    Option movingType = options.get("mstype");
+    if (movingType != null) {
+      aggregation =
+          aggregation.withMovingForm(
+              resolveMovingForm(execution, parameters, movingType, options, plain));
+    } else if (Stream.of("msfunc", "minvfunc", "mfinalfunc", "minitcond")
+        .anyMatch(options::containsKey)) {
       throw RoutineParameters.createError(
-          "must not omit initial value when transition function is strict and transition type is not compatible with input type");
+          "the options of a moving aggregate must not be specified without mstype");
     }
-    if (initialState != null && !PolymorphicTypes.isPolymorphic(stateType)) {
-      var _ = stateType.parseText(initialState, execution);
-    }
-    Option finalName = options.get("finalfunc");
-    Option extraOption = options.get("finalfunc_extra");
-    boolean passesInputTypes = extraOption != null && extraOption.getBoolean();
-    SupportFunction last =
-        finalName == null
-            ? null
-            : resolveSupportFunction(
-                binder, execution, finalName, passesInputTypes ? types : List.of(stateType));
-    DataType resultType =
-        last == null
-            ? stateType
-            : types.stream().anyMatch(PolymorphicTypes::isPolymorphic)
-                ? last.declaredResultType()
-                : last.resultType();
-    RoutineDefinition.Aggregation aggregation =
-        new RoutineDefinition.Aggregation(
-            stateType.getDeclaredOid(),
-            initialState,
-            transition.oid(),
-            last == null ? 0 : last.oid(),
-            passesInputTypes);
     String parallelSafety =
         Objects.requireNonNullElse(statement.clauses().findValue("parallel"), "unsafe");
     if (!List.of("safe", "restricted", "unsafe").contains(parallelSafety)) {
@@ -138,13 +113,13 @@ final class AggregateCreation {
             context.createAcl(schema, DefaultPrivileges.Target.FUNCTIONS),
             RoutineDefinition.Kind.AGGREGATE,
             parameters.getParameters(),
-            resultType.getDeclaredOid(),
+            plain.resultType().getDeclaredOid(),
             false,
             new RoutineDefinition.Body(
                 "internal",
                 "aggregate_dummy",
                 false,
-                listUsedOids(context.getCatalog(), aggregation, stateType),
+                listUsedOids(context.getCatalog(), aggregation),
                 aggregation),
             new RoutineDefinition.Attributes(
                 Volatility.IMMUTABLE,
@@ -156,6 +131,116 @@ final class AggregateCreation {
                 0,
                 Map.of())),
         statement.orReplace());
+  }
+
+  /** {@code prefix} is that of the form's options: empty, or "m" for the moving form. */
+  private static Form resolveForm(
+      ExecutionContext execution,
+      RoutineParameters parameters,
+      RoutineStatement.TypeReference stateTypeName,
+      Map<String, Option> options,
+      String prefix) {
+    Option transitionName = Objects.requireNonNull(options.get(prefix + "sfunc"));
+    DataType stateType = parameters.resolveResultType(stateTypeName);
+    List<DataType> types = new ArrayList<>(List.of(stateType));
+    parameters
+        .getParameters()
+        .forEach(parameter ->
+            types.add(RoutineTypes.getType(execution.getCatalog(), parameter.typeOid())));
+
+    Binder binder = DmlPlanner.createBinder(execution, execution.createResolver(), List.of());
+    SupportFunction transition = resolveSupportFunction(binder, execution, transitionName, types);
+    if (!transition.resultType().is(PolymorphicTypes.instantiateSample(stateType))) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "return type of transition function " + transitionName.value() + " is not " + stateType);
+    }
+    Option initialOption = options.get(prefix + "initcond");
+    String initialState = initialOption == null ? null : initialOption.value();
+    if (initialState == null
+        && transition.isStrict()
+        && (types.size() < 2 || !types.get(1).is(stateType))) {
+      throw RoutineParameters.createError(
+          "must not omit initial value when transition function is strict and transition type is not compatible with input type");
+    }
+    if (initialState != null && !PolymorphicTypes.isPolymorphic(stateType)) {
+      var _ = stateType.parseText(initialState, execution);
+    }
+    Option finalName = options.get(prefix + "finalfunc");
+    Option extraOption = options.get(prefix + "finalfunc_extra");
+    boolean passesInputTypes = extraOption != null && extraOption.getBoolean();
+    SupportFunction last =
+        finalName == null
+            ? null
+            : resolveSupportFunction(
+                binder, execution, finalName, passesInputTypes ? types : List.of(stateType));
+    DataType resultType =
+        last == null
+            ? stateType
+            : types.stream().anyMatch(PolymorphicTypes::isPolymorphic)
+                ? last.declaredResultType()
+                : last.resultType();
+    Option inverseName = options.get(prefix + "invfunc");
+    RoutineDefinition.Aggregation aggregation =
+        new RoutineDefinition.Aggregation(
+            stateType.getDeclaredOid(),
+            initialState,
+            transition.oid(),
+            last == null ? 0 : last.oid(),
+            passesInputTypes,
+            inverseName == null
+                ? 0
+                : resolveInverse(binder, execution, inverseName, types, transition),
+            null);
+    return new Form(aggregation, resultType);
+  }
+
+  private static RoutineDefinition.Aggregation resolveMovingForm(
+      ExecutionContext execution,
+      RoutineParameters parameters,
+      Option stateType,
+      Map<String, Option> options,
+      Form plain) {
+    if (!options.containsKey("msfunc") || !options.containsKey("minvfunc")) {
+      throw RoutineParameters.createError(
+          "aggregate msfunc and minvfunc must be specified when mstype is specified");
+    }
+    Form moving =
+        resolveForm(
+            execution,
+            parameters,
+            new RoutineStatement.TypeReference(
+                Parser.parseTypeName(stateType.getText()), List.of()),
+            options,
+            "m");
+    if (!moving.resultType().is(plain.resultType())) {
+      throw RoutineParameters.createError(
+          "moving-aggregate implementation returns type %s, but plain implementation returns type %s"
+              .formatted(moving.resultType(), plain.resultType()));
+    }
+    return moving.aggregation();
+  }
+
+  private static int resolveInverse(
+      Binder binder,
+      ExecutionContext execution,
+      Option name,
+      List<DataType> types,
+      SupportFunction transition) {
+    SupportFunction inverse = resolveSupportFunction(binder, execution, name, types);
+    if (!inverse.resultType().is(transition.resultType())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "return type of inverse transition function "
+              + name.value()
+              + " is not "
+              + types.getFirst());
+    }
+    if (inverse.isStrict() != transition.isStrict()) {
+      throw RoutineParameters.createError(
+          "strictness of aggregate's forward and inverse transition functions must match");
+    }
+    return inverse.oid();
   }
 
   /** The function must accept every type that a polymorphic one of {@code types} stands for. */
@@ -187,11 +272,14 @@ final class AggregateCreation {
   }
 
   private static List<Integer> listUsedOids(
-      Catalog catalog, RoutineDefinition.Aggregation aggregation, DataType stateType) {
-    return Stream.<@Nullable CatalogObject>of(
-            catalog.find(RoutineDefinition.class, aggregation.transitionOid()),
-            catalog.find(RoutineDefinition.class, aggregation.finalOid()),
-            catalog.findTypeDefinition(stateType))
+      Catalog catalog, RoutineDefinition.Aggregation aggregation) {
+    return Stream.concat(Stream.of(aggregation), Stream.ofNullable(aggregation.movingForm()))
+        .flatMap(form ->
+            Stream.<@Nullable CatalogObject>of(
+                catalog.find(RoutineDefinition.class, form.transitionOid()),
+                catalog.find(RoutineDefinition.class, form.inverseOid()),
+                catalog.find(RoutineDefinition.class, form.finalOid()),
+                catalog.findTypeDefinition(RoutineTypes.getType(catalog, form.stateTypeOid()))))
         .filter(Objects::nonNull)
         .map(CatalogObject::oid)
         .distinct()

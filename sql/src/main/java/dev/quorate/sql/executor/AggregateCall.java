@@ -5,6 +5,7 @@ import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.Accumulator;
+import dev.quorate.sql.function.Implementation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -48,7 +49,7 @@ public record AggregateCall(
   }
 
   Accumulator createAccumulator(QueryContext context) {
-    return MeteredAccumulator.create(routine, context);
+    return MeteredAccumulator.create((Implementation.Aggregate) routine.implementation(), context);
   }
 
   @Override

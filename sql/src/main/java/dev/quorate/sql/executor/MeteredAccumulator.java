@@ -1,6 +1,5 @@
 package dev.quorate.sql.executor;
 
-import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.function.Accumulator;
 import dev.quorate.sql.function.Implementation;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +15,8 @@ final class MeteredAccumulator implements Accumulator {
   }
 
   /** Returns a new state of {@code aggregate}, which is metered if it can grow. */
-  static Accumulator create(Routine aggregate, QueryContext context) {
-    Accumulator state =
-        ((Implementation.Aggregate) aggregate.implementation()).createAccumulator(context);
+  static Accumulator create(Implementation.Aggregate aggregate, QueryContext context) {
+    Accumulator state = aggregate.createAccumulator(context);
     return state.isGrowing() ? new MeteredAccumulator(state, context.getWorkspace()) : state;
   }
 
@@ -26,6 +24,11 @@ final class MeteredAccumulator implements Accumulator {
   public void add(Object[] arguments) {
     state.add(arguments);
     memory.require(state.estimateBytes());
+  }
+
+  @Override
+  public boolean tryRemove(Object[] arguments) {
+    return state.tryRemove(arguments);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.Accumulator;
+import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.type.DataType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +187,13 @@ final class WindowEvaluator {
         && (accumulator == null
             || hasExclusion()
             || !tryRemoveRowsBefore(frameStart, accumulator))) {
-      accumulator = MeteredAccumulator.create(call.routine(), context);
+      Implementation.Aggregate aggregate =
+          (Implementation.Aggregate) call.routine().implementation();
+      boolean removesRows =
+          call.frame().start().kind() != Window.BoundKind.UNBOUNDED_PRECEDING
+              && !hasVolatileInput();
+      accumulator =
+          MeteredAccumulator.create(removesRows ? aggregate.getMovingForm() : aggregate, context);
       accumulatedStart = frameStart;
       accumulatedEnd = frameStart;
     }

@@ -39,6 +39,11 @@ public sealed interface Implementation {
   @FunctionalInterface
   non-sealed interface Aggregate extends Implementation {
     Accumulator createAccumulator(FunctionContext context);
+
+    /** Returns the form for a window frame that loses rows, which gives the same results. */
+    default Aggregate getMovingForm() {
+      return this;
+    }
   }
 
   /** Marks code that runs statements, so only the statement's own thread may call it. */

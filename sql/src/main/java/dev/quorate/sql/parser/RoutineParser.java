@@ -79,8 +79,9 @@ final class RoutineParser {
 
   private static Option parseAggregateOption(TokenStream tokens, String key, Position position) {
     if (key.equals("mstype")) {
-      parseType(tokens);
-      return OptionParser.createOption(key, "", position);
+      int start = tokens.peek().start();
+      TypeParser.parseType(tokens);
+      return OptionParser.createOption(key, tokens.getSourceFrom(start), position);
     }
     if (tokens.isAt("operator", "(")) {
       while (!tokens.accept(")")) {

@@ -43,6 +43,15 @@ final class RoutineRows {
             .set("aggfinalextra", aggregation.passesInputTypes())
             .set("aggtranstype", aggregation.stateTypeOid())
             .set("agginitval", aggregation.initialState());
+        RoutineDefinition.Aggregation moving = aggregation.movingForm();
+        if (moving != null) {
+          rows.set("aggmtransfn", moving.transitionOid())
+              .set("aggminvtransfn", moving.inverseOid())
+              .set("aggmfinalfn", moving.finalOid())
+              .set("aggmfinalextra", moving.passesInputTypes())
+              .set("aggmtranstype", moving.stateTypeOid())
+              .set("aggminitval", moving.initialState());
+        }
       }
     }
   }

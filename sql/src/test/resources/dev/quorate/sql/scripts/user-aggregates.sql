@@ -59,3 +59,42 @@ SELECT row_total(*) FROM sale
 RESET ROLE
 -- A dump repeats the grants on built-in functions.
 GRANT ALL ON FUNCTION pg_catalog.gen_random_uuid() TO PUBLIC
+-- A frame whose start moves uses the moving form, unless an input is volatile
+CREATE FUNCTION trace_plain(text, int) RETURNS text STRICT RETURN $1 || '*' || $2
+CREATE FUNCTION trace_add(text[], int) RETURNS text[] STRICT RETURN $1 || ('+' || $2)
+CREATE FUNCTION trace_remove(text[], int) RETURNS text[] STRICT RETURN CASE WHEN $2 <> 4 THEN $1 || ('-' || $2) END
+CREATE FUNCTION trace_result(text[]) RETURNS text RETURN array_to_string($1, '')
+CREATE AGGREGATE trace(int) (sfunc = trace_plain, stype = text, initcond = '', msfunc = trace_add, minvfunc = trace_remove, mstype = text[], mfinalfunc = trace_result, minitcond = '{m}')
+SELECT trace(v) OVER (ORDER BY n ROWS 1 PRECEDING), trace(v) OVER (ORDER BY n), trace(v + (random() * 0)::int) OVER (ORDER BY n ROWS 1 PRECEDING), trace(v) FILTER (WHERE n <> 2) OVER (ORDER BY n ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM unnest('{1,2,3,NULL,4,5,6,NULL,NULL,7}'::int[]) WITH ORDINALITY u (v, n) ORDER BY n
+  m+1|*1|*1|m+3
+  m+1+2|*1*2|*1*2|m+3
+  m+1+2-1+3|*1*2*3|*2*3|m+4
+  m+1+2-1+3-2|*1*2*3|*3|m+4+5
+  m+4|*1*2*3*4|*4|m+5+6
+  m+4+5|*1*2*3*4*5|*4*5|m+5+6-5
+  m+5+6|*1*2*3*4*5*6|*5*6|m
+  m+5+6-5|*1*2*3*4*5*6|*6|m+7
+  m|*1*2*3*4*5*6||m+7
+  m+7|*1*2*3*4*5*6*7|*7|m
+SELECT aggmtransfn, aggminvtransfn, aggmfinalfn, aggmtranstype::regtype, aggminitval FROM pg_aggregate WHERE aggfnoid = 'trace'::regproc
+  trace_add|trace_remove|trace_result|text[]|{m}
+CREATE FUNCTION add_integers(int, int) RETURNS int STRICT RETURN $1 + $2
+CREATE FUNCTION subtract_integers(int, int) RETURNS int STRICT RETURN $1 - $2
+CREATE AGGREGATE moving_sum(int) (sfunc = add_integers, stype = int, msfunc = add_integers, minvfunc = subtract_integers, mstype = int)
+SELECT moving_sum(v) OVER (ORDER BY n ROWS 1 PRECEDING) FROM unnest('{NULL,1,2,NULL,NULL,3}'::int[]) WITH ORDINALITY u (v, n) ORDER BY n
+  NULL
+  1
+  3
+  2
+  NULL
+  3
+DROP FUNCTION trace_remove
+  ERROR 2BP01
+CREATE AGGREGATE invalid(int) (sfunc = add_integers, stype = int, msfunc = add_integers, mstype = int)
+  ERROR 42P13
+CREATE AGGREGATE invalid(int) (sfunc = add_integers, stype = int, msfunc = add_integers, minvfunc = subtract_integers)
+  ERROR 42P13
+CREATE AGGREGATE invalid(int) (sfunc = add_integers, stype = int, msfunc = trace_add, minvfunc = trace_remove, mstype = text[], minitcond = '{}')
+  ERROR 42P13
+CREATE AGGREGATE invalid(int) (sfunc = add_integers, stype = int, msfunc = add_integers, minvfunc = missing, mstype = int)
+  ERROR 42883

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Position;
@@ -93,6 +94,15 @@ public final class ExplicitForm {
         copy -> {
           var _ = expressions.bind(copy);
         },
+        new ExplicitForm()::rewriteNode);
+  }
+
+  /** {@code statement} has no FROM clause and no keys. {@code binder} knows its parameters. */
+  public static DataStatement expandStatement(DataStatement statement, Binder binder) {
+    return ImplicitCasts.rewriteBoundTree(
+        binder.createScope().statement,
+        Trees.rewrite(statement, ExplicitForm::expandSyntax),
+        binder::planStatement,
         new ExplicitForm()::rewriteNode);
   }
 
@@ -196,7 +206,7 @@ public final class ExplicitForm {
   private Expr expandList(ImplicitCasts casts, Expr.InList bound, Expr.InList list) {
     Expr test =
         casts.isArrayList(bound)
-            ? ImplicitCasts.expandList(list, casts.findArrayTarget(bound))
+            ? casts.expandList(bound, list, casts.findArrayTarget(bound))
             : ImplicitCasts.joinTests(
                 list.negated(),
                 list.values().stream()

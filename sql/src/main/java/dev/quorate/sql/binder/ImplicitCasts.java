@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +31,22 @@ final class ImplicitCasts {
   private final IdentityHashMap<Scalar, Expr> syntaxByValue = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Set<DataType>> targetsByNode = new IdentityHashMap<>();
 
-  private final IdentityHashMap<Object, Scalar> arraysByList = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, ArrayPart> arraysByList = new IdentityHashMap<>();
   private final IdentityHashMap<Scalar, @Nullable DataType> targetsByArray =
       new IdentityHashMap<>();
   private final IdentityHashMap<Object, DataType> typesByNode = new IdentityHashMap<>();
+
+  /** For each node, how many more operators took it than casts. */
+  private final IdentityHashMap<Object, Integer> uncastUseCounts = new IdentityHashMap<>();
 
   final StatementState statement;
 
   private ImplicitCasts(StatementState statement) {
     this.statement = statement;
   }
+
+  /** The values of an IN list, by their indexes, that were bound as one array. */
+  private record ArrayPart(Scalar array, Set<Integer> valueIndexes) {}
 
   /** Completes the copy of a node that was bound. */
   interface Rewriter {
@@ -58,7 +65,10 @@ final class ImplicitCasts {
         binding,
         (casts, bound, copy) ->
             casts.addCast(
-                bound, casts.isArrayList(bound) ? expandList((Expr.InList) copy, null) : copy));
+                bound,
+                casts.isArrayList(bound)
+                    ? casts.expandList(bound, (Expr.InList) copy, null)
+                    : copy));
   }
 
   /** Runs {@code binding} on a copy of {@code tree} that shares no node, and rewrites that. */
@@ -85,11 +95,14 @@ final class ImplicitCasts {
   }
 
   /**
-   * Returns the type that {@code bound} was cast to. The operand of IN or CASE can have several.
+   * Returns the type that each use of {@code bound} was cast to, or null. The comparisons of IN,
+   * BETWEEN or CASE share an operand, and can differ in that.
    */
   @Nullable DataType findTarget(Object bound) {
     Set<DataType> targets = targetsByNode.getOrDefault(bound, Set.of());
-    return targets.size() == 1 ? targets.iterator().next() : null;
+    return targets.size() == 1 && uncastUseCounts.getOrDefault(bound, 0) <= 0
+        ? targets.iterator().next()
+        : null;
   }
 
   /** Returns the type of {@code bound} before its cast. */
@@ -110,13 +123,15 @@ final class ImplicitCasts {
 
   /** Returns the type that the array of the list {@code bound} was cast to. */
   @Nullable TypeName findArrayTarget(Object bound) {
-    DataType target = targetsByArray.get(arraysByList.get(bound));
+    DataType target = targetsByArray.get(Objects.requireNonNull(arraysByList.get(bound)).array());
     return target == null ? null : toTypeName(target, statement);
   }
 
-  /** Records that the values of {@code list} that read no column were bound as {@code array}. */
-  void recordArrayList(Expr.InList list, Scalar array) {
-    arraysByList.put(list, array);
+  /**
+   * Records that the values of {@code list} at {@code valueIndexes} were bound as {@code array}.
+   */
+  void recordArrayList(Expr.InList list, Scalar array, Set<Integer> valueIndexes) {
+    arraysByList.put(list, new ArrayPart(array, valueIndexes));
     targetsByArray.put(array, null);
   }
 
@@ -144,6 +159,13 @@ final class ImplicitCasts {
     }
   }
 
+  void recordOperand(Scalar operand) {
+    Expr syntax = syntaxByValue.get(operand);
+    if (syntax != null) {
+      uncastUseCounts.merge(syntax, 1, Integer::sum);
+    }
+  }
+
   void recordCast(Scalar value, DataType target, CastContext context) {
     DataType source = value.type();
     // The cast of a typed value to its column is made again for the new type.
@@ -157,6 +179,7 @@ final class ImplicitCasts {
     Expr syntax = syntaxByValue.get(value);
     if (isKept && syntax != null && !source.is(target)) {
       targetsByNode.computeIfAbsent(syntax, _ -> new HashSet<>()).add(Casts.getInputType(target));
+      uncastUseCounts.merge(syntax, -1, Integer::sum);
     }
   }
 
@@ -186,12 +209,14 @@ final class ImplicitCasts {
   }
 
   /** The type of a list depends on its operand, and that of an array does not. */
-  static Expr expandList(Expr.InList list, @Nullable TypeName arrayTarget) {
+  Expr expandList(Object bound, Expr.InList list, @Nullable TypeName arrayTarget) {
+    Set<Integer> elementIndexes = Objects.requireNonNull(arraysByList.get(bound)).valueIndexes();
     String symbol = list.negated() ? "<>" : "=";
     List<Expr> elements = new ArrayList<>();
     List<Expr> tests = new ArrayList<>();
-    for (Expr value : list.values()) {
-      if (Trees.anyMatch(value, Expr.ColumnRef.class::isInstance)) {
+    for (int index = 0; index < list.values().size(); index++) {
+      Expr value = list.values().get(index);
+      if (!elementIndexes.contains(index)) {
         tests.add(new Expr.Binary(symbol, list.operand(), value, Position.NONE));
       } else {
         elements.add(value);

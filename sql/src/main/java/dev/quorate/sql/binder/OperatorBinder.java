@@ -29,6 +29,8 @@ import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +78,8 @@ final class OperatorBinder {
   }
 
   Scalar applyOperator(String symbol, Scalar left, Scalar right) {
+    recordOperand(left);
+    recordOperand(right);
     ResolvedFunction operator = functions.resolveOperator(symbol, left.type(), right.type());
     Comparison comparison = operator.comparison();
     List<Scalar> operands =
@@ -178,7 +182,13 @@ final class OperatorBinder {
               fixedValues, value -> coercions.coerce(value, elementType, CastContext.IMPLICIT));
       Scalar array = Constructs.createArray(elementType.getArrayType(), elements);
       if (scope.statement.implicitCasts != null) {
-        scope.statement.implicitCasts.recordArrayList(expr, array);
+        scope.statement.implicitCasts.recordArrayList(
+            expr,
+            array,
+            IntStream.range(0, values.size())
+                .filter(index -> Scalars.getSlots(values.get(index)).isEmpty())
+                .boxed()
+                .collect(Collectors.toSet()));
       }
       tests.add(compareWithArray(symbol, expr.negated(), operand.getFirst(), array));
       values.removeIf(value -> Scalars.getSlots(value).isEmpty());
@@ -211,6 +221,12 @@ final class OperatorBinder {
         expressions.bind(expr.array()));
   }
 
+  private void recordOperand(Scalar operand) {
+    if (scope.statement.implicitCasts != null) {
+      scope.statement.implicitCasts.recordOperand(operand);
+    }
+  }
+
   private Scalar compareWithArray(String symbol, boolean isAll, Scalar operand, Scalar array) {
     DataType arrayType = array.type();
     if (!arrayType.isArray() && !arrayType.is(Types.UNKNOWN)) {
@@ -218,6 +234,7 @@ final class OperatorBinder {
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
     }
     DataType elementType = arrayType.isArray() ? arrayType.getElementType() : arrayType;
+    recordOperand(operand);
     ResolvedFunction operator = functions.resolveOperator(symbol, operand.type(), elementType);
     if (!operator.resultType().is(Types.BOOL)) {
       throw new SqlException(

@@ -156,21 +156,12 @@ final class RoutineCreation {
           .getEnvironment()
           .routines()
           .resolveLanguage(routine.body().language())
-          .validate(resolveDeclaration(routine, context), context);
+          .validate(ResolvedRoutine.ofDeclaration(routine, context), context);
     } finally {
       if (settings != null) {
         settings.restore();
       }
     }
-  }
-
-  static ResolvedRoutine resolveDeclaration(RoutineDefinition routine, ExecutionContext context) {
-    return new ResolvedRoutine(
-        routine,
-        RoutineTypes.listParameterTypes(context.getCatalog(), routine),
-        RoutineTypes.getResultType(context.getCatalog(), routine),
-        null,
-        RoutineInvoker.formatSignature(routine, context));
   }
 
   private static RoutineDefinition.Body createBody(

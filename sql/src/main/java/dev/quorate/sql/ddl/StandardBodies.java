@@ -25,6 +25,7 @@ import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.routine.SqlLanguage;
 import dev.quorate.sql.routine.SqlParameters;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class StandardBodies {
 
   private StandardBodies(ExecutionContext context, RoutineDefinition routine) {
     this.context = context;
-    parameters = new SqlParameters(RoutineCreation.resolveDeclaration(routine, context));
+    parameters = new SqlParameters(ResolvedRoutine.ofDeclaration(routine, context));
   }
 
   static RoutineDefinition resolveNames(DdlContext context, RoutineDefinition routine) {
@@ -109,7 +110,7 @@ final class StandardBodies {
                 execution.getCatalog().get(Role.class, Catalog.BOOTSTRAP_ROLE_OID),
                 () -> {
                   new SqlLanguage()
-                      .validate(RoutineCreation.resolveDeclaration(routine, execution), execution);
+                      .validate(ResolvedRoutine.ofDeclaration(routine, execution), execution);
                   return null;
                 });
       } catch (SqlException e) {

@@ -305,7 +305,7 @@ final class ExpressionPrinter {
 
   private static void printArrayOperand(SqlWriter out, Expr operand) {
     boolean isBare =
-        operand instanceof Expr.ColumnRef
+        (operand instanceof Expr.ColumnRef && !out.namesParameters)
             || operand instanceof Expr.Subscript
             || operand instanceof Expr.Slice;
     printEnclosed(out, isBare ? "" : "(", List.of(operand), isBare ? "" : ")");

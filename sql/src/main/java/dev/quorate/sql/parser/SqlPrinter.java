@@ -70,6 +70,28 @@ public final class SqlPrinter {
     return writer.toString();
   }
 
+  /** Prints the expression after RETURN in the layout of {@code pg_get_function_sqlbody}. */
+  public static String printBody(Expr result) {
+    SqlWriter writer = createBodyWriter();
+    ExpressionPrinter.printExpression(writer, result);
+    return writer.toString();
+  }
+
+  /** Prints a query of BEGIN ATOMIC that reads no relation. */
+  public static String printBody(Query query) {
+    SqlWriter writer = createBodyWriter();
+    writer.indentLevel = 1;
+    QueryPrinter.printQuery(writer, query);
+    return writer.toString();
+  }
+
+  private static SqlWriter createBodyWriter() {
+    SqlWriter writer = createDefinitionWriter(false);
+    writer.showsColumnNames = false;
+    writer.namesParameters = true;
+    return writer;
+  }
+
   private static SqlWriter createDefinitionWriter(boolean pretty) {
     return new SqlWriter(pretty ? SqlWriter.Style.PRETTY : SqlWriter.Style.PARENTHESIZED);
   }

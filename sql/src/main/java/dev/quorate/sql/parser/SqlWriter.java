@@ -25,6 +25,9 @@ final class SqlWriter {
   /** False where nothing can refer to the name of an output column. */
   boolean showsColumnNames = true;
 
+  /** True where every name in an expression is that of a routine's parameter. */
+  boolean namesParameters;
+
   int indentLevel;
 
   private final StringBuilder text = new StringBuilder();

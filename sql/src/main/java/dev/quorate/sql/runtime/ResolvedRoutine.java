@@ -2,6 +2,7 @@ package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,4 +23,14 @@ public record ResolvedRoutine(
     List<DataType> parameterTypes,
     DataType resultType,
     @Nullable Relation triggerRelation,
-    String signatureText) {}
+    String signatureText) {
+  /** Returns {@code routine} with its declared types. */
+  public static ResolvedRoutine ofDeclaration(RoutineDefinition routine, ExecutionContext context) {
+    return new ResolvedRoutine(
+        routine,
+        RoutineTypes.listParameterTypes(context.getCatalog(), routine),
+        RoutineTypes.getResultType(context.getCatalog(), routine),
+        null,
+        RoutineInvoker.formatSignature(routine, context));
+  }
+}

@@ -97,7 +97,7 @@ final class DefinitionPrinter {
   }
 
   /** The stored text means the same, so a definition that does not bind can still be dumped. */
-  private static <T> T tryBinding(Supplier<T> binding, Supplier<T> fallback) {
+  static <T> T tryBinding(Supplier<T> binding, Supplier<T> fallback) {
     try {
       return binding.get();
     } catch (SqlException e) {

@@ -48,7 +48,7 @@ final class RoutinePrinter {
     define(
         functions,
         "pg_get_function_sqlbody",
-        printer -> printer.routine.body().isStandard() ? printer.routine.body().source() : null,
+        printer -> printer.routine.body().isStandard() ? printer.printStandardBody() : null,
         _ -> null);
     define(
         functions,
@@ -114,6 +114,10 @@ final class RoutinePrinter {
                 ")"));
   }
 
+  private String printStandardBody() {
+    return new StandardBodyPrinter(context, routine).printBody();
+  }
+
   private String printDefinition() {
     String schemaName = context.getCatalog().get(Schema.class, routine.schemaOid()).name();
     StringBuilder text =
@@ -133,7 +137,7 @@ final class RoutinePrinter {
         .settings()
         .forEach((name, value) -> text.append(printSetting(name, value)));
     if (body.isStandard()) {
-      return text.append(body.source()).append('\n').toString();
+      return text.append(printStandardBody()).append('\n').toString();
     }
     StringBuilder quote = new StringBuilder("$").append(routine.getKindName());
     while (body.source().contains(quote)) {

@@ -230,3 +230,21 @@ SELECT replace(qual, E'\n', '~') FROM pg_policies
 CREATE FUNCTION retry(delay interval = '60 seconds', count int = '3', label char = 'a', state mood = 'a', note text = NULL) RETURNS int LANGUAGE sql AS 'SELECT 1'
 SELECT pg_get_function_arguments('retry'::regproc)
   delay interval DEFAULT '00:01:00'::interval, count integer DEFAULT 3, label character DEFAULT 'a'::bpchar, state mood DEFAULT 'a'::mood, note text DEFAULT NULL::text
+-- An IN list of uncorrelated subqueries is one array, although they name columns
+CREATE TABLE list_bounds (low int, high int)
+INSERT INTO list_bounds VALUES (1, 3)
+  INSERT 0 1
+CREATE VIEW listed_bounds AS SELECT n FROM generate_series(1, 4) n WHERE n IN ((SELECT low FROM list_bounds), (SELECT high FROM list_bounds))
+DO $$ BEGIN EXECUTE 'CREATE VIEW reloaded_bounds AS ' || pg_get_viewdef('listed_bounds'); END $$
+SELECT * FROM reloaded_bounds
+  1
+  3
+-- The cast of an operand for one comparison does not apply to the others
+CREATE TABLE shared_operand (exact bigint, neighbor bigint, rounded float8)
+INSERT INTO shared_operand VALUES (9007199254740993, 9007199254740992, 0)
+  INSERT 0 1
+CREATE VIEW compared AS SELECT exact IN (neighbor, rounded) a, (exact, 1) IN ((neighbor, 1), (rounded, 1)) b, (SELECT exact) BETWEEN rounded AND neighbor c, (SELECT exact) IN (neighbor, rounded) d, CASE exact WHEN neighbor THEN 1 WHEN rounded THEN 2 END e, (exact, 1) BETWEEN (rounded, 1) AND (neighbor, 1) f, exact IN (9007199254740992, 1, rounded) g FROM shared_operand
+DO $$ BEGIN EXECUTE 'CREATE VIEW reloaded_compared AS ' || pg_get_viewdef('compared'); END $$
+TABLE compared UNION ALL TABLE reloaded_compared
+  f|f|f|f|NULL|f|f
+  f|f|f|f|NULL|f|f

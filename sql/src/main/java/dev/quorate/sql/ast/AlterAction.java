@@ -27,6 +27,9 @@ public sealed interface AlterAction {
    */
   record Tune(@Nullable String column, boolean isExclusive) implements AlterAction {}
 
+  /** {@code SET UNLOGGED} or {@code SET LOGGED}. */
+  record SetUnlogged(boolean isUnlogged) implements AlterAction {}
+
   /** {@code REPLICA IDENTITY}; {@code index} is null unless the kind is INDEX. */
   record SetReplicaIdentity(Kind kind, @Nullable String index) implements AlterAction {
     /** The names are stored in the catalog. */

@@ -18,6 +18,7 @@ import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.RunModifications;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Relabel;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -40,6 +41,7 @@ import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.LockMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,17 @@ public final class Binder {
       Scope scope, WriteTarget relation, @Nullable LogicalNode otherRows, Scalar condition) {
     public BoundTable table() {
       return relation.getTable();
+    }
+
+    /**
+     * Returns whether a view, a policy or the condition may exclude a partition, whose key reads
+     * {@code keyColumns}.
+     */
+    public boolean mayPrunePartitions(PolicyStatement.Command command, BitSet keyColumns) {
+      return !(relation.bindRows(command) instanceof LogicalNode.TableScan)
+          || Arrays.stream(table().getColumnPositions(List.of(condition))).anyMatch(keyColumns::get)
+          || Junction.getConjuncts(condition).stream()
+              .anyMatch(part -> !part.equals(Constant.TRUE) && Scalars.getSlots(part).isEmpty());
     }
 
     private LogicalNode bindRows(PolicyStatement.Command command) {

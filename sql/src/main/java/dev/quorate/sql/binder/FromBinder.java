@@ -369,7 +369,7 @@ final class FromBinder {
       columns.add(BoundColumn.of("ordinality", ordinality));
     }
     LogicalNode node =
-        new LogicalNode.ProjectSet(LogicalNode.createSingleRow(), calls, slots, ordinality);
+        new LogicalNode.ProjectSet(LogicalNode.createSingleRow(), calls, slots, ordinality, true);
     return new BoundQuery(node, columns, Lockable.NONE);
   }
 

@@ -17,6 +17,7 @@ import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,28 @@ final class GroupingSets {
           SqlState.STATEMENT_TOO_COMPLEX,
           "too many grouping sets present (maximum " + MAX_SET_COUNT + ")");
     }
+  }
+
+  /**
+   * PostgreSQL can only hash a key of type {@code xid}, and only sort a bit string or the input of
+   * an aggregate with DISTINCT or ORDER BY. A query that needs both for one set is not portable.
+   */
+  void requireSortOrHash(Collection<AggregateCall> calls) {
+    boolean sortsInput =
+        calls.stream().anyMatch(call -> call.isDistinct() || !call.order().isEmpty());
+    for (Set<Scalar> set : sets) {
+      if (hasKeyOfType(set, Types.XID)
+          && (sortsInput || hasKeyOfType(set, Types.BIT) || hasKeyOfType(set, Types.VARBIT))) {
+        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "could not implement GROUP BY")
+            .with(
+                SqlException.Field.DETAIL,
+                "Some of the datatypes only support hashing, while others only support sorting.");
+      }
+    }
+  }
+
+  private static boolean hasKeyOfType(Set<Scalar> keys, DataType type) {
+    return keys.stream().anyMatch(key -> key.type().is(type));
   }
 
   boolean hasSeveralSets() {

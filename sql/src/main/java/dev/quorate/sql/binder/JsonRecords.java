@@ -78,7 +78,7 @@ final class JsonRecords {
     Slot row = scope.statement.slots.allocate(rowType, name);
     return new BoundQuery(
         new LogicalNode.ProjectSet(
-            LogicalNode.createSingleRow(), List.of(rows), List.of(row), null),
+            LogicalNode.createSingleRow(), List.of(rows), List.of(row), null, true),
         ExpressionBinder.expandFields(row),
         Lockable.NONE);
   }

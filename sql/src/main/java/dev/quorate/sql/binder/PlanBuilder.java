@@ -122,6 +122,10 @@ final class PlanBuilder {
     List<Slot> dependentSlots = scope.statement.slots.getSlots(ungroupedSlots);
     List<Scalar> commonKeys = keys.stream().filter(sets::isInEverySet).toList();
     dependentSlots.forEach(slot -> requireFunctionalDependency(slot, commonKeys));
+    // A view keeps the result that an earlier release gave it, after a restore too.
+    if (!scope.resolver.isForStoredText() && !scope.statement.definesView) {
+      sets.requireSortOrHash(level.aggregates.values());
+    }
     LogicalNode.Aggregate plain =
         new LogicalNode.Aggregate(
             node,
@@ -255,7 +259,7 @@ final class PlanBuilder {
       calls.keySet().removeAll(ready.keySet());
       List<SetCall> mapped =
           ready.keySet().stream().map(call -> call.mapArguments(toGrouped)).toList();
-      node = new LogicalNode.ProjectSet(node, mapped, List.copyOf(ready.values()), null);
+      node = new LogicalNode.ProjectSet(node, mapped, List.copyOf(ready.values()), null, false);
     }
   }
 

@@ -110,7 +110,7 @@ record UserAggregate(
         }
       }
 
-      /** The inverse function returns null if it cannot remove the input. */
+      // The inverse function returns null if it cannot remove the input.
       @Override
       public boolean tryRemove(Object[] arguments) {
         if (inverse == null) {

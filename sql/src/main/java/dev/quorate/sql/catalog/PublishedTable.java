@@ -25,7 +25,7 @@ public record PublishedTable(
   /** Returns null unless {@code publication} includes {@code table} or one of its ancestors. */
   public static @Nullable PublishedTable find(
       Catalog catalog, Publication publication, Table table) {
-    if (table.isTemporary() || table.isMaterializedView()) {
+    if (!table.isPublishable()) {
       return null;
     }
     Table topmost = null;

@@ -31,7 +31,8 @@ public record Table(
     long estimatedRowCount,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Materialization materialization)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Materialization materialization,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unlogged)
     implements Relation {
 
   /** Returns a table that has no storage and is in no catalog. */
@@ -48,7 +49,8 @@ public record Table(
         -1,
         null,
         null,
-        null);
+        null,
+        false);
   }
 
   @Override
@@ -114,7 +116,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   public Table withAcl(Acl newAcl) {
@@ -130,7 +133,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   public Table withStorageId(int newStorageId) {
@@ -146,7 +150,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   public Table withColumns(List<Column> newColumns) {
@@ -162,7 +167,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   public Table withIndexes(List<Index> newIndexes) {
@@ -178,7 +184,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   public Table withConstraints(List<Constraint> newConstraints) {
@@ -194,7 +201,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   public Table withEstimatedRowCount(long rowCount) {
@@ -210,7 +218,8 @@ public record Table(
         rowCount,
         partitionKey,
         partition,
-        materialization);
+        materialization,
+        unlogged);
   }
 
   /** Returns the PRIMARY KEY or UNIQUE constraint that {@code index} enforces. */
@@ -271,7 +280,30 @@ public record Table(
         estimatedRowCount,
         newKey,
         newPartition,
-        materialization);
+        materialization,
+        unlogged);
+  }
+
+  public Table withUnlogged(boolean isUnlogged) {
+    return new Table(
+        oid,
+        schemaOid,
+        name,
+        acl,
+        storageId,
+        columns,
+        indexes,
+        constraints,
+        estimatedRowCount,
+        partitionKey,
+        partition,
+        materialization,
+        isUnlogged);
+  }
+
+  /** An unlogged table is as durable as any other, but as in PostgreSQL, it is not published. */
+  public boolean isPublishable() {
+    return !isTemporary() && !isMaterializedView() && !unlogged;
   }
 
   public boolean isMaterializedView() {
@@ -291,7 +323,8 @@ public record Table(
         estimatedRowCount,
         partitionKey,
         partition,
-        newMaterialization);
+        newMaterialization,
+        unlogged);
   }
 
   /** Returns the OID of the parent's index or constraint that {@code object} implements, or 0. */

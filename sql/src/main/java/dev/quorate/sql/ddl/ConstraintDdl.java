@@ -294,6 +294,7 @@ final class ConstraintDdl {
     Table parent = resolver.resolvePlainTable(definition.referencedTable());
     resolver.requireColumnPrivilege(parent, Privilege.REFERENCES, List.of());
     TemporaryDdl.checkForeignKey(context, table, parent);
+    UnloggedTables.checkForeignKey(table, parent);
     // Writers usually insert a parent before its children, so the other order would deadlock.
     context.lockSubtree(parent, TableLockMode.SHARE_ROW_EXCLUSIVE);
     context.lockTable(table.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);

@@ -62,7 +62,13 @@ final class ObjectAlteration {
         PartitionAlteration.checkAction(context, table, action, statement.name().isOnly());
       }
       MaterializedViewDdl.checkAction(object, action);
-      lockObject(context, object, TableAlteration.chooseLockMode(action));
+      // The options of a view decide which rows its users read and write.
+      lockObject(
+          context,
+          object,
+          object instanceof ViewDefinition && action instanceof AlterAction.SetStorageOptions
+              ? TableLockMode.EXCLUSIVE
+              : TableAlteration.chooseLockMode(action));
       switch (action) {
         case AlterAction.AddColumn _,
             AlterAction.DropColumn _,
@@ -96,6 +102,8 @@ final class ObjectAlteration {
                 context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.ENABLED, enabled));
         case AlterAction.ForceRowSecurity(boolean forced) when object instanceof Table ->
             changeAcl(context, object, acl -> acl.withRowSecurity(Acl.RowSecurity.FORCED, forced));
+        case AlterAction.SetUnlogged(boolean isUnlogged) when object instanceof Table table ->
+            UnloggedTables.setUnlogged(context, table, isUnlogged);
         case AlterAction.SetReplicaIdentity set when object instanceof Table table ->
             PublicationDdl.setReplicaIdentity(context, table, set);
         case AlterAction.EnableTrigger enable when object instanceof Table table ->

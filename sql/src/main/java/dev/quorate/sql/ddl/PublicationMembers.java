@@ -116,7 +116,7 @@ final class PublicationMembers {
     }
     List<Integer> columns = List.of();
     String filter = null;
-    if (object instanceof Table table && !table.isTemporary() && !table.isMaterializedView()) {
+    if (object instanceof Table table && table.isPublishable()) {
       TableTarget tableTarget = (TableTarget) target;
       context.lockTable(table.oid(), TableLockMode.SHARE_UPDATE_EXCLUSIVE);
       columns = resolveColumns(table, tableTarget.columns());

@@ -1,11 +1,14 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
@@ -58,6 +61,7 @@ final class RowTypeChanges {
           context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
         }
       }
+      checkConstructedRows(context, old, relation);
       checkDefinitions(context, relation, users);
       if (!relation.getLivePositions().containsAll(old.getLivePositions())) {
         StandardBodies.checkDroppedColumn(context, relation, users);
@@ -138,6 +142,35 @@ final class RowTypeChanges {
           if (hasRowType(column, relation)) {
             throw createInUseError(relation, user, column);
           }
+        }
+      }
+    }
+  }
+
+  /**
+   * An index or a constraint that casts a row constructor to the row type would compute other
+   * fields from the stored rows, which no statement has checked.
+   */
+  private static void checkConstructedRows(DdlContext context, Relation old, Relation relation) {
+    if (relation.getLivePositions().stream()
+        .filter(position -> position < old.columns().size())
+        .allMatch(position ->
+            relation.columns().get(position).type().equals(old.columns().get(position).type()))) {
+      return;
+    }
+    NameResolver resolver = NameResolver.forStoredExpressions(context.getCatalog());
+    for (Table table : context.getCatalog().list(Table.class)) {
+      for (String text : StoredExpressions.listTexts(table)) {
+        if (StoredExpressions.mayName(text, relation.name())
+            && Trees.findAll(Parser.parseExpression(text), Expr.Cast.class).stream()
+                .filter(cast -> cast.operand() instanceof Expr.Row)
+                .map(cast -> resolver.findType(cast.type().name()))
+                .anyMatch(type ->
+                    type != null && type.isComposite() && type.getOid() == relation.oid())) {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "cannot alter type \"%s\" because an expression of table \"%s\" constructs its rows"
+                  .formatted(relation.name(), table.name()));
         }
       }
     }

@@ -26,7 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** CREATE TABLE. UNLOGGED and storage options only tune PostgreSQL's storage, and are ignored. */
+/** CREATE TABLE. Storage options only tune PostgreSQL's storage, and are ignored. */
 final class TableCreation {
   private TableCreation() {}
 
@@ -165,6 +165,7 @@ final class TableCreation {
         -1,
         null,
         null,
-        null);
+        null,
+        persistence == DdlStatement.Persistence.UNLOGGED && UnloggedTables.canStoreFlag(context));
   }
 }

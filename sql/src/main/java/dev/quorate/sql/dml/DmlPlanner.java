@@ -130,7 +130,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
               assignments,
               returning.values(),
               RowGuard.create(expressions));
-      return createPlan(binder, table, Event.UPDATE, targetColumns, returning, root);
+      return createPlan(binder, target, Event.UPDATE, targetColumns, returning, root);
     }
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, firstSlot);
     binder.recordWrite(updater.removesParents());
@@ -157,22 +157,27 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
             table.getKeySlot(),
             table.getValueSlot(),
             action);
-    return createPlan(binder, table, Event.UPDATE, targetColumns, returning, root);
+    return createPlan(binder, target, Event.UPDATE, targetColumns, returning, root);
   }
 
   private QueryPlan createPlan(
       Binder binder,
-      BoundTable table,
+      Binder.Target target,
       Event event,
       BitSet targetColumns,
       Binder.Outputs returning,
       Operator root) {
+    Table table = target.table().getTable();
     return StatementTriggers.addToPlan(
         context,
         binder,
-        table.getTable(),
+        table,
         List.of(event),
         targetColumns,
+        () ->
+            target.mayPrunePartitions(
+                Command.valueOf(event.name()),
+                new PartitionRouter(new TableExpressions(context, table)).getKeyColumns()),
         new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize()));
   }
 
@@ -184,7 +189,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     if (ViewModification.isView(context.getCatalog(), table.getTable())) {
       Operator root =
           ViewModification.plan(context, binder, target, null, returning.values(), null);
-      return createPlan(binder, table, Event.DELETE, new BitSet(), returning, root);
+      return createPlan(binder, target, Event.DELETE, new BitSet(), returning, root);
     }
     RowDeleter deleter =
         TableWriter.forDelete(
@@ -203,6 +208,6 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
             table.getKeySlot(),
             table.getValueSlot(),
             action);
-    return createPlan(binder, table, Event.DELETE, new BitSet(), returning, root);
+    return createPlan(binder, target, Event.DELETE, new BitSet(), returning, root);
   }
 }

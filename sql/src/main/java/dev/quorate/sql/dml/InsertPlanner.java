@@ -169,6 +169,7 @@ final class InsertPlanner {
             ? List.of(TriggerStatement.Event.INSERT)
             : List.of(TriggerStatement.Event.INSERT, TriggerStatement.Event.UPDATE),
         updateTargets,
+        () -> true,
         new QueryPlan(returning.columns(), returning.values(), root, binder.getFrameSize()));
   }
 

@@ -98,6 +98,7 @@ final class MergePlanner {
         target.getTable(),
         Stream.of(Event.INSERT, Event.UPDATE, Event.DELETE).filter(events::contains).toList(),
         updateTargets,
+        () -> true,
         new QueryPlan(List.of(), List.of(), root, binder.getFrameSize()));
   }
 

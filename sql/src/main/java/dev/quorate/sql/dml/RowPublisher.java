@@ -16,6 +16,8 @@ import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the {@link Annotation}s of one kind of write to a published table. */
@@ -61,25 +63,27 @@ final class RowPublisher {
 
   /**
    * Returns a publisher that refuses the old rows of one of {@code kinds} of write to {@code
-   * table}, or null. If some partition accepts them, only a row of another one is refused.
+   * table}, or null. If the statement may prune the partitions that refuse them, only a row of one
+   * is refused.
    */
-  static @Nullable RowPublisher findRefusing(Catalog catalog, Table table, List<Event> kinds) {
+  static @Nullable RowPublisher findRefusing(
+      Catalog catalog, Table table, List<Event> kinds, BooleanSupplier mayPrunePartitions) {
     for (Event kind : kinds) {
       if (kind == Event.INSERT || catalog.list(Publication.class).isEmpty()) {
         continue;
       }
-      RowPublisher refusing = null;
-      for (Table leaf : catalog.listSubtree(table)) {
-        if (!leaf.isPartitioned()) {
-          refusing = create(catalog, leaf, Publication.Action.valueOf(kind.name()), new BitSet());
-          if (refusing == null || refusing.hasIdentity()) {
-            refusing = null;
-            break;
-          }
-        }
-      }
-      if (refusing != null) {
-        return refusing;
+      List<Table> leaves =
+          catalog.listSubtree(table).stream().filter(leaf -> !leaf.isPartitioned()).toList();
+      List<RowPublisher> refusing =
+          leaves.stream()
+              .map(leaf ->
+                  create(catalog, leaf, Publication.Action.valueOf(kind.name()), new BitSet()))
+              .filter(Objects::nonNull)
+              .filter(publisher -> !publisher.hasIdentity())
+              .toList();
+      if (!refusing.isEmpty()
+          && (refusing.size() == leaves.size() || !mayPrunePartitions.getAsBoolean())) {
+        return refusing.getFirst();
       }
     }
     return null;

@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The statement triggers of one relation for the kinds of write that one statement makes. */
@@ -114,11 +115,13 @@ public final class StatementTriggers {
       Table table,
       List<Event> kinds,
       BitSet assignedColumns,
+      BooleanSupplier mayPrunePartitions,
       QueryPlan plan) {
     PlanEffects effects = findEffects(context.getCatalog(), table, kinds);
     binder.getEffectCollector().addIndirect(() -> effects);
     StatementTriggers triggers = new StatementTriggers(context, table, kinds, assignedColumns);
-    RowPublisher refusing = RowPublisher.findRefusing(context.getCatalog(), table, kinds);
+    RowPublisher refusing =
+        RowPublisher.findRefusing(context.getCatalog(), table, kinds, mayPrunePartitions);
     return triggers.isEmpty() && refusing == null
         ? plan
         : new QueryPlan(

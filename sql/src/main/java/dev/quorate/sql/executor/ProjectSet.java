@@ -4,13 +4,22 @@ import dev.quorate.sql.expression.Slot;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * Runs set-returning functions in step for each input row, padding the shorter ones with nulls.
  *
  * @param ordinalitySlot the slot for the row number within each input row, or {@link Slot#NO_INDEX}
+ * @param cachesByCallIndex for the calls whose rows are kept when the operator opens again
  */
-public record ProjectSet(Operator input, List<SetCall> calls, int[] slots, int ordinalitySlot)
+public record ProjectSet(
+    Operator input,
+    List<SetCall> calls,
+    int[] slots,
+    int ordinalitySlot,
+    Map<Integer, FrameCache> cachesByCallIndex)
     implements Operator {
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -24,7 +33,7 @@ public record ProjectSet(Operator input, List<SetCall> calls, int[] slots, int o
           if (!source.next()) {
             return false;
           }
-          Arrays.setAll(iterators, i -> calls.get(i).openValues(frame, context));
+          Arrays.setAll(iterators, i -> openCall(i, frame, context));
           ordinal = 0;
         }
         context.chargeWork(1);
@@ -44,6 +53,34 @@ public record ProjectSet(Operator input, List<SetCall> calls, int[] slots, int o
         return hasRow;
       }
     };
+  }
+
+  private Iterator<?> openCall(int callIndex, Object[] frame, QueryContext context) {
+    SetCall call = calls.get(callIndex);
+    FrameCache cache = cachesByCallIndex.get(callIndex);
+    if (cache == null) {
+      return call.openValues(frame, context);
+    }
+    SpillingRowList rows =
+        (SpillingRowList)
+            Objects.requireNonNull(
+                cache.getValue(frame, context, () -> storeRows(call, frame, context)));
+    SpillingRowList.Reader reader = rows.createReader();
+    return LongStream.range(0, rows.getRowCount())
+        .mapToObj(index -> reader.getRow(index)[0])
+        .iterator();
+  }
+
+  private static SpillingRowList storeRows(SetCall call, Object[] frame, QueryContext context) {
+    SpillingRowList rows =
+        new SpillingRowList(
+            RowLayout.ofTypes(List.of(call.getResultType())), context.getWorkspace());
+    call.openValues(frame, context)
+        .forEachRemaining(value -> {
+          context.chargeWork(1);
+          rows.add(new Object[] {value});
+        });
+    return rows;
   }
 
   @Override

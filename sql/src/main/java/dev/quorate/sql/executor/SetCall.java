@@ -4,6 +4,7 @@ import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.function.Implementation;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +21,11 @@ public record SetCall(@Nullable Routine routine, List<Scalar> arguments) {
 
   public boolean isUserDefined() {
     return routine != null && routine.isUserDefined();
+  }
+
+  public boolean isVolatile() {
+    return (routine != null && routine.volatility() == Volatility.VOLATILE)
+        || arguments.stream().anyMatch(Scalars::isVolatile);
   }
 
   public SetCall mapArguments(UnaryOperator<Scalar> mapper) {

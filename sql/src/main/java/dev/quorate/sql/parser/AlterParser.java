@@ -210,6 +210,10 @@ final class AlterParser {
       tokens.accept("column");
       return parseColumnAction(tokens, tokens.parseName());
     }
+    if (tokens.isAt("set", "logged") || tokens.isAt("set", "unlogged")) {
+      tokens.next();
+      return new AlterAction.SetUnlogged(tokens.next().is("unlogged"));
+    }
     boolean isExclusive = !tokens.isAt("cluster") && !tokens.peek(2).is("cluster");
     return acceptTableTuning(tokens)
         ? new AlterAction.Tune(null, isExclusive)
@@ -223,7 +227,7 @@ final class AlterParser {
     } else if (tokens.accept("set", "without")) {
       tokens.expectEither("cluster", "oids");
     } else {
-      return tokens.accept("set", "logged") || tokens.accept("set", "unlogged");
+      return false;
     }
     return true;
   }

@@ -10,7 +10,6 @@ import dev.quorate.sql.expression.OrderKey;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
-import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -101,7 +100,11 @@ public sealed interface LogicalNode {
       implements Unary {}
 
   record ProjectSet(
-      LogicalNode input, List<SetCall> calls, List<Slot> slots, @Nullable Slot ordinality)
+      LogicalNode input,
+      List<SetCall> calls,
+      List<Slot> slots,
+      @Nullable Slot ordinality,
+      boolean isFromItem)
       implements Unary {}
 
   record Sort(LogicalNode input, List<OrderKey> order) implements Unary {}
@@ -205,11 +208,7 @@ public sealed interface LogicalNode {
         switch (this) {
           case Lock _, CountRuns _ -> true;
           case Planned node -> node.isModification;
-          case ProjectSet node ->
-              node.calls.stream()
-                  .map(SetCall::routine)
-                  .anyMatch(
-                      routine -> routine != null && routine.volatility() == Volatility.VOLATILE);
+          case ProjectSet node -> node.calls.stream().anyMatch(SetCall::isVolatile);
           default -> false;
         };
     return isVolatile

@@ -374,9 +374,30 @@ public final class Planner {
         node.calls().stream().map(call -> call.mapArguments(compiler::compile)).toList();
     int ordinalitySlot = node.ordinality() == null ? Slot.NO_INDEX : node.ordinality().index();
     Operator operator =
-        new ProjectSet(input.operator(), calls, Slot.toIndexes(node.slots()), ordinalitySlot);
+        new ProjectSet(
+            input.operator(),
+            calls,
+            Slot.toIndexes(node.slots()),
+            ordinalitySlot,
+            allocateCallCaches(node));
     double fanOut = node.calls().stream().mapToDouble(Costs::estimateRowCount).max().orElseThrow();
     return input.extend(operator, fanOut).withOrdered(false);
+  }
+
+  /**
+   * As in PostgreSQL, a volatile function of ROWS FROM does not run again because the arguments of
+   * its neighbor have changed.
+   */
+  private Map<Integer, FrameCache> allocateCallCaches(LogicalNode.ProjectSet node) {
+    Map<Integer, FrameCache> caches = new HashMap<>();
+    boolean isCorrelated = node.isFromItem() && !node.getFreeSlots().isEmpty();
+    for (int index = 0; isCorrelated && index < node.calls().size(); index++) {
+      SetCall call = node.calls().get(index);
+      if (call.isVolatile() && Scalars.getSlots(call.arguments()).isEmpty()) {
+        caches.put(index, slots.allocateCache(new BitSet()));
+      }
+    }
+    return caches;
   }
 
   private Plan planSharedScan(LogicalNode.CommonTableScan scan) {

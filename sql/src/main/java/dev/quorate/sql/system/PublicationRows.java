@@ -39,7 +39,7 @@ final class PublicationRows {
         call ->
             switch (call.findObject(Relation.class)) {
               case null -> null;
-              case Table table -> !table.isTemporary() && !table.isMaterializedView();
+              case Table table -> table.isPublishable();
               default -> false;
             });
   }

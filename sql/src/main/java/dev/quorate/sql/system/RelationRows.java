@@ -38,7 +38,9 @@ final class RelationRows {
           .set("oid", relation.oid())
           .set("relname", relation.name())
           .set("relnamespace", relation.schemaOid())
-          .set("relpersistence", relation.isTemporary() ? "t" : "p")
+          .set(
+              "relpersistence",
+              relation.isTemporary() ? "t" : isUnlogged(catalog, relation) ? "u" : "p")
           .set("relowner", acl.ownerOid())
           .set("relnatts", listColumns(catalog, relation).size())
           .set("reltuples", -1.0);
@@ -247,5 +249,17 @@ final class RelationRows {
     return IntStream.range(0, names.size())
         .mapToObj(position -> Column.of(names.get(position), columns.get(position).type()))
         .toList();
+  }
+
+  /** An index or an owned sequence follows its table. */
+  private static boolean isUnlogged(Catalog catalog, Relation relation) {
+    int tableOid =
+        switch (relation) {
+          case Index index -> index.tableOid();
+          case Sequence sequence when sequence.owner() != null -> sequence.owner().tableOid();
+          default -> relation.oid();
+        };
+    Table table = catalog.find(Table.class, tableOid);
+    return table != null && table.unlogged();
   }
 }

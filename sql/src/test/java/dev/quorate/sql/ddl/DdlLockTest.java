@@ -72,6 +72,13 @@ class DdlLockTest extends DatabaseTest {
   }
 
   @Test
+  void optionsOfAViewTakeAnExclusiveLock() {
+    session.execute("CREATE VIEW loaded AS SELECT 1 AS id");
+    assertSqlStateDuring(
+        "ALTER VIEW loaded SET (security_barrier)", "LOCK loaded IN ROW SHARE MODE", "55P03");
+  }
+
+  @Test
   void sequenceChangesBlockDraws() {
     for (String action :
         List.of("RENAME TO previous", "SET SCHEMA archive", "OWNER TO dispatcher")) {

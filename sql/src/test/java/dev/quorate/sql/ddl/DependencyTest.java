@@ -217,4 +217,19 @@ class DependencyTest extends DatabaseTest {
     });
     transaction.commit().join();
   }
+
+  @Test
+  void checkThatConstructsARowFixesTheTypesOfItsFields() {
+    session.execute(
+        "CREATE TYPE pair AS (a int, b text); CREATE TABLE source (x int, y text, CHECK (((x, y)::pair).b <> ''))");
+    assertThat(session.getSqlState("ALTER TYPE pair ALTER ATTRIBUTE b TYPE varchar(1)"))
+        .isEqualTo("0A000");
+  }
+
+  @Test
+  void storedViewMayGroupByAKeyThatPostgresqlCannotSort() {
+    session.execute(
+        "CREATE TABLE writer (id xid, n int); INSERT INTO writer VALUES ('1', 2); CREATE VIEW grouped AS SELECT array_agg(n ORDER BY n) FROM writer GROUP BY id");
+    assertThat(session.query("TABLE grouped")).containsExactly("{2}");
+  }
 }

@@ -29,3 +29,14 @@ SELECT region, GROUPING(1 + 1), count(*) + (1 + 1) FROM sale GROUP BY GROUPING S
   south|0|3
   NULL|0|5
   NULL|1|5
+-- One set cannot need both hashing and sorting
+CREATE TABLE mixed_keys (hashed xid, sorted bit(2), n int)
+INSERT INTO mixed_keys VALUES ('1', '01', 1)
+  INSERT 0 1
+SELECT count(*) FROM mixed_keys GROUP BY ROLLUP (sorted, hashed)
+  ERROR 0A000
+SELECT array_agg(n ORDER BY n) FROM mixed_keys GROUP BY hashed
+  ERROR 0A000
+SELECT count(*) FROM mixed_keys GROUP BY GROUPING SETS (sorted, hashed)
+  1
+  1

@@ -63,3 +63,11 @@ ALTER TABLE target DROP first
 DROP FUNCTION get_second
 CREATE PROCEDURE add_target() BEGIN ATOMIC INSERT INTO target (second) SELECT count(*) FROM target; END
 ALTER TABLE target DROP first
+-- An index that constructs rows of a type fixes the types of its fields
+CREATE TYPE indexed_pair AS (a int, b text)
+CREATE TABLE pair_source (x int, y text)
+CREATE INDEX pair_index ON pair_source ((ROW(x, y)::indexed_pair))
+ALTER TYPE indexed_pair ALTER ATTRIBUTE b TYPE varchar
+  ERROR 0A000
+DROP INDEX pair_index
+ALTER TYPE indexed_pair ALTER ATTRIBUTE b TYPE varchar

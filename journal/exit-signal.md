@@ -20,7 +20,7 @@ So detection grows with the memory that the node has touched, until the 500 ms t
 |---|---|
 | Huge pages, which are freed faster | Not tried. ZGC's heap is shared memory, for which this host disables them, and the time would still grow with memory |
 | A shorter election timeout | It cannot tell a dying process from a collection pause |
-| A helper process that shares the address space, so that it is freed later | Not built. It would close the clients' sockets early too, but it runs C library code with no thread of its own, and shows as a second node in `ps` |
+| A helper process that shares the address space, so that it is freed later | Not built then; [later](login-storm.md) added for nodes with 1,000 sessions. It would close the clients' sockets early too, but it runs C library code with no thread of its own, and shows as a second node in `ps` |
 | A thread with a private descriptor table that holds one idle socket | Chosen |
 
 Every thread but the last one drops its reference to the address space and goes on to close its descriptor table.

@@ -25,6 +25,7 @@ A view is bound twice: once for its casts, and again for its names. If either fa
 Equal text needs PostgreSQL to compare with, but equal meaning matters more, since dumps use this text. We made a view of each of 4,755 queries of the regression
 suite, created copies from both printed styles in Quorate and in PostgreSQL, and compared their rows. 37 differed. 29 call volatile functions,
 7 follow settings or tables that only PostgreSQL had, and one was a fault: a domain was cast to its base type under `@>`, which has no such operator.
+Random expressions later found [two more faults](bugs/printed-in-list-changes-meaning.md).
 
 ## Wrong guesses
 
@@ -36,4 +37,4 @@ suite, created copies from both printed styles in Quorate and in PostgreSQL, and
 ## What still differs
 
 PostgreSQL prints present names, and renames a table that an outer query also uses. Ours [restore the old names with aliases](stored-definitions.md#views).
-`BEGIN ATOMIC` bodies keep their text, because the printer has no DML.
+A statement of a standard body keeps its text if it reads a relation, because the printer has no DML, and a `CASE` after `RETURN` has line breaks.

@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: Fix each silent difference from PostgreSQL's regression suite that changes a row, value or count. Keep unspecified orders, equivalent printed definitions, and input that has one meaning
-- Measured: Of 27,527 statements, 85.2% have PostgreSQL's result and 187 differ silently, against 54.6% and 265 on c8213dc3
+- Measured: Of 27,527 statements, 85.3% have PostgreSQL's result and 152 differ silently, against 54.6% and 265 on c8213dc3
 
 ## Problem
 
@@ -57,17 +57,30 @@ that had none on c8213dc3, where they failed. The classes are model-labelled.
 | Class | c8213dc3 | With the features | Now | New | Why it remains |
 |---|---|---|---|---|---|
 | Ties in a sort, or a window without a total order | 36 | 41 | 41 | 6 | Unspecified |
-| Accepted, where PostgreSQL gives an error, and the consequences | 53 | 48 | 36 | 10 | The input has one meaning. Five of the new ones update no row of a partition that lacks a replica identity; a row gets the error |
-| Storage in catalogs: OIDs, sizes, TOAST, node trees, internal triggers, names of array types | 78 | 32 | 26 | 12 | Internal to each server |
-| `pg_locks` during DDL | 0 | 18 | 18 | 18 | It has no rows for transaction IDs, by which 16 of these find their session, or for indexes |
+| Accepted, where PostgreSQL gives an error, and the consequences | 53 | 48 | 24 | 0 | The input has one meaning |
+| Storage in catalogs | 78 | 32 | 26 | 12 | Internal. The new ones: `attmissingval` 3, internal triggers and foreign key rows of partitions 3, file nodes and the comments that PostgreSQL loses in a rewrite 3, names of array types 2, a node tree 1 |
+| `pg_locks` during DDL | 0 | 18 | 10 | 10 | Only the rows of indexes and TOAST tables are missing. Those of tables agree |
 | Printed views and indexes | 75 | 77 | 17 | 0 | [Equivalent](printed-definitions.md) |
 | `EXPLAIN`, called by a function | 0 | 15 | 15 | 15 | Plan text |
-| Flags of clauses without effect: `UNLOGGED`, `CLUSTER ON`, default privileges on types | 16 | 16 | 14 | 0 | True here |
-| After a refused statement that the second server did not undo, such as a backward fetch | 7 | 7 | 8 | 2 | The error was not silent |
-| Printed `BEGIN ATOMIC` and `RETURN` bodies | 0 | 6 | 6 | 6 | Equivalent |
-| A moving aggregate whose two forms disagree on purpose | 0 | 4 | 4 | 4 | The manual requires them to agree |
-| Calls of a volatile function in `ROWS FROM` | 0 | 2 | 2 | 2 | The number of calls follows from the plan |
-| All | 265 | 266 | 187 | 75 | |
+| Flags such as `CLUSTER ON`, and default privileges on types | 16 | 16 | 11 | 0 | True here |
+| After a refused statement that the second server did not undo | 7 | 7 | 8 | 2 | The error was not silent. The new ones follow a backward move without `SCROLL`, and a read of `xmin` |
+| Printed `BEGIN ATOMIC` and `RETURN` bodies | 0 | 6 | 0 | 0 | |
+| A moving aggregate whose two forms disagree on purpose | 0 | 4 | 0 | 0 | |
+| Calls of a volatile function in `ROWS FROM` | 0 | 2 | 0 | 0 | |
+| All | 265 | 266 | 152 | 45 | |
+
+We first kept 75 new ones as harmless. That was wrong for 30, since a program could see each in rows or errors. What each change removed:
+
+| Change | New differences | Choice |
+|---|---|---|
+| `pg_locks` has transaction IDs, and a view's options take `ACCESS EXCLUSIVE` | 8 | Rows for indexes would show locks that block nothing, so there are none |
+| Bodies that read no relation are printed from their bound tree | 6 | The others keep their text, because the printer has no DML |
+| A partition without a replica identity refuses the statement | 5 | Only if no condition can prune it. Imitating PostgreSQL's pruning could refuse a valid statement |
+| Windows use the moving form of an aggregate | 4 | Its functions must now exist, so an unsupported one gets 0A000 |
+| A volatile function of `ROWS FROM` keeps its rows | 2 | They spill like other cached rows |
+| 0A000 for a field's new type under `ROW(...)::type` | 2 | For a `CHECK`, PostgreSQL accepts the change and then fails each write. We refuse the change |
+| 0A000 for a group that PostgreSQL can neither hash nor sort | 2 | Our result was right, so views keep it |
+| `UNLOGGED` is stored, with its rules for publications and foreign keys | 1 | Without the second rule, PostgreSQL could not restore a dump |
 
 With PostgreSQL's result, of all statements, including those that need rules or inheritance: `plpgsql` 97.4%, `triggers` 87.3%, `domain` 99.3%.
 

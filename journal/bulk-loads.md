@@ -43,11 +43,7 @@ It should wait until `rocksdb.oldest-snapshot-sequence` has passed the deletion.
 
 ## Remaining bottlenecks
 
-1. One thread evaluates and encodes the rows of an `INSERT`, and merges the entries of an index.
-2. The helpers' scan and that thread's writing alternate instead of overlapping.
-3. `ADD PRIMARY KEY` writes every row again, which is about a third of `pgbench -i` and of a restore.
-4. Concurrent loads are compacted, as above.
-5. The applier copies loaded rows into the row cache, which is 44% of its time.
+[The next round](load-pipeline.md) removed the serial merge, the copies into the row cache, and the compaction of concurrent loads.
 
 ## Copies of a busy table
 
@@ -80,3 +76,6 @@ A foreign key's check, a trigger or a policy would read other tables at a later 
 A `READ ONLY` transaction can neither lock nor move its snapshot, so in 56d31439 it got 40001 at any live fence: `pg_dump` failed for as long as the statement ran. With abf7e114, such a
 reader made the statement yield instead. One that first uses the target after the commit still failed: its snapshot can have later changes of the source, and cannot get the rows.
 To prevent that, every snapshot would have to stop the statement, which then never ends beside a workload. An error for the one long statement, which `READ COMMITTED` avoids, is the smaller cost.
+
+**What could keep both,** and was not built: the target changes only by the statement until its commit, so the right rows for such a reader are those at the commit. Each node would retain that snapshot
+while older ones are open, and read the target's keys from it. On five nodes with four kills of the coordinator, 56d31439 committed 27 of 28 statements, and none of 562 reads contradicted a serial order.

@@ -38,6 +38,8 @@ The rules that make a wrong estimate cheap:
 | Each access path can estimate its own row count | A filtered scan in key order expected 2% of the rows, and so a LIMIT made it look cheaper than the index on the filter | All paths take the least estimate |
 | An open range is 5% of the table | `s.id > 999990` joined to a child table scanned the child and hashed the range | At most 1,000 rows, or 100 if closed |
 | A budget that only stops hash alternatives bounds planning | Each level still planned its input twice. Forty nested IN subqueries did not finish in 4 s | Past 4,000 nodes, joins keep their written order: 174 ms |
+| The row store's estimate of an index group is enough | It counts whole blocks, so groups of 100 and 150 counted as ten, and a join of five tables took 12 to 18 s in the plan that started from the smallest table | A sampled group is read, up to 256 entries, and a hash probe takes the index's count: 1.1 to 1.8 s on four cores |
+| Any index is safe under 10,000 probes | An open range counts as 1,000 rows, so a self-join of 10,000 rows on an expression and `a.id < b.id` took 2.5 s, against 80 ms hashed | Not if the index serves no equality |
 | Every OR can be tried as a union of ranges | 3,000 OR conditions took over 6 s | The first four are tried: 198 ms |
 | A chain of UNION can nest | 900 branches overflowed the stack | One flat append: 57 ms |
 

@@ -22,3 +22,6 @@ needs a stored generation in every reference, which is a new format. The error i
 
 **What else a reuse must handle**, from a later reading: a rollback forgets the sequence of every ID that it drew, which would include skipped live ones; a temporary claim that
 was seen without a session is freed at any later time; `UpgradeState.firstStorageId` compares IDs by age; and an ID with `Relation.ARRAY_OID_BIT` flipped names an array type.
+
+**A design that was not built.** When the counter enters a quarter of its range, record the live IDs of the opposite quarter, and skip those on reaching it. An ID then returns only after 2^29 others.
+That does not cover the OIDs of a long session's temporary objects, which no other node knows. The row cache and the stored position of a sequence also outlive a drop, and would give wrong answers for a reused ID.

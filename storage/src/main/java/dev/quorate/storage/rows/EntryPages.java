@@ -115,7 +115,8 @@ final class EntryPages {
         getPage(address), start, start + getKeyLength(address), bytes, offset, offset + length);
   }
 
-  private int getValueLength(long address) {
+  /** Returns -1 for a deletion. */
+  int getValueLength(long address) {
     return (int) INT.get(getPage(address), getOffset(address) + Integer.BYTES);
   }
 

@@ -18,10 +18,16 @@ final class FileRangePlanner {
   /** Fewer keys of a table share a file with their neighbors. */
   private static final int MIN_RANGE_KEY_COUNT = 16_384;
 
-  /** The bounds on the share of one thread. A table with more keys is divided. */
-  private static final int MIN_SHARE_KEY_COUNT = 1 << 17;
+  /** Writing a key takes about as long as compressing this many bytes of its value. */
+  private static final int KEY_COST_BYTES = 128;
 
-  private static final int MAX_SHARE_KEY_COUNT = 1 << 20;
+  /** The bounds on the cost of one thread's share. A table that costs more is divided. */
+  private static final int MIN_SHARE_COST = 16 << 20;
+
+  private static final int MAX_SHARE_COST = 128 << 20;
+
+  /** The keys of a table from {@code start}, and the cost of the first, which stands for all. */
+  private record TableKeys(byte[] start, byte[] end, long keyCount, long keyCost) {}
 
   private static final int SAMPLE_INTERVAL = 4_096;
 
@@ -33,30 +39,21 @@ final class FileRangePlanner {
 
   /** Returns adjacent ranges that cover every key of {@code runs}, in key order. */
   List<RowBatch.KeyRange> planRanges(SortedRun[] runs, int threadCount) {
-    long totalKeyCount = Arrays.stream(runs).mapToLong(run -> run.size).sum();
-    int shareKeyCount =
-        Math.clamp(
-            Math.ceilDiv(totalKeyCount, threadCount), MIN_SHARE_KEY_COUNT, MAX_SHARE_KEY_COUNT);
+    List<TableKeys> tables = listLargeTables(runs);
+    long totalCost = tables.stream().mapToLong(table -> table.keyCount * table.keyCost).sum();
+    int shareCost = Math.clamp(Math.ceilDiv(totalCost, threadCount), MIN_SHARE_COST, MAX_SHARE_COST);
     NavigableSet<byte[]> bounds = new TreeSet<>(Arrays::compareUnsigned);
     Map<Long, byte[]> newEndKeys = new HashMap<>();
-    // The first byte of a table's key is never 0xFF, so each has a next prefix.
-    byte[] tablesEnd = {-1};
-    RunCursor cursor = new RunCursor(runs, new byte[0], tablesEnd, false);
-    while (cursor.hasEntry()) {
-      byte[] start = cursor.getKey(runs);
-      long prefix = Keys.getTablePrefix(start);
-      byte[] end = Keys.encodeTablePrefix(prefix + 1);
-      if (countKeys(runs, start, end) >= MIN_RANGE_KEY_COUNT) {
-        // The table's own bounds leave room for the separators of its wide rows.
-        byte[] tableStart = Keys.getMin(start, Keys.encodeTablePrefix(prefix));
-        byte[] previousEnd = endKeysByPrefix.getOrDefault(prefix, tableStart);
-        addBounds(runs, tableStart, previousEnd, shareKeyCount, bounds);
-        addBounds(runs, previousEnd, end, shareKeyCount, bounds);
-        RunCursor appended = new RunCursor(runs, previousEnd, end, true);
-        newEndKeys.put(
-            prefix, appended.hasEntry() ? Keys.getSuccessor(appended.getKey(runs)) : previousEnd);
-      }
-      cursor = new RunCursor(runs, end, tablesEnd, false);
+    for (TableKeys table : tables) {
+      long prefix = Keys.getTablePrefix(table.start);
+      long shareKeyCount = Math.max(shareCost / table.keyCost, MIN_RANGE_KEY_COUNT);
+      // The table's own bounds leave room for the separators of its wide rows.
+      byte[] tableStart = Keys.getMin(table.start, Keys.encodeTablePrefix(prefix));
+      byte[] previousEnd = endKeysByPrefix.getOrDefault(prefix, tableStart);
+      addBounds(runs, tableStart, previousEnd, shareKeyCount, bounds);
+      addBounds(runs, previousEnd, table.end, shareKeyCount, bounds);
+      RunCursor appended = new RunCursor(runs, previousEnd, table.end, true);
+      newEndKeys.put(prefix, appended.hasEntry() ? Keys.getSuccessor(appended.getKey(runs)) : previousEnd);
     }
     endKeysByPrefix = newEndKeys;
 
@@ -68,8 +65,25 @@ final class FileRangePlanner {
         .toList();
   }
 
+  private static List<TableKeys> listLargeTables(SortedRun[] runs) {
+    List<TableKeys> tables = new ArrayList<>();
+    // The first byte of a table's key is never 0xFF, so each has a next prefix.
+    byte[] tablesEnd = {-1};
+    RunCursor cursor = new RunCursor(runs, new byte[0], tablesEnd, false);
+    while (cursor.hasEntry()) {
+      byte[] start = cursor.getKey(runs);
+      byte[] end = Keys.encodeTablePrefix(Keys.getTablePrefix(start) + 1);
+      long keyCount = countKeys(runs, start, end);
+      if (keyCount >= MIN_RANGE_KEY_COUNT) {
+        tables.add(new TableKeys(start, end, keyCount, (long) KEY_COST_BYTES + cursor.getValueLength(runs)));
+      }
+      cursor = new RunCursor(runs, end, tablesEnd, false);
+    }
+    return tables;
+  }
+
   private static void addBounds(
-      SortedRun[] runs, byte[] from, byte[] to, int shareKeyCount, NavigableSet<byte[]> bounds) {
+      SortedRun[] runs, byte[] from, byte[] to, long shareKeyCount, NavigableSet<byte[]> bounds) {
     long keyCount = countKeys(runs, from, to);
     if (keyCount < MIN_RANGE_KEY_COUNT) {
       return;

@@ -58,6 +58,12 @@ final class RunCursor {
     return runs[runNumbers[current]].getValue(indexes[current]);
   }
 
+  /** Returns 0 for a deletion. */
+  int getValueLength(SortedRun[] runs) {
+    SortedRun run = runs[runNumbers[current]];
+    return Math.max(0, run.pages.getValueLength(run.getAddress(indexes[current])));
+  }
+
   /** See {@link EntryPages#tryCopyPut}. */
   boolean tryCopyPut(SortedRun[] runs, ByteBuffer key, ByteBuffer value) {
     SortedRun run = runs[runNumbers[current]];

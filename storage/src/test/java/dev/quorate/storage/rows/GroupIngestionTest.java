@@ -183,6 +183,19 @@ class GroupIngestionTest {
         .containsExactly(0, 5, 5, 0);
   }
 
+  @Test
+  void dividesATableOfFewWideRowsAmongTheThreads() {
+    RowBatch batch = new RowBatch();
+    for (int number = 0; number < 400_000; number++) {
+      batch.put(encodeKey(number < 100_000 ? 1 : 2, number), new byte[number < 100_000 ? 700 : 0]);
+    }
+    SortedRun[] runs = {SortedRun.create(batch.writes, new EntryPages(), 1)};
+
+    assertThat(new FileRangePlanner().planRanges(runs, 4))
+        .filteredOn(range -> range.overlaps(encodeKey(1, 0), encodeKey(1, 100_000)))
+        .hasSize(3);
+  }
+
   private static void checkAndClose(Expectation expected) {
     try (RowSnapshot snapshot = expected.snapshot();
         AscendingLookup lookup = new AscendingLookup(snapshot);

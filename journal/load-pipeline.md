@@ -2,7 +2,7 @@
 
 - Area: Storage
 - Decision: Keep a load's files out of compaction, skip the row cache, and leave the statement's thread only copying
-- Measured: MEASURED
+- Measured: `pgbench -i` from 8.9 s to 4.3-4.7, against PostgreSQL's 3.4-3.8; an index from 2.3 s to 1.1-1.3, against 1.0; a restore takes 2.7 times as long as PostgreSQL's
 
 ## Problem
 
@@ -66,6 +66,29 @@ The constraints and indexes of a restore of one million shipments, on one node w
 
 **Costs.** A read during a load may search 20 files of level 0 instead of 4 or 6. A dropped table's space is freed up to two minutes later. Versions that only a long snapshot kept in the last level stay for a day, unless a compaction reaches them.
 The rewrite of cause 4 still happens, a day after the load, at the priority of compaction.
+
+## Results
+
+Five nodes against PostgreSQL 15 with the same quorum, sharing 32 cores, in seconds. The first column is from another host, and did not wait for the nodes' warm-up.
+
+| `benchmarks/bulk.sh` | da8db104 | d07b0b8b | PostgreSQL |
+|---|---|---|---|
+| `pgbench -i`, 3 million rows | 8.9 | 4.6, 4.3, 4.7 | 3.5, 3.4, 3.8 |
+| Index in key order | 2.3 | 1.12, 1.15, 1.31 | 1.03, 1.05, 1.04 |
+| Index in random order | 2.4 | 1.44, 1.46, 1.57 | 1.16, 1.12, 1.21 |
+| `pg_restore -j 4`, 2 million shipments | | 24.7 | 9.1 |
+
+20 million rows ran once, with a profiler, and only the first four changes: the `COPY` took 14.9 s against 18.7, the primary key 13.9 against 6.0, and the indexes 10.8 and 13.9 against 8.4 and 8.6.
+The first cluster on a fresh virtual machine took 2.4 times as long as the second for the same `COPY`, probably because its memory had never been touched.
+
+**The restore misses most,** for three reasons.
+
+1. Every row is written twice, on five nodes.
+2. `pg_restore` built the index of `shipment` before its primary key. An entry holds the key of its row, so the primary key built that index again. On one node, the table's three steps took 9.5, 3.1 and 4.6 s, one after another.
+3. An ingestion was divided among its threads by keys, so one thread wrote the widest table. It is now divided by cost. With three tables like the ledger's and four threads, the wait for five
+   ingestions fell from 1.94, 1.50 and 1.62 s to 1.36, 1.27 and 1.38. The restore was not measured again.
+
+Removing the first two needs rows that keep their row IDs under a later primary key, which every lookup by that key would then pay for.
 
 ## Not built
 

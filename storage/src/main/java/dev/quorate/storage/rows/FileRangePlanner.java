@@ -41,7 +41,8 @@ final class FileRangePlanner {
   List<RowBatch.KeyRange> planRanges(SortedRun[] runs, int threadCount) {
     List<TableKeys> tables = listLargeTables(runs);
     long totalCost = tables.stream().mapToLong(table -> table.keyCount * table.keyCost).sum();
-    int shareCost = Math.clamp(Math.ceilDiv(totalCost, threadCount), MIN_SHARE_COST, MAX_SHARE_COST);
+    int shareCost =
+        Math.clamp(Math.ceilDiv(totalCost, threadCount), MIN_SHARE_COST, MAX_SHARE_COST);
     NavigableSet<byte[]> bounds = new TreeSet<>(Arrays::compareUnsigned);
     Map<Long, byte[]> newEndKeys = new HashMap<>();
     for (TableKeys table : tables) {
@@ -53,7 +54,8 @@ final class FileRangePlanner {
       addBounds(runs, tableStart, previousEnd, shareKeyCount, bounds);
       addBounds(runs, previousEnd, table.end, shareKeyCount, bounds);
       RunCursor appended = new RunCursor(runs, previousEnd, table.end, true);
-      newEndKeys.put(prefix, appended.hasEntry() ? Keys.getSuccessor(appended.getKey(runs)) : previousEnd);
+      newEndKeys.put(
+          prefix, appended.hasEntry() ? Keys.getSuccessor(appended.getKey(runs)) : previousEnd);
     }
     endKeysByPrefix = newEndKeys;
 
@@ -75,7 +77,9 @@ final class FileRangePlanner {
       byte[] end = Keys.encodeTablePrefix(Keys.getTablePrefix(start) + 1);
       long keyCount = countKeys(runs, start, end);
       if (keyCount >= MIN_RANGE_KEY_COUNT) {
-        tables.add(new TableKeys(start, end, keyCount, (long) KEY_COST_BYTES + cursor.getValueLength(runs)));
+        tables.add(
+            new TableKeys(
+                start, end, keyCount, (long) KEY_COST_BYTES + cursor.getValueLength(runs)));
       }
       cursor = new RunCursor(runs, end, tablesEnd, false);
     }

@@ -61,7 +61,8 @@ With 4 cores for each node and clients on the followers (0ddd748c, four pairs of
 
 An ordinary role ran about 110 statements against a policy, a partitioned table with one, column privileges, and views with a barrier or an invoker: failing casts and functions in conditions,
 joins, aggregates, windows, upserts, MERGE, COPY, cursors and copies of the table. It also searched every catalog view, and every function of one OID, for another database's names and values.
-Only the upsert through a barrier view showed a hidden row.
+Only the upsert through a barrier view showed a hidden row. After its fix, the same statements on a follower showed none.
+Neither did a transaction there whose row, policy or privilege changed before its write.
 
 ## Random tests
 

@@ -53,7 +53,7 @@ With all changes, the five nodes applied 24,900 to 28,500 a second (d07b0b8b; Po
 
 ## Faults
 
-`scripts/fault-test --clients LISTS,PROBES,LOAD,ROUTINES,SLOT,SUBSCRIPTION --cores 2` ran all 41 faults with seed 1, and all but disaster recovery with seed 2: 55 failovers, at load averages of 34 to 82.
+`scripts/fault-test --clients LISTS,PROBES,LOAD,ROUTINES,SLOT,SUBSCRIPTION --cores 2` ran all 41 faults with seed 1, and all but disaster recovery with seeds 2 and 3: 82 failovers, at load averages of 34 to 124.
 No slot or subscription lost, repeated, split or reordered a transaction. Seed 2 broke two promises of availability: a wait of 3.1 s under `DELAY_COORDINATOR_LINKS`, and a 40001 of an idle
 client of the wrapper 2 ms after the end of `THROTTLE_FOLLOWER`.
 

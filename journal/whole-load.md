@@ -2,9 +2,9 @@
 
 - Area: Sessions and clients
 - Decision: Keep the defaults, and report the p99 as missed
-- Measured: 12,000 writes a second for ten minutes at a p99 of 38.5 ms; 24.3 ms for three minutes with five cores for each node
+- Measured: 12,000 writes a second for ten minutes at a p99 of 38.5 ms, and of 43.3 with a later build at 1.1% steal; 24.3 ms for three minutes with five cores for each node
 
-[Performance](../docs/performance.md#34000-connections) has the tables. All runs are of 63932afe on one 32-core host, on the same data, each after a restart of the nodes and a read of the row files into the page cache.
+[Performance](../docs/performance.md#34000-connections) has the tables. The first round is of 63932afe on one 32-core host, on the same data, each after a restart of the nodes and a read of the row files into the page cache.
 
 ## The runs, in order
 
@@ -44,8 +44,7 @@ fits the block cache. Each row has 34,000 connections at 12,000 writes a second,
 | All three changes | 60 s | 0.9 | 21.6 | 10.7 | **123.6**, and 32.8 for reads |
 
 **The last two rows are worse than the first round, and the cause was not found.** All rows with a high p99 had steal, which the first round had not, but the second row had as much. In the last,
-writes never stopped for over 15 ms and no batch took over 88, so 1 or 2% of the writes wait by themselves. The coordinator's loops and the queues of hot rows are the suspects;
-`quorate_lock_wait_seconds` would tell them apart.
+writes never stopped for over 15 ms and no batch took over 88, so 1 or 2% of the writes wait by themselves. The run at full size below excludes the hot rows.
 
 **The p50** was not traced request by request. A write has nine client round trips and three internal ones. Shortening the loops' pause from 400 to 100 µs took 3 ms off 10.4, which is about
 0.3 ms for each round trip. Spacing [groups](protocol-groups.md) by at most 0.5 ms instead of 2 changed nothing that could be seen, and cost up to 0.6 cores.
@@ -54,10 +53,29 @@ writes never stopped for over 15 ms and no batch took over 88, so 1 or 2% of the
 That is 59 to 74% of its capacity with 1,000 connections. The default level committed 12,032 in one window directly afterwards, or 54 to 72%. The host was saturated, at 2.9 and 2.4 ms of CPU for each commit:
 a cold connection costs more than a busy one, and each waiting one gets keep-alive messages.
 
+## The second round at full size
+
+One run of d07b0b8b, with 1.1% steal: `CLIENT_NODES=avoid-coordinator CLIENT_JAVA_OPTIONS='-Xmx5g -Xms5g -XX:+AlwaysPreTouch' WARMUP_SECONDS=86 benchmarks/freight.sh steady kill pause kill-follower`.
+
+| | 63932afe | d07b0b8b |
+|---|---|---|
+| Load, s | 624 | 300 |
+| Write p50, p99, p99.9 in ms | 12.0, 38.5, 69 | 9.5, **43.3**, 140 |
+| Cores: all, loops, clients | 24, 11.7, 6.7 | 22.4, 11.9, 4.9 |
+| Largest compaction backlog, first and last, MiB | 7,388, 1,493 | 0, 1,024 |
+| Lookup of the acknowledged transactions, s | Over 150 | 32, with the count |
+
+Flush and compaction took 1.0 cores, but the store began without upper levels, so that is less than its lasting rate. A follower's resident memory was 8,400 to 8,800 MiB after 450 s and after 600.
+The longest delay of a client was 498 ms in the kill, 1,490 in the pause, and 7,765 and then 10,486 after the follower's death. No transaction failed, and the invariants held.
+
+**The median improved and the tail did not.** The best seconds have a p99 of 15 to 20 ms, and scattered ones 50 to 270. Reads have a p99 of 14.5 ms, so the followers' loops and the clients are not the cause.
+Neither are locks, with 128 waits in the ten minutes, nor the mean sync, at 0.5 ms. That leaves what only writes pass: the coordinator's loops, its forwarding channels, and single slow syncs.
+**The coordinator's polling is new and may be the cause**, although windows without it had such seconds too. Run that comparison first, on a host without steal.
+
 ## Remaining bottlenecks, ranked
 
-1. The event loops and the clients, at 16 cores, which leave no slack for a compaction. Five cores for each node lowered the p50 by a quarter, in one shorter run.
-2. The slow writes on a host with steal, above.
+1. The scattered seconds of slow writes, above.
+2. The event loops and the clients, at 17 cores, which leave no slack for a compaction. Five cores for each node lowered the p50 by a quarter, in one shorter run.
 3. The logins after the death of a node with clients.
 4. READ COMMITTED has [six more requests](read-committed-routing.md#hot-rows-on-a-shared-host) for each write. In an overload, a longer deadline and a lower admission limit are untried.
 

@@ -26,7 +26,8 @@ written, the empty tables on either side were scanned 100 times in each directio
 | With, random | 11 | 1 | 0 | 0 |
 | With, ascending | 56 | 9 | 0 | 20 |
 
-Not tried: a filter on the table prefix with `auto_prefix_mode`, which would let forward scans skip such files, and blob files.
+A filter on the table prefix, with `auto_prefix_mode` for forward scans, was built and not kept. It passed the test below, but so did backward scans, which have no such mode. That was not explained,
+and an iterator that uses the filter by mistake omits rows. The test opens RocksDB read-only, which may ignore `prefix_seek_opt_in_only`. Blob files were not tried.
 
 These runs of the mix, before and after the tombstones, shared 12 cores with other work, which differed between them. Each broke [the limit of 1 s for a write](ke13-resource-mix-latency.md).
 

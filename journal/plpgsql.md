@@ -2,7 +2,7 @@
 
 - Area: SQL
 - Decision: Bodies compile to closures over typed slots, their statements nest in the caller's, and code that commits runs in inner transactions
-- Measured: 87% of PostgreSQL's `plpgsql` test before triggers; the ledger as functions commits 3,034 a second against PostgreSQL's 3,211, on four shared cores
+- Measured: 87% of PostgreSQL's `plpgsql` test before triggers; the ledger as functions commits 24,000 to 27,400 a second against PostgreSQL's 5,000 to 6,500, with four cores for each server
 
 ## Problem
 
@@ -51,7 +51,7 @@ Only the chosen options were built, so the others have no numbers.
 | Quorate, 64 clients, after 30 s of warm-up | 1,729 | 85 ms |
 | Quorate, 64 clients, after 50 s | 3,034 | 53 ms |
 
-The goal of three times PostgreSQL is not met there, and five equal machines were not measured. In the last run the coordinator
+The goal of three times PostgreSQL is not met on four cores in all. With four for each server, commit d07b0b8b [reaches 4.1 to 5.4 times](../docs/performance.md#as-functions). In the last run above, the coordinator
 took 11.0 s of CPU in 10 s, and each follower 4.5 to 6.3 s. Of 245 Java samples on the coordinator, 33% were in the function,
 and 28% in its nested statements, so the interpreter itself is a small part.
 

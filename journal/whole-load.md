@@ -92,7 +92,7 @@ Each cell has every trial, sorted.
 |---|---|---|---|---|
 | One host, at d26067fc | Built-in | Up to 4.4% | 2.3, 2.5, 2.6, 2.6, 2.7, 2.7, 2.7, 2.9, **4.1, 4.2** | 1.0, 1.2, 1.3, 1.3, 1.4, 1.6, 1.6, 1.7, 1.7, 2.3 |
 | The same | pgjdbc | Up to 4.5% | **5.8, 6.1, 6.1, 6.2, 6.4, 6.4, 6.5, 6.6, 8.5, 8.6** | 1.9, 2.0, 2.0, 2.2, 2.4, 2.5, **3.1, 3.5, 3.6, 3.7** |
-| [Five machines](../docs/performance.md#five-machines), four client machines | Built-in | Up to 20% | 2.4, 2.9, **6.2** | Not measured |
+| [Five machines](measurements-version-3.md#five-machines), four client machines | Built-in | Up to 20% | 2.4, 2.9, **6.2** | Not measured |
 | The same, with `-Xms4000m -XX:+AlwaysPreTouch` on the nodes | Built-in | Up to 20% | 2.6, 2.9, 2.96, **3.4, 3.4** | Not measured |
 
 **The promise of 3 s does not hold in every trial, and with pgjdbc it held in none.** The longest waits are those of the dead node's clients, which lose up to a second before they notice, and then

@@ -17,7 +17,7 @@ the fix, its cost and its test.
 | [five-machines](five-machines.md) | A follower forwards a pipeline together with its COMMIT | On hot rows, from 1,942-2,467 writes a second to 4,137-5,244 |
 | [measurements-c58b583](measurements-c58b583.md) | The individual runs before local execution | 22,800 writes a second at a p99 under 25 ms, against PostgreSQL's 10,580 |
 | [measurements-version-3](measurements-version-3.md) | The figures of the builds up to c8213dc3, which docs/performance.md replaced | 17,800 to 19,900 ledger writes a second at a p99 of 50 to 54 ms, against PostgreSQL's 17,300 to 18,600 |
-| [measurements-version-4](measurements-version-4.md) | The runs behind docs/performance.md that the page itself omits | The CPU for a transaction of six other workloads is within the noise of c8213dc3's |
+| [measurements-version-4](measurements-version-4.md) | The figures of the builds from ba47c65f to 63932afe, which docs/performance.md replaced | 22,100 to 24,900 ledger writes a second with four cores for each server, against PostgreSQL's 4,200 to 4,300 |
 | [scale-out](scale-out.md) | Keep one log; compress it once for all followers, space the packets to a busy coordinator, and ingest a backlog | Ten learners raise writes from 13,700 a second to 25,500 by medians, and to 40,700 at best. Apply from 150,000 to 246,000. The loss of a zone under 100,000 connections is not survived within 3 s |
 | [throughput](throughput.md) | Early lock release, fewer event loops, and ZGC on large heaps, against a roofline | CPU for each write transaction from about 1,700 µs to 670. With spread clients, from 23,200 writes a second to 34,000 |
 
@@ -37,7 +37,7 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [monitoring](monitoring.md) | Each scan and writer gets its relation's counters when it is planned. The table views sum all nodes, and `pg_stat_database` shows one | postgres_exporter 0.11 scrapes with no error |
-| [subscriptions](subscriptions.md) | One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted | 20,700 ledger transactions a second on one node, against a goal of 24,000. A cutover stopped writes for 1.6 s |
+| [subscriptions](subscriptions.md) | One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted | 24,900 to 28,500 ledger transactions a second on five nodes, against a goal of 24,000. A cutover stopped writes for 1.2 s |
 
 ## Operations and security
 
@@ -63,7 +63,7 @@ the fix, its cost and its test.
 | [evidence-before-growth](evidence-before-growth.md) | Refuse a promotion until three voters' logs, or every voter's `--cluster`, name the learner, and always await such a node in a unanimous election | 72 unsafe elections in 684 simulated growths became none |
 | [exit-signal](exit-signal.md) | A socket in a private descriptor table closes before a killed process frees its memory | Outage from 399-568 ms to 86-121 |
 | [large-commits](large-commits.md) | A large transaction is sorted as its events arrive | Outage after a commit of 11 million rows: from 33-42 s to 0.13-0.71 |
-| [logical-replication](logical-replication.md) | Writers of published tables log self-contained annotations, which any node decodes from its log; slots are replicated state with a lease | One slot on a follower decodes 140,000 ledger transactions a second, and lags 13 to 30 ms at p99 under 12,000; publishing costs writers about 7.5% |
+| [logical-replication](logical-replication.md) | Writers of published tables log self-contained annotations, which any node decodes from its log; slots are replicated state with a lease | One slot on a follower decodes 145,000 to 182,000 ledger transactions a second, and lags 16 to 28 ms at p99 under 12,000; publishing costs writers up to 6% |
 | [longest-waits](longest-waits.md) | An isolated node falls silent after 200 ms, and an earlier failover cancels no probation | A wrapper client leaves a bridged coordinator in 1.1 s instead of 1.9; two hung disks still take 2.75 s |
 | [old-and-empty-disks](old-and-empty-disks.md) | A restarted node votes only with a high-water mark or after catching up | Without the mark's check, 200 of 2,000 simulator seeds fail |
 | [one-round-reads](one-round-reads.md) | The reader asks the coordinator for its commit LSN and, at the same time, just enough voters for their term | One round trip instead of two; with 16 clients, 5 to 20% more writes; a third less CPU on the coordinator's protocol thread and log writer at saturation |
@@ -95,12 +95,14 @@ the fix, its cost and its test.
 | [parallel-queries](parallel-queries.md) | Fork and join over batches of key ranges | `count(*)` of 3 million rows from 470-583 ms to 82-94 |
 | [partitioning](partitioning.md) | Readers see every leaf with the root's column positions, writers use each leaf's own writer, and pruning reuses index bounds | Two scripts of 190 statements match PostgreSQL 15, hash placement included |
 | [plan-cache](plan-cache.md) | Statements and plans belong to the node | A point `UPDATE` from 32-71 µs to 1.5-2.8 |
-| [plpgsql](plpgsql.md) | Bodies compile to closures over typed slots, their statements nest in the caller's, and code that commits runs in inner transactions | 87% of PostgreSQL's `plpgsql` test before triggers; the ledger as functions commits 3,034 a second against PostgreSQL's 3,211, on four shared cores |
+| [plpgsql](plpgsql.md) | Bodies compile to closures over typed slots, their statements nest in the caller's, and code that commits runs in inner transactions | 87% of PostgreSQL's `plpgsql` test before triggers; the ledger as functions commits 24,000 to 27,400 a second against PostgreSQL's 5,000 to 6,500, with four cores for each server |
 | [postgres-results](postgres-results.md) | An own regular expression automaton, rewritten templates and correctly rounded floats | Differences in `exp`: from 1,096 of 20,599 arguments to 12 |
+| [printed-definitions](printed-definitions.md) | The catalog keeps compact text. Printing binds it, writes the implicit casts and the resolved names into the tree, and uses PostgreSQL's layout | Of 2,871 definitions of 12 public schemas, 137 were printed differently from PostgreSQL; now none. Regression statements that differ in printed views and indexes fell from 77 to 17 |
+| [public-schemas](public-schemas.md) | A schema counts as supported when its operations and its dumps give PostgreSQL's results | 19 of 25 ledgers, queues and audit schemas load, 3 fail only as they do on PostgreSQL, and 3 need refused features. Running the operations of 13 found two gaps that loading had hidden |
 | [query-planner](query-planner.md) | One top-down pass, and index probes that switch to a hash table | The switch: a million-row NOT EXISTS from 10 s to 4.0-4.6 |
-| [regression-suite-differences](regression-suite-differences.md) | Fix each silent difference from PostgreSQL's regression suite that changes a row, value or count. Keep unspecified orders, equivalent printed definitions, and input that has one meaning | Of 27,527 statements, 200 differ silently, against 265 on c8213dc3. 55.0% have PostgreSQL's result, against 54.6% |
+| [regression-suite-differences](regression-suite-differences.md) | Fix each silent difference from PostgreSQL's regression suite that changes a row, value or count. Keep unspecified orders, equivalent printed definitions, and input that has one meaning | Of 27,527 statements, 85.3% have PostgreSQL's result and 152 differ silently, against 54.6% and 265 on c8213dc3 |
 | [routines-and-triggers](routines-and-triggers.md) | Stored text qualifies a call with its routine's OID; the planner treats IMMUTABLE routines as STABLE; AFTER triggers and foreign-key events form one queue | PostgreSQL's result for 93% of `create_function_sql`, 97% of `create_procedure` and 86% of `triggers`, in the first run |
-| [row-security](row-security.md) | A policy's conditions are hidden views, bound behind a barrier; one `WriteTarget` resolves views, privileges and policies for every write | A policy on every ledger table costs 7% more CPU on the session's node; throughput runs on a busy host lost 6% and 12% |
+| [row-security](row-security.md) | A policy's conditions are hidden views, bound behind a barrier; one `WriteTarget` resolves views, privileges and policies for every write | A policy on every ledger table costs 2.5 to 8.3% of the throughput, and 7% more CPU on the session's node |
 | [security-barriers](security-barriers.md) | Only leakproof conditions pass a `Barrier` node, which a view gets from `security_barrier` or from its reader's privileges. | No timings. `ViewBarrierTest` checks eight conditions on six kinds of view, and seven index plans. |
 | [spilling](spilling.md) | Mapped hash tables, packed sort prefixes, and moving window frames | A spilled join from 8.7-12.6 s to 4.5-5.3 |
 | [sql-parser](sql-parser.md) | A recursive-descent parser with no backtracking | 1.9-4.4 µs for a ledger statement, against JSqlParser's 54-130 |
@@ -114,6 +116,8 @@ the fix, its cost and its test.
 |---|---|---|
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
 | [jdbc-wrapper](jdbc-wrapper.md) | A 1 s read timeout, and the transaction's ID before COMMIT | Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput |
+| [load-generator](load-generator.md) | `freight.sh` runs pgjdbc on a few threads that each poll their own sockets | 34,000 clients at 12,000 writes a second take 4.0 to 6.1 cores, by host, down from 6.7 |
+| [login-storm](login-storm.md) | Keep the heap from growing in a backlog, never starve the collector, and close a killed node's sockets at once. Leave the login itself as it is | On separate machines, the longest wait after a kill from 7-17 s to 1.3-2.0 s. After the loss of a zone, from 25-40 s and up to ten elections to 4.8-5.6 s and one |
 | [loop-affinity](loop-affinity.md) | While a node with one loop for each core is busy, pin each loop to a core and lower the priority of background threads | With four cores a node, a closed loop went from 15,700-20,500 writes a second (p99 25-32 ms) to 18,200-21,500 (19-24 ms) |
 | [many-connections](many-connections.md) | Clients keep off the coordinator, and the load generator has few carrier threads | The longest delay in a kill from 7.3-12.5 s to 0.6-0.7; the load generator from 11.1 cores to 7.3 |
 | [memory-budget](memory-budget.md) | One budget that fails its largest consumer | Peak resident memory at `--memory 2g` from 2,240 MiB to 1,848 |
@@ -128,7 +132,7 @@ the fix, its cost and its test.
 | [statement-path](statement-path.md) | Send the replies of one loop iteration together, and repeat an access log without a statement object. Keep the chain of futures | 3 to 7% less CPU for a request from batched sends, and 21 KB to 16 KB allocated for a replay. Four cores a node carry about 20,000 ledger writes a second, as before |
 | [statement-threads](statement-threads.md) | Short statements run on the event loop, and long ones on platform threads | A third less CPU than virtual threads |
 | [transaction-pacing](transaction-pacing.md) | An event loop starts a few transactions in each iteration | Nothing by itself; it keeps open transactions short in a backlog, and bounds the queue |
-| [whole-load](whole-load.md) | Keep the defaults, and report the p99 as missed | 12,000 writes a second for ten minutes at a p99 of 38.5 ms; 24.3 ms for three minutes with five cores for each node |
+| [whole-load](whole-load.md) | Keep the defaults, and report the p99 as missed | 12,000 writes a second for ten minutes at a p99 of 38.5 ms, and of 43.3 with a later build at 1.1% steal; 24.3 ms for three minutes with five cores for each node |
 
 ## Storage
 
@@ -137,12 +141,15 @@ the fix, its cost and its test.
 | [bulk-and-scan-speed](bulk-and-scan-speed.md) | A multiplied key hash, and a reused JNI buffer | A lock table insertion from 963-1,319 ns to 546-652 |
 | [bulk-loads](bulk-loads.md) | Parse and sort on helper threads, compress the log, and ingest groups of write buffers | 110 million shipments load in 650 s on one node with four cores; index builds still take twice as long as PostgreSQL's |
 | [bulk-writes](bulk-writes.md) | New storage takes no locks, and ordered input is not sorted | `pgbench -i` from 20.1 s to 8.7, with the write buffer |
+| [compaction-pacing](compaction-pacing.md) | In a store beyond its block cache, compactions take half a core unless a writer depends on them | One node's compaction from 0.6-1.0 cores in a second to 0.3-0.7. The effect on the whole load's p99 was not measured by itself |
 | [compaction-priority](compaction-priority.md) | Compaction threads run under `SCHED_IDLE`, unless that starves them | With 34,000 connections, the median second's p99 from 46 to 37 ms |
 | [compaction-space](compaction-space.md) | Bulk writers wait while the base level is over 1.5 times its target | A load of 25 million shipments peaks at 16 GB on five nodes, of which 3 GB are logs |
 | [empty-ranges](empty-ranges.md) | Each table remembers the ranges that hold only tombstones | A priority queue after 12 s: from 3,038-3,535 µs a job to 518-611 |
 | [key-and-row-encodings](key-and-row-encodings.md) | Variable-length ordered keys, length-prefixed fields and binary jsonb | A jsonb member lookup from 391-438 ms to 51-174 |
 | [large-data](large-data.md) | One cold read in eight fills the block cache, a purge marks no file for compaction, and scans skip spans of commits | From 5,600-8,500 writes a second to 19,700-21,400, with a larger memory limit too. Spans, on five machines: from 7,000 to 11,300 |
+| [load-pipeline](load-pipeline.md) | Keep a load's files out of compaction, skip the row cache, and leave the statement's thread only copying | `pgbench -i` from 8.9 s to 4.3-4.7, against PostgreSQL's 3.4-3.8; an index from 2.3 s to 1.1-1.3, against 1.0; a restore takes 2.7 times as long as PostgreSQL's |
 | [log-format](log-format.md) | Checksummed frames in recycled, zero-filled segments | Median write and sync from 801-879 µs to 368-446 |
+| [prefix-cache](prefix-cache.md) | Cache the rows under a scanned key prefix as one entry, update cached rows in place, and give appended rows an eighth of the cache | RocksDB fell from 12% of a follower's event loops to 4%, and the follower's CPU by about 3%. With the other changes below, 25,000 writes a second had a p99 of 21 ms for 70 s |
 | [restart-reads](restart-reads.md) | One pass verifies the log, indexes it and rebuilds the applier's buffers | A start with 600 MB of held log reads 0.71 GB instead of 1.85 GB |
 | [row-store-layout](row-store-layout.md) | Leveled compaction with a fan-out of 6, filter partitions of 6,500 keys, and reads on the event loop while the page cache holds every file | In a scaled model of 110 million shipments, compaction fell from 28 to 18 µs for each transaction. The whole load on 80 million had a p99 of 27 and 109 ms |
 | [row-store](row-store.md) | RocksDB with sorted apply batches and an off-heap row cache | The cache saves about 13% of the event loops' CPU |
@@ -441,6 +448,7 @@ the fix, its cost and its test.
 - [After ADD COLUMN, postgres.js got 0A000 from every run of a prepared query](bugs/prepared-result-change-follows-bind.md)
 - [A prepared SELECT * returned values under each other's names](bugs/prepared-statement-swaps-columns.md)
 - [A prepared statement's time literal kept its value just after an acknowledged migration](bugs/prepared-time-literal-misses-acknowledged-ddl.md)
+- [A printed `IN` list or `BETWEEN` could reload with another meaning, or not at all](bugs/printed-in-list-changes-meaning.md)
 - [A long privilege list ended the node](bugs/privilege-list-ends-node.md)
 - [Seven privilege rules differed from PostgreSQL](bugs/privilege-rules-differ.md)
 - [The manual promised less than before, in places that the known issues omitted](bugs/promises-narrowed-in-the-manual.md)
@@ -525,6 +533,7 @@ the fix, its cost and its test.
 - [An INSERT was acknowledged with the leftover reply of a failed pipeline](bugs/stale-prefetched-reply-loses-insert.md)
 - [A commit that stalled for 100 ms looked like a step of the clock](bugs/stalled-commit-looks-like-clock-step.md)
 - [A follower with a stalled disk kept its row locks](bugs/stalled-follower-keeps-row-locks.md)
+- [Stopping the coordinator beside a large commit delays other writes for over 3 s](bugs/stop-beside-a-large-commit-delays-writes.md)
 - [Closing a portal that had written got 57014 under log backpressure](bugs/stopped-portal-fails-under-backpressure.md)
 - [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A setval in a view or a default ran twice after a lost reply](bugs/stored-setval-runs-twice.md)

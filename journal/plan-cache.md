@@ -60,3 +60,16 @@ A plan that uses a user's routine is never kept. A walk of every data plan of th
 The statements on the partitioned table itself need a new plan. The ledger's join takes 7 to 25 ms with 101 partitions, and every event loop made it at once: in a closed loop on 32 cores, each
 second with a rotation had 15% less throughput and twice the p99. Charging partitions more work would move it to a worker, but a local transaction hands over instead, and its node would never get the plan.
 Now one thread plans a statement whose last plan allocated over 512 KiB, and the others wait for up to 250 ms.
+
+Trials of 12 s in one run of each, with `freight.sh` and `partitions.sh`. No warm-up had a schema change.
+
+| Run | Plain | Partitioned, with rotation |
+|---|---|---|
+| 32 cores, closed loop of 256 clients, kept plans only: writes a second | 17,478, 17,237, 15,571 | 15,632, 16,457, 15,120 |
+| Its p99, ms | 31, 32, 34 | 46, 41, 40 |
+| 32 cores, 12,000 a second, kept plans only: p99, ms; with a kill | 18, 26, 20; 320 | 719, 791, 406; 447 |
+| 16 cores of a busy host, 4,000 a second, both changes: p99, ms; with a kill | 226; 2,088 | 1,645, 979; 1,532 |
+
+Throughput is within 10% on average, and the p99 is not kept. The second partitioned run was the machine's first, and lagged before any rotation. In the last, throughput halved at the first
+rotation and the backlog took 25 s to end. The compilers' CPU halved in that time, so deoptimization of the paths that a schema change first takes is the likely cause; that was not confirmed, and a warm-up
+with schema changes is untried. Neither change has been measured by itself.

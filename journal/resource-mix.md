@@ -86,3 +86,6 @@ Seed 1 fails where `OPEN_TRANSACTIONS` first starts. In a profile of that load a
 planning hundreds of different `INSERT` statements, with a cold compiler, and a quarter or less on rows. `TransactionPacer` queues the short writes
 behind them. Ordering that queue by a session's earlier cost is untried. The late refusals of seed 2 came beside `LOCKS`, while all three loads took about 30 s;
 that the heap's pacing held them is a guess.
+
+With [turns for long statements](overload-pacing.md#turns), seed 1 passed 200 s alone on 16 cores, with a longest short write of 0.82 s and a longest batch of 0.57 s. The three seeds side by side on
+those cores, at a load average of 86, failed with 1,265, 161 and 662 violations, nearly all in the first three minutes. Their peak resident size was 1,850 MiB.

@@ -43,6 +43,8 @@ final class RowsReadIT {
     executeOnBoth(
         """
         SET TimeZone = 'America/New_York';
+        -- A parallel scan shows rounded averages for each of its loops.
+        SET max_parallel_workers_per_gather = 0;
         CREATE TYPE currency AS ENUM ('EUR', 'GBP', 'USD');
         CREATE TABLE posting (
           book int, line int, currency currency, address text, error text, is_sent bool,

@@ -58,6 +58,7 @@ Compaction starts only after about a minute. A busy node leaves it too little un
 In the fixed-rate run above, the last ten seconds had compactions and a p99 of 27 ms, against 19 to 21 before. So it now gets [the lower priority of other background threads](loop-affinity.md), until it has had no pause for two minutes.
 
 **That change has no valid measurement here.** Its five-minute run at 25,500 a second met 13% steal, and committed 19,113 with a growing backlog. The invariants held.
+With it, d07b0b8b then [held 23,410 for five minutes](../docs/performance.md#ledger-throughput) at a p99 of 19 ms, on a host without steal; the old priority was not run there.
 Compaction took 0.17 cores of each follower there, and 0.3 to 0.4 while it ran.
 
 The defaults are write buffers of up to 64 MiB and six files in level 0, between the old values and the measured ones. In `LedgerStoreBenchmark`, 88 MiB took the drain from 4.6 to 3.6 µs,

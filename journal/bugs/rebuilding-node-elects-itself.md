@@ -28,3 +28,5 @@ The test is unchanged: a coordinator whose stall holds back writes now resigns a
 `SimulationTest.clustersThatGrewFromOneVoterKeepSafetyAndLiveness`. `scripts/simulate 8200000 10000 grow` and `scripts/simulate 8100000 4000` passed.
 The growth first ran on each seed's network, where 44 of 4,000 seeds never promoted a learner. In the four that were read, it could not keep up on links that
 lose or delay a tenth of the messages. The cluster now grows on a reliable network.
+
+**The script** no longer reaches a verdict, since [a promotion](../evidence-before-growth.md) is refused under a `--cluster` of one node. An independent tester (a model) restarted node 1 before the growth, and it passed.

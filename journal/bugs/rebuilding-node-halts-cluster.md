@@ -13,3 +13,5 @@ database. The other nodes halted, since two nodes coordinated one term.
 
 **Test.** `GrownClusterTest.partlyCopiedLogElectsNoOne`; `SimulationTest.clustersThatGrewFromOneVoterKeepSafetyAndLiveness` interleaves learners
 and promotions, and fails the coordinator during the copy.
+
+**The script** no longer reaches a verdict, since [a promotion](../evidence-before-growth.md) is refused under a `--cluster` of one node. An independent tester (a model) restarted node 1 before the growth, and it passed.

@@ -14,3 +14,5 @@ the first member that has one. Repeating the scan instead would never finish at 
 **Cost.** Each node asks each other one, about once for each comparison.
 
 **Test.** `VerifierTest.followerReportsAComparisonThatTheCoordinatorHasLost`.
+
+**The script** no longer reaches a verdict, since the scan of its compressible rows ends before the restart. An independent tester (a model) gave it incompressible rows, and it passed.

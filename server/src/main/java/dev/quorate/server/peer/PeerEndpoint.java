@@ -28,9 +28,11 @@ import java.nio.channels.ClosedChannelException;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,6 +71,7 @@ public final class PeerEndpoint {
   private final NodeConfig config;
   private final PeerDirectory directory;
   private final LongSupplier clusterIdSupplier;
+  private final ClusterAdmission admission;
   private final @Nullable ReloadingValue<PeerTls> tls;
   private final long processId = new SecureRandom().nextLong();
   private final PeerResolver resolver = new PeerResolver(InetAddress::getAllByName);
@@ -82,6 +85,9 @@ public final class PeerEndpoint {
     this.config = config;
     this.directory = directory;
     this.clusterIdSupplier = clusterIdSupplier;
+    Set<Integer> peerIds = new HashSet<>(config.cluster().keySet());
+    peerIds.remove(config.nodeId());
+    admission = new ClusterAdmission(peerIds, System::nanoTime);
     tls = config.secrets().deriveFromClusterSecrets("the cluster secret", PeerTls::deriveFrom);
   }
 
@@ -185,6 +191,7 @@ public final class PeerEndpoint {
           // Only a control channel is always retried, and accepted in every state of the peer.
           if (failure != null && listedAddress != null && kind == ChannelKind.CONTROL) {
             directory.recordFailure(peerId, listedAddress);
+            admission.recordFailure(peerId);
           }
         });
     // Name resolution can block.
@@ -310,20 +317,36 @@ public final class PeerEndpoint {
       return "node %d expects node %d here, but this is node %d"
           .formatted(hello.senderId(), hello.receiverId(), config.nodeId());
     }
+    String mismatch = comparesVersions ? versions.findMismatch(hello) : null;
+    if (clusterIdSupplier.getAsLong() == 0) {
+      return mismatch != null
+          ? mismatch
+          : admission.findRefusal(hello.senderId(), hello.clusterId());
+    }
     return isForeignCluster(hello)
         ? "node %d belongs to cluster %016x, and this node to cluster %016x"
             .formatted(hello.senderId(), hello.clusterId(), clusterIdSupplier.getAsLong())
-        : comparesVersions ? versions.findMismatch(hello) : null;
+        : mismatch;
   }
 
-  boolean isForeignCluster(Hello hello) {
+  /**
+   * Returns whether a channel must repeat its handshake, now that this node has joined a cluster.
+   * Unless both took part in its bootstrap, a peer that had none may have joined another.
+   */
+  boolean mayBeForeignCluster(Hello hello) {
+    return isForeignCluster(hello)
+        || (hello.clusterId() == 0 && admission.getAdmittedClusterId() != 0 && !config.bootstrap());
+  }
+
+  private boolean isForeignCluster(Hello hello) {
     long clusterId = clusterIdSupplier.getAsLong();
     return clusterId != 0 && hello.clusterId() != 0 && clusterId != hello.clusterId();
   }
 
   private @Nullable Void failHandshake(Channel channel, Throwable failure) {
     Throwable cause = getRootCause(failure);
-    if (!(cause instanceof ClosedChannelException || cause instanceof NativeIoException)) {
+    if (!(cause instanceof ClosedChannelException || cause instanceof NativeIoException)
+        && !ClusterAdmission.PENDING_REASON.equals(cause.getMessage())) {
       logWarning(
           "peer handshake with " + channel.remoteAddress() + " failed: " + describeFailure(cause));
     }

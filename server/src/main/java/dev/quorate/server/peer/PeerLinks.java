@@ -163,7 +163,7 @@ public final class PeerLinks {
     for (Link link : List.copyOf(links.values())) {
       if (link.listConnections().stream()
           .map(Connection::hello)
-          .anyMatch(endpoint::isForeignCluster)) {
+          .anyMatch(endpoint::mayBeForeignCluster)) {
         closeLink(link);
       }
     }

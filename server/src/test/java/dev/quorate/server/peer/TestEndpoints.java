@@ -28,7 +28,8 @@ record TestEndpoints(InetSocketAddress address) {
         new NodeConfig(
             nodeId,
             Path.of("unused"),
-            cluster,
+            // An empty node awaits an answer from each of these, and only node 1 listens.
+            clusterId == 0 && nodeId != 1 ? Map.of(1, address, nodeId, address) : cluster,
             InetAddress.getLoopbackAddress(),
             1,
             2,

@@ -120,10 +120,11 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
     if (zone instanceof ZoneOffset) {
       return false;
     }
-    Long checksum = zone == null ? null : checksumsByZoneId.get(zone.getId());
-    return zone == null
-        || checksum == null
-        || !checksum.equals(other.checksumsByZoneId.get(zone.getId()));
+    if (zone == null) {
+      return !checksumsByZoneId.equals(other.checksumsByZoneId);
+    }
+    Long checksum = checksumsByZoneId.get(zone.getId());
+    return checksum == null || !checksum.equals(other.checksumsByZoneId.get(zone.getId()));
   }
 
   /** Covers every immutable function that takes the name of a zone. */

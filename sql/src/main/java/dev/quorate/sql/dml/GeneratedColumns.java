@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Recomputes the stored generated columns of a table, as {@code SET column = DEFAULT} does. */
 public final class GeneratedColumns {
@@ -24,13 +25,16 @@ public final class GeneratedColumns {
   private final Map<Integer, Scalar> valuesByPosition = new HashMap<>();
   private final RowUpdater updater;
 
-  public GeneratedColumns(TableExpressions expressions) {
+  /** Covers the generated columns whose stored expression satisfies {@code filter}. */
+  public GeneratedColumns(TableExpressions expressions, Predicate<String> filter) {
     table = expressions.getTable();
     codec = new TableLayout(table).getRowCodec();
     SortedMap<Integer, Scalar> assignments = new TreeMap<>();
     for (int position = 0; position < table.columns().size(); position++) {
       Column column = table.columns().get(position);
-      if (column.generation() == Column.Generation.STORED && column.expression() != null) {
+      if (column.generation() == Column.Generation.STORED
+          && column.expression() != null
+          && filter.test(column.expression())) {
         valuesByPosition.put(
             position,
             expressions.compileDerivedValue(
@@ -44,6 +48,10 @@ public final class GeneratedColumns {
   public static boolean existIn(Table table) {
     return table.columns().stream()
         .anyMatch(column -> column.generation() == Column.Generation.STORED);
+  }
+
+  public boolean isEmpty() {
+    return valuesByPosition.isEmpty();
   }
 
   /** Returns whether the encoded row {@code value} has another value than an expression gives. */

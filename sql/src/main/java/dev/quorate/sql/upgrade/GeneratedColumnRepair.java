@@ -1,5 +1,6 @@
 package dev.quorate.sql.upgrade;
 
+import dev.quorate.sql.catalog.RoutineCalls;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.GeneratedColumns;
@@ -9,7 +10,11 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Recomputes the stale generated columns of one table, while others write. */
+/**
+ * Recomputes the stale generated columns of one table, while others write. A column that calls a
+ * user's function keeps its values, as in PostgreSQL: such a function can depend on the time or on
+ * its writer's settings, so another result does not show that a rule has changed.
+ */
 final class GeneratedColumnRepair {
   private final MigrationTransactions transactions;
   private final Table table;
@@ -51,9 +56,19 @@ final class GeneratedColumnRepair {
 
   private long runPass(ExecutionContext snapshot) {
     Table current = snapshot.getCatalog().find(Table.class, table.oid());
-    return current == null
+    if (current == null) {
+      return 0;
+    }
+    GeneratedColumns columns = compileColumns(snapshot, current);
+    return columns.isEmpty()
         ? 0
-        : new TableVerifier(snapshot, current).visitStaleRows(this::repairRow);
+        : new TableVerifier(snapshot, current).visitStaleRows(columns, this::repairRow);
+  }
+
+  private static GeneratedColumns compileColumns(ExecutionContext context, Table table) {
+    return new GeneratedColumns(
+        new TableExpressions(context, table),
+        expression -> RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty());
   }
 
   private void repairRow(byte[] key) {
@@ -71,6 +86,6 @@ final class GeneratedColumnRepair {
     Table current = context.getCatalog().find(Table.class, table.oid());
     return current != null
         && current.storageId() == KeySpace.getId(key)
-        && new GeneratedColumns(new TableExpressions(context, current)).recompute(context, key);
+        && compileColumns(context, current).recompute(context, key);
   }
 }

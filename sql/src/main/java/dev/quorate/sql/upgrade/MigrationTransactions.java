@@ -154,7 +154,7 @@ public final class MigrationTransactions {
 
   private <T extends @Nullable Object> T runWithTimeout(
       ExecutionContext context, Function<ExecutionContext, T> task) {
-    return timeout.runTask(context.getSession(), () -> task.apply(context));
+    return MaintenanceTasks.run(context, timeout, () -> task.apply(context));
   }
 
   private ExecutionContext createContext(Transaction transaction) {

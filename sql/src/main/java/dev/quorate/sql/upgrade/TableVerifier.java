@@ -12,6 +12,7 @@ import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.IndexWriter;
+import dev.quorate.sql.dml.PartitionConstraint;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.expression.Scalar;
@@ -31,7 +32,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the indexes, generated columns and checks of a table with its rows, in one snapshot. */
+/**
+ * Compares the indexes, bounds, generated columns and checks of a table with its rows, in one
+ * snapshot.
+ */
 public final class TableVerifier {
   static final String OTHER_TIME_ZONE_RULES =
       "this node can neither use nor verify it, since its time zone data, %s, is not the coordinator's"
@@ -67,7 +71,7 @@ public final class TableVerifier {
 
   /** Returns one line for each problem. It skips the index of an unfinished concurrent build. */
   public List<String> findProblems() {
-    return new MaintenanceTimeout().runTask(context.getSession(), this::listProblems);
+    return MaintenanceTasks.run(context, new MaintenanceTimeout(), this::listProblems);
   }
 
   private List<String> listProblems() {
@@ -88,6 +92,10 @@ public final class TableVerifier {
         problems.add(describeProblem(context.getCatalog(), index, problem));
       }
     }
+    String boundsProblem = table.partition() == null ? null : findBoundsProblem();
+    if (boundsProblem != null) {
+      problems.add("table " + formatName(context.getCatalog(), table) + ": " + boundsProblem);
+    }
     if (context.getCatalog().hasOtherTimeZoneRules(table)) {
       problems.add(describeOtherTimeZoneRules(context.getCatalog(), table));
       return problems;
@@ -104,9 +112,35 @@ public final class TableVerifier {
     return problems;
   }
 
+  /** Queries that prune partitions miss such rows. */
+  private @Nullable String findBoundsProblem() {
+    long[] rowCount = {0};
+    try {
+      PartitionConstraint constraint =
+          new PartitionConstraint(new TableExpressions(context, table));
+      visitRows((_, value) -> {
+        if (!constraint.test(context, layout.getRowCodec().decode(value))) {
+          rowCount[0]++;
+        }
+      });
+    } catch (SqlException e) {
+      if (e.getState().describesAttempt()) {
+        throw e;
+      }
+      return "a partition key cannot be computed: " + e.getMessage();
+    }
+    return rowCount[0] == 0
+        ? null
+        : ("%d rows are outside the bounds of this partition; delete them from it and insert them"
+                + " into the partitioned table")
+            .formatted(rowCount[0]);
+  }
+
   private @Nullable String findGeneratedColumnProblem() {
     try {
-      long staleRowCount = visitStaleRows(_ -> {});
+      long staleRowCount =
+          visitStaleRows(
+              new GeneratedColumns(new TableExpressions(context, table), _ -> true), _ -> {});
       return staleRowCount == 0
           ? null
           : "a generated column differs from its expression in " + staleRowCount + " rows";
@@ -212,8 +246,7 @@ public final class TableVerifier {
   }
 
   /** Passes the key of each row with a stale generated column, and returns their number. */
-  long visitStaleRows(Consumer<byte[]> visitor) {
-    GeneratedColumns columns = new GeneratedColumns(new TableExpressions(context, table));
+  long visitStaleRows(GeneratedColumns columns, Consumer<byte[]> visitor) {
     long[] rowCount = {0};
     visitRows((locator, value) -> {
       if (columns.isStale(context, value)) {

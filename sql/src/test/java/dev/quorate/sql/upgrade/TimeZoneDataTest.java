@@ -7,9 +7,11 @@ import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TimeZoneData;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -221,6 +223,88 @@ class TimeZoneDataTest {
     database.migrate();
 
     assertThat(Migration.countPendingObjects(CatalogRecords.readCatalog(database))).isZero();
+  }
+
+  @ParameterizedTest
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @ValueSource(
+      strings = {
+        "timezone('utc', now())",
+        "timezone('Asia/Tehran', clock_timestamp())",
+        "date_trunc('day', timezone('utc', $1)) + current_setting('app.term', true)::interval",
+        "date_trunc('day', timezone('utc', $1)) + get_term()"
+      })
+  void columnThatCallsAUsersFunctionKeepsItsValues(String result) {
+    session.execute(
+        """
+        CREATE SCHEMA app;
+        CREATE FUNCTION public.get_term() RETURNS interval IMMUTABLE LANGUAGE sql AS $$ SELECT interval '1 day' $$;
+        CREATE FUNCTION app.get_term() RETURNS interval IMMUTABLE LANGUAGE sql AS $$ SELECT interval '2 days' $$;
+        SET search_path = app, public;
+        SET app.term = '3 days';
+        CREATE FUNCTION get_due(timestamptz) RETURNS timestamp IMMUTABLE LANGUAGE sql AS $$ SELECT %s $$;
+        ALTER TABLE event ADD due timestamp GENERATED ALWAYS AS (get_due(happened)) STORED,
+          ADD local_time timestamp GENERATED ALWAYS AS (happened AT TIME ZONE 'Asia/Tokyo') STORED
+        """
+            .formatted(result));
+    String query = "SELECT id, due FROM event ORDER BY id";
+    List<String> expected = session.query(query);
+    replaceTokyoWithTehran();
+
+    database.migrate();
+
+    assertThat(session.query(query)).isEqualTo(expected);
+    assertThat(session.query("SELECT local_time FROM event WHERE id = 0"))
+        .containsExactly("2024-01-01 03:30:00");
+    assertThat(Migration.countPendingObjects(CatalogRecords.readCatalog(database))).isZero();
+  }
+
+  @Test
+  void repairAndVerificationUseTheSearchPathOfTheDatabase() {
+    session.execute(
+        """
+        CREATE SCHEMA app;
+        ALTER DATABASE quorate SET search_path = app, public;
+        SET search_path = app, public;
+        CREATE FUNCTION get_offset() RETURNS interval IMMUTABLE LANGUAGE sql AS $$ SELECT interval '6 hours' $$;
+        CREATE FUNCTION get_day(timestamptz) RETURNS timestamp IMMUTABLE LANGUAGE sql
+          AS $$ SELECT date_trunc('day', timezone('utc', $1) - get_offset()) $$;
+        CREATE UNIQUE INDEX business_day ON event (get_day(happened))
+        """);
+    assertThat(CatalogRecords.findProblems(database, "event")).isEmpty();
+    storeOtherRulesForTehran();
+
+    database.migrate();
+
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
+  }
+
+  @Test
+  void releaseWithEqualRulesAffectsNothing() {
+    session.execute("CREATE INDEX local_time ON event ((happened AT TIME ZONE zone))");
+    TimeZoneData local = TimeZoneData.LOCAL;
+    CatalogRecords.replaceText(database, local.oid(), '"' + local.version() + '"', "\"1999a\"");
+
+    assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
+  }
+
+  @Test
+  void verificationFindsARowThatOtherRulesHaveRouted() {
+    session.execute(
+        """
+        CREATE TABLE trip (departed timestamptz) PARTITION BY RANGE ((departed AT TIME ZONE 'Asia/Tokyo'));
+        CREATE TABLE trip_2024 PARTITION OF trip FOR VALUES FROM ('2024-01-01') TO ('2025-01-01');
+        INSERT INTO trip VALUES ('2023-12-31 16:00Z'), ('2024-06-01 00:00Z')
+        """);
+    assertThat(CatalogRecords.findProblems(database, "trip_2024")).isEmpty();
+
+    int tableOid = Integer.parseInt(session.query("SELECT 'trip'::regclass::oid").getFirst());
+    CatalogRecords.replaceText(database, tableOid, "Tokyo", "Tehran");
+
+    assertThat(CatalogRecords.findProblems(database, "trip_2024"))
+        .singleElement()
+        .asString()
+        .contains("1 rows are outside the bounds");
   }
 
   private void replaceTokyoWithTehran() {

@@ -1,0 +1,36 @@
+package dev.quorate.sql.upgrade;
+
+import dev.quorate.sql.catalog.SettingDefaults;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.MaintenanceTimeout;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.sql.settings.SessionSettings;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The conditions under which a verification or a migration calls users' functions. */
+final class MaintenanceTasks {
+  private static final String SEARCH_PATH = "search_path";
+  private static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
+
+  private MaintenanceTasks() {}
+
+  /**
+   * Runs {@code task} under {@code timeout}, with the search path that new sessions of the database
+   * have: the functions' bodies resolved their names by it when the rows were written.
+   */
+  static <T extends @Nullable Object> T run(
+      ExecutionContext context, MaintenanceTimeout timeout, Supplier<T> task) {
+    SessionState session = context.getSession();
+    SessionSettings original = session.getSessionSettings();
+    String searchPath =
+        SettingDefaults.resolveValues(context.getCatalog(), SettingDefaults.ANY)
+            .getOrDefault(SEARCH_PATH, DEFAULT_SEARCH_PATH);
+    session.setSessionSettings(original.set(SEARCH_PATH, searchPath, true));
+    try {
+      return timeout.runTask(session, task);
+    } finally {
+      session.setSessionSettings(original);
+    }
+  }
+}

@@ -8,6 +8,8 @@ import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.type.Resources;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,30 @@ class ClusterVersionTest {
       assertThat(session.getSqlState(statement)).isIn("0A000", "42704");
       database.raiseClusterVersion();
       assertThat(session.getSqlState(statement)).isEqualTo("00000");
+    }
+  }
+
+  /** The expected OIDs are the rows of pg_type at c8213dc3 that have an array type. */
+  @Test
+  void onlyTheTypesOfVersion3CanBeStoredAtVersion3(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V3);
+        TestSession session = database.connect()) {
+      List<String> storableOids = new ArrayList<>();
+      for (String oid :
+          session.query(
+              "SELECT oid FROM pg_type WHERE typarray <> 0 AND typtype NOT IN ('p', 'c') ORDER BY 1")) {
+        String name = session.query("SELECT format_type(" + oid + ", NULL)").getFirst();
+        String sqlState = session.getSqlState("CREATE TABLE t%s (c %s)".formatted(oid, name));
+        assertThat(session.getSqlState("CREATE TABLE a%s (c %s[])".formatted(oid, name)))
+            .as(name)
+            .isEqualTo(name.endsWith("vector") ? "0A000" : sqlState);
+        if (sqlState.equals("00000") && !name.endsWith("vector")) {
+          storableOids.add(oid);
+        }
+      }
+      assertThat(String.join(" ", storableOids))
+          .isEqualTo(
+              "16 17 18 19 20 21 23 24 25 26 28 114 650 700 701 869 1033 1042 1043 1082 1083 1114 1184 1186 1266 1700 2202 2203 2204 2205 2206 2950 3802 4089 4096 5069");
     }
   }
 

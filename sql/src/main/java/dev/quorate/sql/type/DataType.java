@@ -192,12 +192,7 @@ public final class DataType {
 
   /** Returns whether the releases of cluster version 3 lack this type. */
   public boolean needsVersion4() {
-    return contains(part ->
-        part.isDomain()
-            || part.is(Types.PG_LSN)
-            || part.isComposite()
-            || part.getCategory() == TypeCategory.RANGE
-            || part.getCategory() == TypeCategory.BIT_STRING);
+    return contains(part -> !Version3Types.contains(part));
   }
 
   /** Returns the types of which this one is directly made. */

@@ -59,7 +59,8 @@ class DataFormatIT {
   @ValueSource(
       strings = {
         "src/test/resources/fixtures/data-d28f5e9.tar.gz",
-        "src/test/resources/fixtures/data-c8213dc3.tar.gz"
+        "src/test/resources/fixtures/data-c8213dc3.tar.gz",
+        "src/test/resources/fixtures/data-8459effd.tar.gz"
       })
   void restoresTheLogArchiveOfARelease(Path fixture) throws Exception {
     extractFixture(fixture);
@@ -189,11 +190,25 @@ class DataFormatIT {
         .isEqualTo("consignee_code");
   }
 
+  private static void checkVersion4Objects(LocalCluster cluster) throws Exception {
+    assertThat(runSql(cluster, 1, "SELECT string_agg(trip::text, ' ' ORDER BY id) FROM trip"))
+        .isEqualTo("(1,a,\"(Oslo,1)\",\"[1,5)\") (20,b,\"(Riga,2)\",empty)");
+    assertThat(runSql(cluster, 1, "SELECT find_city('B') || count FROM trip_count"))
+        .isEqualTo("Riga2");
+    runSql(cluster, 1, "INSERT INTO trip VALUES (2, 'c', ('Bonn', 1)), (3, 'd', ('Graz', 3))");
+    assertThat(runSql(cluster, 1, "SELECT array_agg(id ORDER BY id) FROM trip_audit"))
+        .isEqualTo("{3,20}");
+    assertThatThrownBy(() -> runSql(cluster, 1, "INSERT INTO trip VALUES (0)"))
+        .hasMessageContaining("domain positive");
+  }
+
   private static void checkCluster(Path root, Path fixture) throws Exception {
     try (LocalCluster cluster = LocalCluster.builder(root).nodeCount(1).memory("512m").start()) {
       checkExpressionIndexes(cluster, fixture.getFileName().toString().contains("reopened"));
       if (fixture.endsWith("data-c8213dc3.tar.gz")) {
         checkVersion4Migration(cluster);
+      } else if (fixture.endsWith("data-8459effd.tar.gz")) {
+        checkVersion4Objects(cluster);
       }
       assertThat(runSql(cluster, 1, "SELECT string_agg(label, ',' ORDER BY id) FROM parcel"))
           .isEqualTo("flushed,logged");

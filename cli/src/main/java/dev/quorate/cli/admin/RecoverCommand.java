@@ -5,6 +5,7 @@ import dev.quorate.server.archive.CommitTimes;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.DisasterRecovery;
 import dev.quorate.server.replica.OfflineDisk;
+import dev.quorate.server.replica.TrustMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,11 +97,11 @@ public final class RecoverCommand implements Callable<Integer> {
   private void offerTrust(DataDirectory directory) throws IOException {
     System.out.printf("%n%s%n%n", RISK);
     if (trustDisk) {
-      directory.markTrusted();
+      TrustMark.create(directory);
     }
     System.out.println(
         trustDisk
-            ? "The disk is trusted for one start. Start the node."
+            ? "The disk is trusted for one start. Start the node before this machine reboots."
             : "This did not mark the disk as trusted. To accept the risk, add --trust-disk.");
   }
 

@@ -226,6 +226,30 @@ class SlotIT {
   }
 
   @Test
+  void slotOutlivesTheReplacementOfEveryDisk() throws Exception {
+    while (cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().firstLsn() == 1) {
+      runSql(cluster, 1, INSERT_FILLER);
+    }
+    createSlot("billing");
+    // The second row exceeds the default length of a JSON string, in which peers send events.
+    runSql(cluster, 1, "INSERT INTO item VALUES (1, 'narrow'), (2, repeat('x', 16000000))");
+    for (int nodeId : List.of(1, 2, 3)) {
+      cluster.wipe(nodeId);
+      cluster.start(nodeId);
+      cluster.waitUntilCaughtUp();
+    }
+    for (int nodeId : List.of(1, 2, 3)) {
+      cluster.kill(nodeId);
+      cluster.start(nodeId);
+      cluster.waitUntilCaughtUp();
+    }
+
+    try (SlotConsumer consumer = new SlotConsumer(cluster, 1, "billing")) {
+      assertThat(consumer.readKeys()).containsExactly("1", "2");
+    }
+  }
+
+  @Test
   void stalledSlotIsInvalidatedAtTheLimitOfTheLog() throws Exception {
     createSlot("stalled");
     createSlot("healthy");

@@ -1,7 +1,9 @@
 package dev.quorate.server.admin;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.quorate.server.CoordinatorView;
@@ -41,10 +43,16 @@ final class AdminRouter {
     }
   }
 
+  /** A log event of any size is one string. The log's own limits bound it. */
   private final ObjectMapper mapper =
-      new ObjectMapper()
+      new ObjectMapper(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                  .build())
           .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
           .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
+
   private final int localNodeId;
   private final LocalReplica replica;
   private final Function<AdminRequest, Object> handler;

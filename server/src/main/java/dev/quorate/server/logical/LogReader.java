@@ -1,7 +1,6 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.replication.LogEvent;
-import dev.quorate.server.replica.LogHold;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
@@ -34,7 +33,7 @@ final class LogReader {
   }
 
   /** Answers a peer's {@link SlotRequest.ReadLog}. */
-  static SlotRequest.Events serveEvents(LogHold log, long fromLsn) {
+  static SlotRequest.Events serveEvents(SlotLog log, long fromLsn) {
     ByteArrayOutputStream encoded = new ByteArrayOutputStream();
     try {
       log.readEvents(fromLsn, REMOTE_CHUNK_BYTES)
@@ -51,7 +50,7 @@ final class LogReader {
       return List.of();
     }
     try {
-      List<LogEvent> events = registry.replica.getLogHold().readEvents(fromLsn, LOCAL_CHUNK_BYTES);
+      List<LogEvent> events = registry.log.readEvents(fromLsn, LOCAL_CHUNK_BYTES);
       if (!events.isEmpty()) {
         return events;
       }
@@ -61,7 +60,12 @@ final class LogReader {
     return fetchEvents(fromLsn);
   }
 
-  private List<LogEvent> fetchEvents(long fromLsn) {
+  boolean isFor(Slot other) {
+    return slot.id() == other.id();
+  }
+
+  /** Returns at least one event from a peer, and invalidates the slot if no node has it. */
+  List<LogEvent> fetchEvents(long fromLsn) {
     List<Integer> nodeIds = new ArrayList<>(registry.transport.listNodeIds());
     nodeIds.sort(Comparator.comparing(nodeId -> nodeId != sourceId));
     boolean isTrimmedEverywhere = true;
@@ -78,7 +82,10 @@ final class LogReader {
       isTrimmedEverywhere &= answer != null && answer.trimmed();
     }
     if (isTrimmedEverywhere) {
-      registry.updateIfPresent(slot, Slot::asLost);
+      // The peers also trim the events that another node's consumer has confirmed meanwhile.
+      registry.updateIfPresent(
+          slot,
+          current -> current.checkpoint().restartLsn() <= fromLsn ? current.asLost() : current);
       slot.asLost().requireNotLost();
     }
     throw new SqlException(

@@ -82,8 +82,7 @@ public final class LogicalReplication implements AutoCloseable {
       case SlotRequest.AwaitWriters(int number) ->
           coordinator != null && writerBarrier.tryAwaitWriters(coordinator, getEngine(), number);
       case SlotRequest.ListClaims() -> registry.listLocalClaims();
-      case SlotRequest.ReadLog(long fromLsn) ->
-          LogReader.serveEvents(registry.replica.getLogHold(), fromLsn);
+      case SlotRequest.ReadLog(long fromLsn) -> LogReader.serveEvents(registry.log, fromLsn);
     };
   }
 

@@ -32,6 +32,7 @@ final class SlotMonitor implements AutoCloseable {
   private final SlotWriter writer;
   private final ExportedSnapshots snapshots;
   private final LogHold log;
+  private final SlotLogCopier copier;
   private final MultiGauge retainedGauge;
   private final MultiGauge lostGauge;
   private final ScheduledExecutorService executor =
@@ -47,6 +48,7 @@ final class SlotMonitor implements AutoCloseable {
     this.writer = writer;
     this.snapshots = snapshots;
     log = registry.replica.getLogHold();
+    copier = new SlotLogCopier(registry, this::getLimitBytes);
     retainedGauge =
         MultiGauge.builder("quorate.slot.retained")
             .description("The log that this node holds for a replication slot")
@@ -64,6 +66,7 @@ final class SlotMonitor implements AutoCloseable {
   }
 
   void start() {
+    copier.start();
     schedule(this::refreshState, REFRESH_INTERVAL);
     schedule(this::cleanUpSlots, CLEANUP_INTERVAL);
   }
@@ -88,10 +91,11 @@ final class SlotMonitor implements AutoCloseable {
   }
 
   long getRetainedBytes(Slot slot) {
-    return slot.lost() ? 0 : log.getSizeBytesFrom(slot.checkpoint().restartLsn());
+    return slot.lost() ? 0 : registry.log.getSizeBytesFrom(slot.checkpoint().restartLsn());
   }
 
   private void holdLog(SlotTable table) {
+    copier.setSlots(table);
     log.holdForSlots(
         table
             .streamNeededCheckpoints()
@@ -142,7 +146,12 @@ final class SlotMonitor implements AutoCloseable {
   /** A short log that lacks the slot's events is that of a rebuilt node, and peers have them. */
   private boolean isPastLimit(Slot slot) {
     return log.isTrimmed(slot.checkpoint().restartLsn())
-        && getRetainedBytes(slot) > limitBytes - limitBytes / 8;
+        && isNearLimit(getRetainedBytes(slot), limitBytes);
+  }
+
+  /** The log is trimmed in segments, so its size stays somewhat below its limit. */
+  static boolean isNearLimit(long sizeBytes, long limitBytes) {
+    return sizeBytes > limitBytes - limitBytes / 8;
   }
 
   private boolean hasEnded(Slot.Claim claim) {
@@ -160,6 +169,7 @@ final class SlotMonitor implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    copier.close();
     snapshots.close();
   }
 }

@@ -35,6 +35,7 @@ final class SlotRegistry {
   final LocalReplica replica;
   final Database database;
   final SlotTransport transport;
+  final SlotLog log;
   private final Map<Long, Supplier<SlotRequest.ClaimStatus>> statusesByToken =
       new ConcurrentHashMap<>();
 
@@ -43,6 +44,7 @@ final class SlotRegistry {
     this.replica = replica;
     this.transport = transport;
     database = replica.getDatabase();
+    log = new SlotLog(replica.getLogHold());
   }
 
   /** Waits until this node has applied every acknowledged commit. */

@@ -34,13 +34,14 @@ public final class DataDirectory implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String QUARANTINED_ROWS_PREFIX = "rows-";
-  private static final String TRUST_FILE = "trust-disk";
+  private static final String SLOT_LOG_DIRECTORY = "slot-log";
   private static final String RECOVERY_FILE = "recovery-incomplete";
   private static final Set<String> ENTRY_NAMES =
       Set.of(
           LOCK_FILE,
           NODE_FILE,
-          TRUST_FILE,
+          TrustMark.FILE_NAME,
+          SLOT_LOG_DIRECTORY,
           RECOVERY_FILE,
           "log",
           "rows",
@@ -174,6 +175,10 @@ public final class DataDirectory implements Closeable {
     return root.resolve("log");
   }
 
+  Path getSlotLogDirectory() {
+    return root.resolve(SLOT_LOG_DIRECTORY);
+  }
+
   public Path getRowsDirectory() {
     return root.resolve("rows");
   }
@@ -239,12 +244,6 @@ public final class DataDirectory implements Closeable {
     return root.toFile().getUsableSpace();
   }
 
-  /** Makes the next start, and only that one, vote without proof that the disk is current. */
-  public void markTrusted() throws IOException {
-    Files.write(root.resolve(TRUST_FILE), new byte[0]);
-    DurableFiles.syncPath(root);
-  }
-
   /** Not {@link #INCOMPLETE_FILE}, which permits a restore to delete what may be the last copy. */
   void markRecoveryIncomplete() throws IOException {
     Files.write(root.resolve(RECOVERY_FILE), new byte[0]);
@@ -262,14 +261,6 @@ public final class DataDirectory implements Closeable {
       throw new IOException(
           "`quorate recover --new-cluster` was interrupted in " + root + "; repeat it");
     }
-  }
-
-  boolean takeTrustMark() throws IOException {
-    boolean trusted = Files.deleteIfExists(root.resolve(TRUST_FILE));
-    if (trusted) {
-      DurableFiles.syncPath(root);
-    }
-    return trusted;
   }
 
   @Override

@@ -127,7 +127,7 @@ public final class DisasterRecovery {
     OfflineDisk.initializeNode(
         directory, nodeId, checkpoint, configuration, plan.lastOpenedTerm(), term, term);
     // The first start would otherwise wait for the planned members in --cluster.
-    directory.markTrusted();
+    TrustMark.create(directory);
     directory.markRecoveryComplete();
     return clusterId;
   }

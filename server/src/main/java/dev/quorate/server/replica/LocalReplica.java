@@ -63,6 +63,7 @@ public final class LocalReplica {
   private volatile CompletableFuture<?> warmUp = CompletableFuture.completedFuture(null);
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
   private volatile List<String> upgradeNotices = List.of();
+  private volatile @Nullable String slotLogProgress;
 
   /**
    * Opens the storage. Closing {@code resources} stops the replica.
@@ -250,6 +251,11 @@ public final class LocalReplica {
     return storage.metadata().getClusterId();
   }
 
+  /** Reports this node as not ready, with {@code progress} as the reason, until that is null. */
+  public void setSlotLogProgress(@Nullable String progress) {
+    slotLogProgress = progress;
+  }
+
   public LogHold getLogHold() {
     return driver.getLogHold();
   }
@@ -396,7 +402,9 @@ public final class LocalReplica {
     if (view.coordinatorId() == config.nodeId() && view.localCoordinator() == null) {
       return "taking over";
     }
-    return versionBarrier.isDone() ? null : "waiting for the cluster version to be raised";
+    return versionBarrier.isDone()
+        ? slotLogProgress
+        : "waiting for the cluster version to be raised";
   }
 
   static @Nullable String describeMissingCoordinator(ReplicaStatus status, boolean bootstrap) {

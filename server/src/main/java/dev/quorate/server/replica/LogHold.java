@@ -2,6 +2,7 @@ package dev.quorate.server.replica;
 
 import dev.quorate.replication.LogEvent;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -35,6 +36,11 @@ public final class LogHold {
 
   long getFirstLsn() {
     return Math.min(firstLsn, slotLsn);
+  }
+
+  /** Returns where the events that slots need, and that precede this log, are copied to. */
+  public Path getSlotLogDirectory() {
+    return storage.directory().getSlotLogDirectory();
   }
 
   public boolean isTrimmed(long lsn) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 record RecoveredStorage(ReplicaStorage storage, RecoveredLog log) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveredStorage.class);
-  private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+  static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
 
   static RecoveredStorage open(
       NodeConfig config, DataDirectory directory, ReadIndex readIndex, CloseStack resources)

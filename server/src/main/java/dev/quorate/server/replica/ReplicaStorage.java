@@ -56,7 +56,9 @@ record ReplicaStorage(
     return new Startup(
         config.nodeId(),
         new Configuration(Configuration.NO_CLUSTER, members),
-        directory.takeTrustMark() ? Startup.Mode.TRUST_DISK : mode,
+        TrustMark.consume(directory, RecoveredStorage.MEMORY_DIRECTORY)
+            ? Startup.Mode.TRUST_DISK
+            : mode,
         metadata.getInitialMetadata(),
         metadata.getInitialMark(),
         metadata.getForeignMark(),

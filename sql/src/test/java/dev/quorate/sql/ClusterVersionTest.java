@@ -112,6 +112,27 @@ class ClusterVersionTest {
     }
   }
 
+  @Test
+  void raiseFromVersion4ChangesNoValueAndKeepsIndexesInUse(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory, ClusterVersion.V4);
+        TestSession session = database.connect()) {
+      session.execute(
+          """
+          CREATE TABLE fee (amount numeric, tax numeric(10, 2) GENERATED ALWAYS AS (amount / 10) STORED);
+          CREATE INDEX fee_double ON fee ((amount * 2));
+          INSERT INTO fee SELECT n + 0.67 FROM generate_series(25, 1000) n;
+          ALTER TABLE fee ALTER tax TYPE numeric(12, 4)
+          """);
+      String query = "SELECT tax FROM fee WHERE amount * 2 = 51.34";
+
+      database.raiseClusterVersion();
+
+      assertThat(session.query("EXPLAIN " + query)).asString().contains("fee_double");
+      database.migrate();
+      assertThat(session.query(query)).containsExactly("2.5700");
+    }
+  }
+
   /** Stored views refer to system relations by OID. Those from 15900 on belong to the server. */
   @Test
   void systemRelationKeepsItsOidOfVersion3(@TempDir Path directory) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** A backup directory: a checkpoint of the rows in {@code rows/}, and {@code manifest.json}. */
 record Backup(Path directory, Manifest manifest) {
   /** The format version of a backup is the version of its cluster. */
-  static final int MAX_FORMAT_VERSION = 4;
+  static final int MAX_FORMAT_VERSION = 5;
 
   static final String MANIFEST_FILE = "manifest.json";
   static final String ROWS_DIRECTORY = "rows";

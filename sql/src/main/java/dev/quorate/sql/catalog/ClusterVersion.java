@@ -10,9 +10,10 @@ public enum ClusterVersion {
   V1,
   V2,
   V3,
-  V4;
+  V4,
+  V5;
 
-  public static final ClusterVersion NEWEST = V4;
+  public static final ClusterVersion NEWEST = V5;
 
   /** Peers must support this version, and older data is raised to it before any session starts. */
   public static final ClusterVersion OLDEST_SERVED = V3;

@@ -29,6 +29,15 @@ public record UpgradeState(
   static final int OID = 6;
   static final UpgradeState UNVERSIONED = new UpgradeState(1, Set.of(), Map.of(), Set.of(), 0);
 
+  public UpgradeState withClusterVersion(ClusterVersion version) {
+    return new UpgradeState(
+        version.getNumber(),
+        unverifiedStorageIds,
+        defectsByStorageId,
+        unverifiedTableOids,
+        firstStorageId);
+  }
+
   /** Records the end of the repair of an index; {@code defect} is null if it is now trusted. */
   public UpgradeState withRepairedIndex(int storageId, @Nullable String defect) {
     Map<Integer, String> defects = new HashMap<>(defectsByStorageId);

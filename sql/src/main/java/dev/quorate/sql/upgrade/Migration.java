@@ -45,6 +45,11 @@ public final class Migration {
    */
   public static void raiseClusterVersion(CatalogEditor editor, ClusterVersion version) {
     Catalog catalog = editor.getCatalog();
+    if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
+      // Versions 4 and 5 have equal results.
+      editor.put(catalog.getUpgradeState().withClusterVersion(version));
+      return;
+    }
     Set<Integer> storageIds =
         catalog.listDatabaseCatalogs().stream()
             .flatMap(database ->

@@ -28,7 +28,7 @@ public final class RecordFile implements Closeable {
   private static final int FIRST_FORMAT_VERSION = 1;
 
   /** All versions have one layout. A higher one only makes earlier releases refuse the file. */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   private static final int HEADER_BYTES = 12;
   private static final int COPY_BYTES = 16 << 10;

@@ -39,7 +39,7 @@ public final class SnapshotArchive {
    * All versions have one layout. A backup has its cluster version, so that older releases refuse
    * it.
    */
-  private static final int MAX_FORMAT_VERSION = 4;
+  private static final int MAX_FORMAT_VERSION = 5;
 
   private static final int CHUNK_BYTES = 256 << 10;
 

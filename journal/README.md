@@ -115,6 +115,7 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
+| [full-size](full-size.md) | Bound the storms of logins first, then the cluster's own reactions to an overload, and only then the round trips | A typical write takes 66 ms against a limit of 28; a follower's pause of 5 s delays clients for 14.9 s |
 | [jdbc-wrapper](jdbc-wrapper.md) | A 1 s read timeout, and the transaction's ID before COMMIT | Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput |
 | [load-generator](load-generator.md) | `freight.sh` runs pgjdbc on a few threads that each poll their own sockets | 34,000 clients at 12,000 writes a second take 4.0 to 6.1 cores, by host, down from 6.7 |
 | [login-storm](login-storm.md) | Keep the heap from growing in a backlog, never starve the collector, and close a killed node's sockets at once. Leave the login itself as it is | On separate machines, the longest wait after a kill from 7-17 s to 1.3-2.0 s. After the loss of a zone, from 25-40 s and up to ten elections to 4.8-5.6 s and one |
@@ -274,6 +275,7 @@ the fix, its cost and its test.
 - [PostgreSQL's dump of a view with a whole row did not restore](bugs/dumped-whole-row-cast.md)
 - [Two equal foreign keys cascaded an update twice](bugs/duplicate-foreign-key-cascades-twice.md)
 - [A query that started at Bind used the settings of its Bind](bugs/early-start-uses-settings-of-bind.md)
+- [An emptied node joined the old cluster after a disaster recovery](bugs/emptied-node-joins-old-cluster.md)
 - [An archive that was interrupted before its first event began again later](bugs/empty-archive-forgets-its-start.md)
 - [An empty node did not name the former members that it awaited](bugs/empty-disk-hides-awaited-members.md)
 - [IN with an empty subquery evaluated its volatile operand](bugs/empty-subquery-evaluates-operand.md)
@@ -323,6 +325,8 @@ the fix, its cost and its test.
 - [An infinite RANGE offset gave wrong frames](bugs/infinite-range-offset.md)
 - [INSERT ... SELECT stored the wrong lastval() or currval()](bugs/insert-select-lastval.md)
 - [A dump changed the default of an interval column with fields](bugs/interval-default-dumped-without-fields.md)
+- [A JDK update overwrote generated values that call a user's function](bugs/jdk-update-overwrites-generated-values.md)
+- [`quorate verify` missed rows outside the bounds of their partition](bugs/jdk-update-strands-rows-in-partition.md)
 - [A high-water mark that was restored with its disk proved an old state current](bugs/ka2-restored-high-water-mark.md)
 - [After 08007 a session continued without its temporary tables](bugs/ka5-unknown-outcome-drops-temporary-tables.md)
 - [Sequence values ignored the order of the lock of an inserted key](bugs/kb1-sequence-order-behind-inserted-key.md)
@@ -477,6 +481,7 @@ the fix, its cost and its test.
 - [The second match of a changed row was not rechecked](bugs/recheck-skipped-on-second-match.md)
 - [recover, run by root, left a directory that the node could not open](bugs/recover-as-root-breaks-node.md)
 - [recover said that nothing was changed after it cut a log](bugs/recover-claims-no-change.md)
+- [A disk image with a trust mark became a second coordinator](bugs/recovered-disk-image-forms-second-cluster.md)
 - [Recursive queries did not follow PostgreSQL's rules for a self-reference](bugs/recursive-reference-rules.md)
 - [A refused Parse or Bind of a savepoint command was not reported at COMMIT](bugs/refused-savepoint-preparation-is-silent.md)
 - [A removed member's temporary tables were never freed](bugs/removed-member-keeps-temporary-tables.md)
@@ -487,6 +492,7 @@ the fix, its cost and its test.
 - [A repeated restore with one cluster ID reused transaction IDs](bugs/repeated-restore-reuses-transaction-ids.md)
 - [The archiver joined the histories of two restores with one cluster ID](bugs/repeated-restore-splices-archive.md)
 - [member replace failed when it was repeated after its end](bugs/replace-is-not-repeatable.md)
+- [Replacing every disk in turn lost a replication slot](bugs/replaced-disks-lose-slot.md)
 - [In a failover, a waiter can get a lock before its holder's replay](bugs/replay-follows-later-lock-holder.md)
 - [A replay stored a value that setval had rewound under a table lock](bugs/replay-keeps-value-after-setval.md)
 - [A replay used a row ID that no durable commit had reserved](bugs/replay-reuses-undurable-row-id.md)
@@ -582,6 +588,7 @@ the fix, its cost and its test.
 - [Under a coordinator of 0.1.0, a write after SET CONSTRAINTS got 0A000](bugs/upgrade-refuses-set-constraints.md)
 - [DDL in a mixed cluster stored operators that older members cannot bind](bugs/upgrade-stores-newer-overload.md)
 - [A rolling upgrade stored views that older members cannot bind](bugs/upgrade-stores-recursive-except-view.md)
+- [A `refcursor` column stopped the older nodes of a rolling upgrade](bugs/upgrade-stores-refcursor-column.md)
 - [DDL in a mixed cluster stored expressions that 0.1.0 cannot bind](bugs/upgrade-stores-unreadable-definition.md)
 - [A coordinator of 0.1.0 deleted a permanent table in place of a temporary one](bugs/upgrade-temp-table-deletes-permanent.md)
 - [ADD COLUMN corrupted a whole-row index that d28f5e9 had stored](bugs/upgraded-whole-row-index-goes-stale.md)
@@ -635,6 +642,7 @@ the fix, its cost and its test.
 - [A failover after large commits can take over 3 s](bugs/ke7-failover-after-large-commits.md)
 - [A READ ONLY transaction could take no ID or advisory lock after a query](bugs/kl19-read-only-locks.md)
 - [Commands before the first query fixed the snapshot and the modes](bugs/kl19-transaction-modes.md)
+- [A whole machine that is restored from a period of one voter resumes that deployment](bugs/kl2-restored-machine-resumes-old-deployment.md)
 - [Object IDs end at 2^31 and are never reused](bugs/kl5-object-ids-end.md)
 - [`FaultsIT` runs a smaller load on few cores](bugs/kt2-fault-load-scales-with-cores.md)
 - [The routing simulator runs no parallel plans](bugs/kt4-simulator-omits-parallel-plans.md)

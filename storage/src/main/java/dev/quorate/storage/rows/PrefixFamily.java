@@ -54,8 +54,7 @@ final class PrefixFamily {
   /** Returns the key in the {@link RowCache} for the prefix of {@code key}. No row has that key. */
   byte[] createEntryKey(byte[] key) {
     int variableBytes = prefixLength - SECTION_BYTES;
-    return ByteBuffer.allocate(RowSnapshot.KEY_LIMIT.length + Integer.BYTES + variableBytes)
-        .put(RowSnapshot.KEY_LIMIT)
+    return InternalKeySpace.PREFIX_ROWS.startKey(Integer.BYTES + variableBytes)
         .putInt(id)
         .put(key, SECTION_BYTES, variableBytes)
         .array();

@@ -127,9 +127,8 @@ final class WideRows {
   }
 
   static byte[] encodeKey(long prefix) {
-    return ByteBuffer.allocate(RowSnapshot.KEY_LIMIT.length + Long.BYTES)
-        .put(RowSnapshot.KEY_LIMIT)
-        .putLong(prefix)
-        .array();
+    // The tag replaces the highest byte of the prefix, which is 0.
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
+    return InternalKeySpace.ROW_WIDTH.startKey(Long.BYTES - 1).put(bytes, 1, Long.BYTES - 1).array();
   }
 }

@@ -241,4 +241,18 @@ class PrefixCacheTest {
   private static byte[] createKey(int parent, int child) {
     return Arrays.copyOf(createPrefix(parent), PREFIX_BYTES + child);
   }
+
+  @Test
+  void entryKeyIsNeverTheKeyOfARowWidth() {
+    for (int id = 0; id < 256; id++) {
+      long tablePrefix = (long) id << Integer.SIZE | 7;
+      byte[] prefix = ByteBuffer.allocate(PrefixFamily.SECTION_BYTES + Integer.BYTES).putInt(PrefixFamily.SECTION_BYTES, 7).array();
+
+      assertThat(new PrefixFamily(id, prefix, 0, 1).createEntryKey(prefix))
+          .isNotEqualTo(WideRows.encodeKey(tablePrefix));
+      // Earlier releases have stored these keys.
+      assertThat(WideRows.encodeKey(tablePrefix))
+          .isEqualTo(ByteBuffer.allocate(2 * Long.BYTES).putLong(-1).putLong(tablePrefix).array());
+    }
+  }
 }

@@ -154,7 +154,7 @@ final class BulkWriter {
   }
 
   private byte[] takeKey(Object[] row) {
-    // A rerun, which a loader forbids, would take the ID of a single row as that of a block.
+    // Until a loader forbids reruns, each row takes the ID that a discarded attempt drew.
     if (loader == null || !keys.usesRowIds()) {
       return keys.createKey(context, row);
     }
@@ -261,8 +261,8 @@ final class BulkWriter {
             .filter(candidate -> candidate.storageId() == storageId)
             .findFirst()
             .orElse(null);
-    // Only a unique index has equal keys to look for among the entries that are already written.
-    boolean isUnique = index != null && index.isUnique();
+    // Equal keys replace each other. Row IDs are checked too, so that no fault loses a row.
+    boolean isUnique = index == null || index.isUnique();
     byte[] to = isUnique ? KeySpace.DATA.getPrefix(storageId + 1) : from;
     flush();
     try (KeyCursor written = transaction.scanWithoutValidation(from, to, false)) {
@@ -277,7 +277,10 @@ final class BulkWriter {
           }
           if (Arrays.equals(key, previousKey)
               || (hasWritten && Arrays.equals(key, written.getKey()))) {
-            throw createDuplicateError(Objects.requireNonNull(index), entry, reporter);
+            throw index == null
+                ? new IllegalStateException(
+                    "two rows of storage " + storageId + " have the same row ID")
+                : createDuplicateError(index, entry, reporter);
           }
           previousKey = key;
         }

@@ -62,13 +62,14 @@ final class PendingStorage {
     }
   }
 
-  private static boolean tryDiscard(Transaction side, int storageId) {
+  static boolean tryDiscard(Transaction side, int storageId) {
     if (!side.tryLock(getLockKey(storageId), LockMode.EXCLUSIVE)) {
       return false;
     }
-    // The build may have committed since the scan.
+    // The build may have committed since this snapshot. A nested statement sees the newest commit.
     side.refreshSerializableSnapshot();
-    if (side.getWithoutValidation(KeySpace.PENDING_STORAGE.getPrefix(storageId)) == null) {
+    if (side.runNestedStatement(
+        () -> side.getWithoutValidation(KeySpace.PENDING_STORAGE.getPrefix(storageId)) == null)) {
       return false;
     }
     side.discardRange(KeySpace.DATA.getPrefix(storageId), KeySpace.DATA.getPrefix(storageId + 1));

@@ -31,8 +31,10 @@ public final class RowKeys {
 
   /** Draws {@code count} consecutive row IDs in one step, and returns the first. */
   public long reserveRowIds(ExecutionContext context, int count) {
-    return context.nextSequenceValue(
-            tableOid, new SequenceRange(count, count, 1, Long.MAX_VALUE, false))
+    // The values that a replay supplies are single IDs.
+    return context
+            .getTransaction()
+            .nextSequenceValue(tableOid, new SequenceRange(count, count, 1, Long.MAX_VALUE, false))
         - count
         + 1;
   }

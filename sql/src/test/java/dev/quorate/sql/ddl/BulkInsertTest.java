@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** INSERT ... SELECT into a table that its transaction has truncated. */
 class BulkInsertTest extends DatabaseTest {
@@ -59,5 +60,21 @@ class BulkInsertTest extends DatabaseTest {
   void volatileFunctionSeesTheEarlierRows() {
     session.execute("INSERT INTO item (code) SELECT count_items() FROM generate_series(1, 5)");
     assertThat(session.query("SELECT sum(code) FROM item")).containsExactly("10");
+  }
+
+  /**
+   * The first attempt draws row IDs, and wide rows start the loader before the rerun has used
+   * those.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2_000, 20_000, 60_000})
+  void loadWithoutPrimaryKeyStoresEveryRow(int rowBytes) {
+    session.execute("CREATE TABLE document (id int, body text)");
+    String rows =
+        "SELECT n, repeat('x', CASE WHEN n > 400 THEN 1 ELSE %d END) FROM generate_series(1, 3000) n";
+
+    assertThat(session.execute("INSERT INTO document " + rows.formatted(rowBytes)).tag)
+        .isEqualTo("INSERT 0 3000");
+    assertThat(session.query("SELECT count(DISTINCT id) FROM document")).containsExactly("3000");
   }
 }

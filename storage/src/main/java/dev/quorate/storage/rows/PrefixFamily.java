@@ -1,6 +1,5 @@
 package dev.quorate.storage.rows;
 
-import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -54,7 +53,8 @@ final class PrefixFamily {
   /** Returns the key in the {@link RowCache} for the prefix of {@code key}. No row has that key. */
   byte[] createEntryKey(byte[] key) {
     int variableBytes = prefixLength - SECTION_BYTES;
-    return InternalKeySpace.PREFIX_ROWS.startKey(Integer.BYTES + variableBytes)
+    return InternalKeySpace.PREFIX_ROWS
+        .startKey(Integer.BYTES + variableBytes)
         .putInt(id)
         .put(key, SECTION_BYTES, variableBytes)
         .array();

@@ -129,6 +129,9 @@ final class WideRows {
   static byte[] encodeKey(long prefix) {
     // The tag replaces the highest byte of the prefix, which is 0.
     byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(prefix).array();
-    return InternalKeySpace.ROW_WIDTH.startKey(Long.BYTES - 1).put(bytes, 1, Long.BYTES - 1).array();
+    return InternalKeySpace.ROW_WIDTH
+        .startKey(Long.BYTES - 1)
+        .put(bytes, 1, Long.BYTES - 1)
+        .array();
   }
 }

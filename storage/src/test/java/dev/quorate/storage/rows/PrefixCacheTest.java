@@ -246,7 +246,10 @@ class PrefixCacheTest {
   void entryKeyIsNeverTheKeyOfARowWidth() {
     for (int id = 0; id < 256; id++) {
       long tablePrefix = (long) id << Integer.SIZE | 7;
-      byte[] prefix = ByteBuffer.allocate(PrefixFamily.SECTION_BYTES + Integer.BYTES).putInt(PrefixFamily.SECTION_BYTES, 7).array();
+      byte[] prefix =
+          ByteBuffer.allocate(PrefixFamily.SECTION_BYTES + Integer.BYTES)
+              .putInt(PrefixFamily.SECTION_BYTES, 7)
+              .array();
 
       assertThat(new PrefixFamily(id, prefix, 0, 1).createEntryKey(prefix))
           .isNotEqualTo(WideRows.encodeKey(tablePrefix));

@@ -38,7 +38,7 @@ abstract sealed class SequenceAccessTransaction extends KeyAccessTransaction
 
   @Override
   public long nextSequenceValue(long sequenceId, SequenceRange range) {
-    return drawValue(sequenceId, () -> coordinator.sequences.draw(sequenceId, range));
+    return drawValue(sequenceId, range, () -> coordinator.sequences.draw(sequenceId, range));
   }
 
   @Override
@@ -46,14 +46,16 @@ abstract sealed class SequenceAccessTransaction extends KeyAccessTransaction
       long sequenceId, SequenceRange range, long cacheSize, boolean discardsCache) {
     return drawValue(
         sequenceId,
+        range,
         () ->
             coordinator.sequences.drawCached(
                 sequenceId, range, cacheSize, locks.getGroup(), discardsCache));
   }
 
-  private long drawValue(long sequenceId, Supplier<Sequences.Draw> generator) {
+  private long drawValue(long sequenceId, SequenceRange range, Supplier<Sequences.Draw> generator) {
     coordinator.sequences.cacheState(sequenceId, control);
-    Sequences.Draw draw = getStatements().draws.draw(coordinator.sequences, sequenceId, generator);
+    Sequences.Draw draw =
+        getStatements().draws.draw(coordinator.sequences, sequenceId, range.increment(), generator);
     replies.dependOnReservation(draw.reservation());
     OriginalSequence original =
         originalsByCopyId == null ? null : originalsByCopyId.get(sequenceId);

@@ -22,8 +22,9 @@ public final class SequenceDraws {
   /** Whether the running attempt holds a lock whose order its values must follow. */
   private boolean followsLock;
 
+  /** Reuses only a draw of the same {@code increment}, since a large one reserves a block. */
   public Sequences.Draw draw(
-      Sequences sequences, long sequenceId, Supplier<Sequences.Draw> generator) {
+      Sequences sequences, long sequenceId, long increment, Supplier<Sequences.Draw> generator) {
     ArrayDeque<Sequences.Draw> reusable =
         reusableDraws == null ? null : reusableDraws.get(sequenceId);
     if (hasReleasedLocks
@@ -35,7 +36,9 @@ public final class SequenceDraws {
       reusable.clear();
     }
     Sequences.Draw draw =
-        reusable == null || reusable.isEmpty() ? generator.get() : reusable.removeFirst();
+        reusable == null || reusable.isEmpty() || reusable.getFirst().increment() != increment
+            ? generator.get()
+            : reusable.removeFirst();
     if (attemptDraws.size() < MAX_REMEMBERED_DRAWS) {
       attemptDraws.add(draw);
     }

@@ -38,8 +38,12 @@ public final class Sequences {
   /** A stored value and its flag. The rewind count follows unless it is 0. */
   private static final int STATE_BYTES = Long.BYTES + 1;
 
-  /** A value, the commit that reserved it, and the number of its sequence's draws up to it. */
-  public record Draw(long sequenceId, long value, Commit reservation, long drawCount) {}
+  /**
+   * A value, the step to it, the commit that reserved it, and the number of its sequence's draws up
+   * to it.
+   */
+  public record Draw(
+      long sequenceId, long value, long increment, Commit reservation, long drawCount) {}
 
   /** The value that a session took last, and how many after it are reserved for that session. */
   private record Cache(long value, long remainingCount) {}
@@ -135,7 +139,8 @@ public final class Sequences {
     synchronized (sequence) {
       long value = getNextValue(sequence.state, range);
       advance(sequenceId, sequence, range, value, 0);
-      return new Draw(sequenceId, value, sequence.reservation, ++sequence.drawCount);
+      return new Draw(
+          sequenceId, value, range.increment(), sequence.reservation, ++sequence.drawCount);
     }
   }
 
@@ -157,7 +162,8 @@ public final class Sequences {
         cache = new Cache(cache.value() + range.increment(), cache.remainingCount() - 1);
       }
       sequence.caches.put(session, cache);
-      return new Draw(sequenceId, cache.value(), sequence.reservation, ++sequence.drawCount);
+      return new Draw(
+          sequenceId, cache.value(), range.increment(), sequence.reservation, ++sequence.drawCount);
     }
   }
 

@@ -13,7 +13,7 @@ import org.postgresql.jdbc.PgStatement;
  * timeout and the cancel requests of the autocommit statement that they belong to.
  */
 final class InterruptibleCommit {
-  private static final String SQL = "SELECT pg_current_xact_id_if_assigned()";
+  private static final String SQL = "SELECT pg_catalog.pg_current_xact_id_if_assigned()";
 
   private final long startNanos = System.nanoTime();
   private final int timeoutSeconds;

@@ -273,7 +273,8 @@ final class NodeConnector {
   private static boolean pollOutcome(NodeConnection node, String transactionId, long deadlineNanos)
       throws SQLException {
     try (Connection connection = node.connection();
-        PreparedStatement query = connection.prepareStatement("SELECT pg_xact_status(?::xid8)")) {
+        PreparedStatement query =
+            connection.prepareStatement("SELECT pg_catalog.pg_xact_status(?::xid8)")) {
       query.setString(1, transactionId);
       while (true) {
         ResultSet rows = query.executeQuery();

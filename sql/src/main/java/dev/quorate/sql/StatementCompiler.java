@@ -33,6 +33,7 @@ import dev.quorate.sql.runtime.CommandResult;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.NestedStatement.InlineExpression;
 import dev.quorate.sql.runtime.StatementPlan;
+import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateTimes;
@@ -166,9 +167,12 @@ final class StatementCompiler {
         environment.boundRoleOid() == 0
             ? null
             : context.getCatalog().find(Role.class, environment.boundRoleOid());
-    return boundRole == null
-        ? context.createResolver()
-        : new NameResolver(context.getCatalog(), boundRole, environment.searchPath());
+    NameResolver resolver =
+        boundRole == null
+            ? context.createResolver()
+            : new NameResolver(context.getCatalog(), boundRole, environment.searchPath());
+    VariableResolver variables = statement.getVariables();
+    return variables == null ? resolver : variables.adaptResolver(resolver);
   }
 
   private boolean usesIndexExpressions(NameResolver resolver) {

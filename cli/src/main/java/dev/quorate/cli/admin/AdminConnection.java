@@ -22,7 +22,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A superuser's session, which calls the cluster's administration functions. */
+/**
+ * A superuser's session, which calls the cluster's administration functions. Each call names {@code
+ * pg_catalog}, since any role that can create in the search path could add a better overload.
+ */
 class AdminConnection implements AutoCloseable {
   private final Connection connection;
 
@@ -37,7 +40,7 @@ class AdminConnection implements AutoCloseable {
   @Nullable Object callNullableFunction(String name, Object... arguments) throws SQLException {
     String placeholders = String.join(", ", Collections.nCopies(arguments.length, "?"));
     try (PreparedStatement statement =
-        connection.prepareStatement("SELECT " + name + "(" + placeholders + ")")) {
+        connection.prepareStatement("SELECT pg_catalog." + name + "(" + placeholders + ")")) {
       for (int index = 0; index < arguments.length; index++) {
         statement.setObject(index + 1, arguments[index]);
       }
@@ -72,7 +75,7 @@ class AdminConnection implements AutoCloseable {
     return fetchStatus().supportsDatabases()
         ? "pg_catalog.quorate_storage"
         : """
-        (SELECT c.oid, relfilenode, relkind, current_database() AS datname, nspname, relname
+        (SELECT c.oid, relfilenode, relkind, pg_catalog.current_database() AS datname, nspname, relname
          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
          WHERE relkind IN ('r', 'i') AND c.oid >= 16384) AS storage\
         """;
@@ -136,8 +139,9 @@ class AdminConnection implements AutoCloseable {
         ResultSet rows =
             statement.executeQuery(
                 "SELECT relfilenode::int8, relkind = 'i',"
-                    + " CASE WHEN datname <> 'quorate' THEN format('%I.%I.', datname, nspname)"
-                    + " WHEN nspname = 'public' THEN '' ELSE quote_ident(nspname) || '.' END || quote_ident(relname) FROM "
+                    + " CASE WHEN datname <> 'quorate' THEN pg_catalog.format('%I.%I.', datname, nspname)"
+                    + " WHEN nspname = 'public' THEN '' ELSE pg_catalog.quote_ident(nspname) || '.' END"
+                    + " || pg_catalog.quote_ident(relname) FROM "
                     + getStorageRelation())) {
       while (rows.next()) {
         int storageId = (int) rows.getLong(1);

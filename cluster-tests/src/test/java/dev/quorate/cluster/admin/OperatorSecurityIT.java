@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -80,6 +83,24 @@ class OperatorSecurityIT {
     }
     cluster.start(1);
     cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void commandsCallNoOverloadOfAUser() throws Exception {
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl(1), "quorate", PASSWORD);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE shipment (id int PRIMARY KEY)");
+      for (String signature :
+          List.of(
+              "quote_ident(name)", "quorate_read_backup(varchar)", "quorate_verify_table(int8)")) {
+        statement.execute(
+            "CREATE FUNCTION public.%s RETURNS text LANGUAGE plpgsql AS $$ BEGIN RAISE 'overload'; END $$"
+                .formatted(signature));
+      }
+    }
+    runCommand("127.0.0.1", "verify").assertSuccess();
+    runCommand("127.0.0.1", "backup", directory.resolve("overloaded").toString()).assertSuccess();
   }
 
   private static X509Bundle createCertificate() throws Exception {

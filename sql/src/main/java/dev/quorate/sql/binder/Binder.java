@@ -167,6 +167,11 @@ public final class Binder {
     statement.variables = statement.context.getVariables();
   }
 
+  /** Records the meaning of all that is bound from now on in {@code trace}. */
+  public void setTrace(BindingTrace trace) {
+    statement.trace = trace;
+  }
+
   /** Resolves a function of a new aggregate. Polymorphic {@code types} stand for integers. */
   public SupportFunction resolveSupportFunction(QualifiedName name, List<DataType> types) {
     Scope scope = createScope();

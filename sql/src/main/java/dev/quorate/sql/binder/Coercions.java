@@ -95,6 +95,10 @@ final class Coercions {
   /** Returns the row of the composite type {@code target} that has {@code fields}. */
   Scalar coerceFields(List<Scalar> fields, DataType target, CastContext context) {
     RowCasts.checkFieldCount(fields.size(), target);
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordFields(target, statement.resolver.getCatalog());
+    }
     List<Scalar> coerced = new ArrayList<>();
     for (Scalar field : fields) {
       Scalar value = tryCoerce(field, target.getFields().get(coerced.size()).type(), context);

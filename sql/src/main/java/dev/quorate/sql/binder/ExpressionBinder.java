@@ -57,6 +57,10 @@ final class ExpressionBinder {
     try {
       recordNames(expr, false);
       Scalar value = bindNode(expr);
+      BindingTrace trace = scope.statement.findTrace();
+      if (trace != null) {
+        trace.recordType(value.type());
+      }
       ImplicitCasts casts = scope.statement.implicitCasts;
       return casts == null ? value : casts.recordValue(expr, value);
     } catch (SqlException e) {
@@ -111,9 +115,20 @@ final class ExpressionBinder {
 
   private BoundColumn resolveColumn(Expr.ColumnRef reference) {
     Scalar variable = VariableReferences.findVariable(scope, reference.names(), false);
-    return variable == null
-        ? scope.resolveColumn(reference.names())
-        : BoundColumn.of(reference.getColumnName(), variable);
+    BoundColumn column =
+        variable == null
+            ? scope.resolveColumn(reference.names())
+            : BoundColumn.of(reference.getColumnName(), variable);
+    BindingTrace trace = scope.statement.findTrace();
+    if (trace != null) {
+      trace.recordType(column.value().type());
+      if (variable == null) {
+        trace.recordColumn(reference, column, scope);
+      } else {
+        trace.recordParameter(reference);
+      }
+    }
+    return column;
   }
 
   private void recordNames(Expr expr, boolean expandsStar) {
@@ -267,6 +282,10 @@ final class ExpressionBinder {
     Scalar row = requireRecord(bind(select.operand()), name);
     int index = row.type().findField(name);
     if (index >= 0) {
+      BindingTrace trace = scope.statement.findTrace();
+      if (trace != null) {
+        trace.recordField(row.type(), index, scope.resolver.getCatalog());
+      }
       return Constructs.createFieldAccess(row, index);
     }
     throw new SqlException(

@@ -481,6 +481,10 @@ final class FromBinder {
       leftColumns.forEach(column -> names.add(column.name()));
       names.retainAll(rightColumns.stream().map(BoundColumn::name).toList());
     }
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordJoinColumns(names);
+    }
     if (statement.resolvedNames != null) {
       statement.resolvedNames.recordJoinColumns(join, names);
     }

@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Routine;
@@ -32,10 +33,13 @@ final class LiteralInputs {
   private record Input(String text, DataType type) {}
 
   private final List<Input> inputs = new ArrayList<>();
+  private final StatementState statement;
   private ExecutionContext context;
+  private int nestingDepth;
   private boolean hasContextualInputs;
 
-  LiteralInputs(ExecutionContext context) {
+  LiteralInputs(StatementState statement, ExecutionContext context) {
+    this.statement = statement;
     this.context = context;
   }
 
@@ -43,11 +47,18 @@ final class LiteralInputs {
   <T> T bindStoredText(Supplier<T> binding) {
     ExecutionContext outer = context;
     context = outer.forStoredExpressions();
+    nestingDepth++;
     try {
       return binding.get();
     } finally {
+      nestingDepth--;
       context = outer;
     }
+  }
+
+  /** Returns whether {@link #bindStoredText} is running. */
+  boolean isInNestedText() {
+    return nestingDepth > 0;
   }
 
   boolean isInStoredText() {
@@ -59,10 +70,30 @@ final class LiteralInputs {
    * outlive a transaction, so input that reads the clock is converted by each execution.
    */
   Scalar bindLiteral(String text, DataType type, Cast cast, CastContext castContext) {
-    InputContext input = new InputContext(context);
+    if (!statement.resolver.isForStandardBody() || isInNestedText()) {
+      hasContextualInputs |= TypedLiteral.hasContextualInput(type);
+      return bindLiteral(text, type, cast, castContext, context);
+    }
+    try {
+      return bindLiteral(text, type, cast, castContext, context.forStoredExpressions());
+    } catch (SqlException e) {
+      // An earlier release stored the name in a regtype or regproc literal without its schema.
+      if (!e.getState().describesDefinition() || !type.contains(Types::isOidAlias)) {
+        throw e;
+      }
+      return bindLiteral(text, type, cast, castContext, context);
+    }
+  }
+
+  private Scalar bindLiteral(
+      String text, DataType type, Cast cast, CastContext castContext, ExecutionContext source) {
+    InputContext input = new InputContext(source);
     Object value = cast.function().call(input, text);
     inputs.add(new Input(text, type));
-    hasContextualInputs |= TypedLiteral.hasContextualInput(type);
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordLiteral(type, value, source.getCatalog());
+    }
     if (!input.hasReadClock()) {
       return new Constant(type, value);
     }
@@ -70,7 +101,7 @@ final class LiteralInputs {
         (execution, argument) ->
             cast.function().call(ExecutionContext.from(execution).forStoredExpressions(), argument);
     Cast deferred =
-        context.isForStoredExpressions() ? new Cast(convertStored, cast.volatility(), false) : cast;
+        source.isForStoredExpressions() ? new Cast(convertStored, cast.volatility(), false) : cast;
     return Call.create(
         Routine.ofCast(deferred, Types.UNKNOWN, type, castContext),
         List.of(new Constant(Types.UNKNOWN, text)));

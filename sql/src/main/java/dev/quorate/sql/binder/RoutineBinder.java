@@ -112,6 +112,10 @@ final class RoutineBinder {
 
   /** {@code definedColumns} are those of a column definition list, if the call has one. */
   BoundCall bindCall(List<Scalar> writtenArguments, List<DataType.Field> definedColumns) {
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordRoutine(routine);
+    }
     List<DataType> declaredTypes = RoutineTypes.listParameterTypes(catalog, routine);
     List<Scalar> arguments = new ArrayList<>(writtenArguments);
     List<Integer> positions = new ArrayList<>(candidate.positions());

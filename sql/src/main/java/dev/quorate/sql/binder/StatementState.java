@@ -78,6 +78,9 @@ final class StatementState {
   /** Null unless the statement is part of a routine's body. */
   @Nullable VariableResolver variables;
 
+  /** Set while a definition is bound only to learn its meaning. */
+  @Nullable BindingTrace trace;
+
   boolean definesView;
   boolean locksRows;
   boolean removesParents;
@@ -107,7 +110,7 @@ final class StatementState {
     this.resolver = resolver;
     this.planSize = new PlanSize(context);
     this.slots = new SlotAllocator(() -> planSize.addColumns(1));
-    this.literals = new LiteralInputs(context);
+    this.literals = new LiteralInputs(this, context);
     FunctionRegistry allFunctions = context.getEnvironment().functions();
     this.functions =
         context.getBindingVersion().isAtLeast(ClusterVersion.V4)
@@ -119,7 +122,12 @@ final class StatementState {
 
   /** Returns false for a definition, which reads no row and so needs no privilege or policy. */
   boolean checksAccess() {
-    return !definesView && resolvedNames == null;
+    return !definesView && resolvedNames == null && trace == null;
+  }
+
+  /** Returns the trace, unless there is none or the text of another definition is being bound. */
+  @Nullable BindingTrace findTrace() {
+    return trace == null || literals.isInNestedText() ? null : trace;
   }
 
   /** Returns the result of {@code binding}, which binds the stored text of a view or a policy. */

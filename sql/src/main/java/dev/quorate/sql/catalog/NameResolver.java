@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public final class NameResolver {
   private final List<String> pathNames = new ArrayList<>();
 
   private final Map<List<String>, Relation> relationsByWrittenName = new LinkedHashMap<>();
+
+  /** Set for a RETURN or BEGIN ATOMIC body: the routines that its calls can denote. */
+  private @Nullable Predicate<RoutineDefinition> isCallableFromBody;
 
   /** {@code searchPath} lists schema names; it may contain {@code $user} and missing schemas. */
   public NameResolver(Catalog catalog, Role role, List<String> searchPath) {
@@ -107,6 +111,21 @@ public final class NameResolver {
   /** Returns the resolver for the {@code condition} of a policy that applies to this one's role. */
   public NameResolver forPolicy(ViewDefinition condition) {
     return forQuery(condition, role);
+  }
+
+  /**
+   * Returns the resolver for a RETURN or BEGIN ATOMIC body, whose names were resolved at its
+   * creation. It needs no USAGE of a schema, and finds only the routines that {@code isCallable}
+   * accepts, so that no later overload runs with the privileges of the body's caller or owner.
+   */
+  public NameResolver forStandardBody(Predicate<RoutineDefinition> isCallable) {
+    NameResolver resolver = new NameResolver(catalog, role, List.of());
+    resolver.isCallableFromBody = isCallable;
+    return resolver;
+  }
+
+  public boolean isForStandardBody() {
+    return isCallableFromBody != null;
   }
 
   private NameResolver forQuery(ViewDefinition view, Role queryRole) {
@@ -320,6 +339,9 @@ public final class NameResolver {
       getCandidateSchemas(name)
           .forEach(schema -> routines.addAll(catalog.findRoutines(schema.oid(), name.name())));
     }
+    if (isCallableFromBody != null) {
+      routines.removeIf(isCallableFromBody.negate());
+    }
     return routines;
   }
 
@@ -456,7 +478,9 @@ public final class NameResolver {
 
   /** The names in stored text, which has no temporary schema, were checked when it was written. */
   private boolean canUseSchema(Schema schema) {
-    return !searchesTemporarySchema || catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE);
+    return isForStoredText()
+        || isForStandardBody()
+        || catalog.hasSchemaPrivilege(role, schema, Privilege.USAGE);
   }
 
   private static void requirePermission(boolean isPermitted, String kind, String name) {

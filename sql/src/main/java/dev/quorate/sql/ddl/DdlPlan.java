@@ -200,7 +200,8 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     TriggerDdl.reconcileTables(context);
     PublicationDdl.checkTables(context);
     DefinitionCheck.checkChanges(context);
-    StandardBodies.checkChanges(context);
+    MeaningCheck.checkChanges(context);
+    StandardBodies.checkOverloads(context);
     TemporaryDependencies.checkRenames(context);
     if (context.editor.hasTemporaryChanges()) {
       TemporaryDependencies.updateClaims(context.createExecutionContext());

@@ -1,24 +1,17 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.binder.Clause;
-import dev.quorate.sql.binder.ViewDeparser;
+import dev.quorate.sql.binder.BindingTrace;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
-import dev.quorate.sql.catalog.Column;
-import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
-import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,13 +82,11 @@ final class DefinitionCheck {
         && StoredExpressions.listTexts(first).equals(StoredExpressions.listTexts(second));
   }
 
+  /** Returns the error of the first definition of {@code relation} that is invalid, or null. */
   static @Nullable SqlException findError(Relation relation, ExecutionContext context) {
     try {
-      if (relation instanceof ViewDefinition view) {
-        ViewDeparser.bindView(view, context);
-      } else if (relation instanceof Table table) {
-        bindTable(table, new TableExpressions(context, table), _ -> true);
-      }
+      StoredDefinitions.list(relation, context.forBindingOnly())
+          .forEach(definition -> definition.binding().bind(new BindingTrace()));
       return null;
     } catch (SqlException e) {
       if (!e.getState().describesDefinition()) {
@@ -103,28 +94,5 @@ final class DefinitionCheck {
       }
       return e;
     }
-  }
-
-  /** Binds the expressions of {@code table} whose text {@code isSelected} accepts. */
-  static void bindTable(Table table, TableExpressions expressions, Predicate<String> isSelected) {
-    for (int position : table.getLivePositions()) {
-      Column column = table.columns().get(position);
-      if (column.expression() != null && !isSelected.test(column.expression())) {
-        continue;
-      }
-      expressions.compileDefault(position);
-      if (column.generation() == Column.Generation.STORED && column.expression() != null) {
-        expressions.compileDerivedValue(
-            Parser.parseExpression(column.expression()), column, Clause.GENERATED);
-      }
-    }
-    table.getConstraints(Constraint.Check.class).stream()
-        .map(Constraint.Check::expression)
-        .filter(isSelected)
-        .forEach(expressions::compileCheck);
-    table.indexes().stream()
-        .flatMap(index -> index.getExpressions().stream())
-        .filter(isSelected)
-        .forEach(text -> expressions.compileIndexKey(Parser.parseExpression(text)));
   }
 }

@@ -8,10 +8,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.ViewDefinition;
-import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.TableExpressions;
-import dev.quorate.sql.dml.TriggerConditions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -24,7 +21,6 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Creates and alters enum types. */
 final class EnumDdl {
@@ -104,11 +100,11 @@ final class EnumDdl {
     }
     context.editor.put(type.withLabels(labels));
     try {
-      compileStoredText(context, action.label());
+      MeaningCheck.checkChanges(context);
     } catch (SqlException e) {
-      throw e.getState() == SqlState.INVALID_TEXT_REPRESENTATION
-          ? SqlException.unsupported(
-              "renaming an enum label that a constraint, an index or a view contains")
+      throw e.getState() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST
+          ? SqlException.unsupported("renaming an enum label that a definition contains")
+              .with(SqlException.Field.DETAIL, String.valueOf(e.getMessage()))
           : e;
     }
   }
@@ -120,7 +116,7 @@ final class EnumDdl {
       if (column.type().getOid() == type.oid()
           && column.generation() == Column.Generation.NONE
           && column.expression() != null
-          && mayContain(column.expression(), action.label(), Parser::parseExpression)) {
+          && mayContain(column.expression(), action.label())) {
         Expr value = Parser.parseExpression(column.expression());
         TableExpressions expressions = context.createExpressions(table);
         var _ = expressions.compileDefault(value, column);
@@ -148,36 +144,8 @@ final class EnumDdl {
     }
   }
 
-  /**
-   * Compiles the stored expressions and views that may contain {@code label}, which fails if one
-   * does. Any other may be invalid since an earlier release.
-   */
-  private static void compileStoredText(DdlContext context, String label) {
-    for (Table table : context.getCatalog().listTablesAndDomains()) {
-      DefinitionCheck.bindTable(
-          table,
-          context.createExpressions(table),
-          text -> mayContain(text, label, Parser::parseExpression));
-    }
-    for (ViewDefinition view : context.getCatalog().list(ViewDefinition.class)) {
-      Table defaults = TriggerConditions.toTable(view);
-      DefinitionCheck.bindTable(
-          defaults,
-          context.createExpressions(defaults),
-          text -> mayContain(text, label, Parser::parseExpression));
-      if (!mayContain(view.query(), label, Parser::parseQuery)) {
-        continue;
-      }
-      DmlPlanner.createBinder(
-              context.createExecutionContext().forStoredExpressions(),
-              context.createResolver().forView(view),
-              List.of())
-          .planViewDefinition(Parser.parseQuery(view.query()));
-    }
-  }
-
-  private static boolean mayContain(String text, String label, Function<String, Object> parser) {
-    return Trees.findAll(parser.apply(text), Expr.Literal.class).stream()
+  private static boolean mayContain(String text, String label) {
+    return Trees.findAll(Parser.parseExpression(text), Expr.Literal.class).stream()
         .anyMatch(literal -> StoredExpressions.mayName(literal.text(), label));
   }
 

@@ -71,7 +71,9 @@ final class OwnedObjects {
 
   private static void replaceAcl(DdlContext context, CatalogObject object, Acl acl) {
     if (!(object instanceof DefaultPrivileges defaults)) {
-      ObjectAlteration.changeAcl(context, object, _ -> acl);
+      // The record of a database also has the ACLs of its system schemas, which may have changed.
+      ObjectAlteration.changeAcl(
+          context, context.getCatalog().get(CatalogObject.class, object.oid()), _ -> acl);
     } else {
       Grants.storeDefaults(
           context,

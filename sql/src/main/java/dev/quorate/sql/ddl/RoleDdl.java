@@ -38,6 +38,9 @@ final class RoleDdl {
             && statement.options().stream().allMatch(option -> option.name().equals("password"));
     if (!setsOwnPassword) {
       requireAdministrator(context, role);
+      if (role.hasAttribute(Role.Attribute.REPLICATION)) {
+        context.createExecutionContext().requireSuperuser("alter replication roles");
+      }
     }
     requireNotReserved(role);
     applyOptions(context, role, statement.options());

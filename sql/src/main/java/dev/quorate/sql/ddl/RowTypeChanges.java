@@ -9,10 +9,12 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.PartitionKey;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Parser;
@@ -21,7 +23,9 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -58,6 +62,7 @@ final class RowTypeChanges {
       for (CatalogObject user : users) {
         if (user instanceof Table table) {
           checkStoredValues(old, relation, table);
+          checkPartitionKey(context, old, relation, table);
           context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
         }
       }
@@ -109,7 +114,11 @@ final class RowTypeChanges {
   }
 
   private static boolean hasRowType(Column column, Relation relation) {
-    return column.type().contains(part -> part.isComposite() && part.getOid() == relation.oid());
+    return hasRowType(column.type(), relation);
+  }
+
+  private static boolean hasRowType(DataType type, Relation relation) {
+    return type.contains(part -> part.isComposite() && part.getOid() == relation.oid());
   }
 
   private static List<Relation> listChangedRelations(DdlContext context) {
@@ -120,11 +129,17 @@ final class RowTypeChanges {
       if (old != null
           && relation != null
           && relation.hasRowType()
-          && !old.getRowType().getFields().equals(relation.getRowType().getFields())) {
+          && hasOtherFields(old, relation)) {
         changed.add(relation);
       }
     }
     return changed;
+  }
+
+  /** A field that is dropped and added again has its name and type, but another position. */
+  static boolean hasOtherFields(Relation old, Relation relation) {
+    return !old.getRowType().getFields().equals(relation.getRowType().getFields())
+        || !old.getLivePositions().equals(relation.getLivePositions());
   }
 
   private static List<DataType> listFieldTypes(Relation relation) {
@@ -145,6 +160,50 @@ final class RowTypeChanges {
         }
       }
     }
+  }
+
+  /**
+   * No row moves, so a partition key must keep its value and its order. An added field is null in
+   * the rows and the bounds alike, but changes the result of an expression.
+   */
+  private static void checkPartitionKey(
+      DdlContext context, Relation old, Relation relation, Table user) {
+    PartitionKey key = user.partitionKey();
+    Table oldUser = context.editor.getOriginal().find(Table.class, user.oid());
+    if (key == null
+        || oldUser == null
+        || old.getLivePositions().equals(relation.getLivePositions())
+        || context.getCatalog().getPartitions(user).isEmpty()) {
+      return;
+    }
+    boolean changesOrder = !relation.getLivePositions().containsAll(old.getLivePositions());
+    TableExpressions expressions =
+        new TableExpressions(
+            MeaningCheck.createBindingContext(context, context.editor.getOriginal()), oldUser);
+    for (Index.Key part : key.keys()) {
+      if (part.expression() == null
+          ? changesOrder && hasRowType(user.columns().get(part.position()), relation)
+          : readsWholeValue(Parser.parseExpression(part.expression()), expressions, relation)) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot change the fields of type %s because the partition key of \"%s\" depends on them"
+                .formatted(relation.name(), user.name()));
+      }
+    }
+  }
+
+  /** Returns whether {@code key} uses more of a row of {@code relation} than single fields. */
+  private static boolean readsWholeValue(
+      Expr key, TableExpressions expressions, Relation relation) {
+    Set<Expr> selectedRows = Collections.newSetFromMap(new IdentityHashMap<>());
+    Trees.findAll(key, Expr.FieldSelect.class)
+        .forEach(select -> selectedRows.add(select.operand()));
+    return Trees.anyMatch(
+        key,
+        value ->
+            (value instanceof Expr.ColumnRef || value instanceof Expr.FieldSelect)
+                && !selectedRows.contains(value)
+                && hasRowType(expressions.compileIndexKey(value).type(), relation));
   }
 
   /**

@@ -8,12 +8,12 @@ import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.BindingTrace;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.dml.DmlPlanner;
@@ -84,48 +84,79 @@ final class StandardBodies {
         new RoutineDefinition.Body(SqlLanguage.NAME, source, true, List.copyOf(resolver.usedOids)));
   }
 
-  /** Refuses a change, such as a rename, after which the text of a standard body would not bind. */
-  static void checkChanges(DdlContext context) {
-    Catalog original = context.editor.getOriginal();
-    Set<Integer> alteredOids = new HashSet<>(context.editor.getEditedOids());
-    alteredOids.removeIf(oid -> original.find(CatalogObject.class, oid) == null);
-    boolean altersSchema =
-        alteredOids.stream().anyMatch(oid -> original.find(Schema.class, oid) != null);
-    for (RoutineDefinition routine :
-        alteredOids.isEmpty()
-            ? List.<RoutineDefinition>of()
-            : context.getCatalog().list(RoutineDefinition.class)) {
-      List<Integer> usedOids = routine.body().usedOids();
-      if (!routine.body().isStandard()
-          || usedOids.isEmpty()
-          || (!altersSchema && Collections.disjoint(usedOids, alteredOids))) {
-        continue;
-      }
-      context.editor.publish();
-      ExecutionContext execution = context.createExecutionContext();
-      try {
-        execution
-            .getSecurity()
-            .runAsRole(
-                execution.getCatalog().get(Role.class, Catalog.BOOTSTRAP_ROLE_OID),
-                () -> {
-                  new SqlLanguage()
-                      .validate(ResolvedRoutine.ofDeclaration(routine, execution), execution);
-                  return null;
-                });
-      } catch (SqlException e) {
-        if (!e.getState().describesDefinition()) {
-          throw e;
-        }
-        throw new SqlException(
-                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                "the change would invalidate the body of "
-                    + routine.getKindName()
-                    + " "
-                    + routine.name())
-            .with(SqlException.Field.DETAIL, String.valueOf(e.getMessage()));
+  /**
+   * Returns {@code routine} with its own name before each name of its body that denotes a parameter
+   * in {@code expected}, and no longer does in {@code actual}, since a new column takes precedence.
+   */
+  static RoutineDefinition qualifyCapturedParameters(
+      RoutineDefinition routine, BindingTrace expected, BindingTrace actual) {
+    RoutineDefinition.Body body = routine.body();
+    StringBuilder source = new StringBuilder(body.source());
+    expected.getParameterOffsets().stream()
+        .filter(offset -> !actual.getParameterOffsets().contains(offset))
+        .sorted(Comparator.reverseOrder())
+        .forEach(offset -> source.insert(offset, Identifiers.quote(routine.name()) + "."));
+    return routine.withCode(
+        routine.parameters(),
+        new RoutineDefinition.Body(body.language(), source.toString(), true, body.usedOids()));
+  }
+
+  /**
+   * Refuses an overload that the text of a body would call. The body itself keeps its routines, but
+   * its dump would not.
+   */
+  static void checkOverloads(DdlContext context) {
+    Catalog catalog = context.getCatalog();
+    Set<Integer> overloadedOids = new HashSet<>();
+    for (int oid : context.editor.getEditedOids()) {
+      RoutineDefinition edited = catalog.find(RoutineDefinition.class, oid);
+      if (edited != null) {
+        catalog.findRoutines(edited.schemaOid(), edited.name()).stream()
+            .map(RoutineDefinition::oid)
+            .filter(otherOid -> otherOid != oid)
+            .forEach(overloadedOids::add);
       }
     }
+    if (overloadedOids.isEmpty()) {
+      return;
+    }
+    Catalog original = context.editor.getOriginal();
+    for (RoutineDefinition routine : catalog.list(RoutineDefinition.class)) {
+      RoutineDefinition old = original.find(RoutineDefinition.class, routine.oid());
+      if (old != null
+          && routine.body().isStandard()
+          && old.body().equals(routine.body())
+          && !Collections.disjoint(routine.body().usedOids(), overloadedOids)
+          && !denotesOwnCalls(context, catalog, routine)
+          && denotesOwnCalls(context, original, old)) {
+        throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "the overload would change the meaning of the body of %s %s"
+                    .formatted(routine.getKindName(), routine.name()))
+            .with(
+                SqlException.Field.HINT,
+                "Cast the arguments of its call to the types of the parameters.");
+      }
+    }
+  }
+
+  /** Returns whether the text of the body of {@code routine} denotes the routines that it runs. */
+  private static boolean denotesOwnCalls(
+      DdlContext context, Catalog catalog, RoutineDefinition routine) {
+    ExecutionContext binding = MeaningCheck.createBindingContext(context, catalog);
+    BindingTrace expected = new BindingTrace();
+    BindingTrace actual = new BindingTrace();
+    return MeaningCheck.findError(
+                binding,
+                trace -> SqlLanguage.bindStandardBody(routine, binding, trace, false),
+                expected)
+            == null
+        && MeaningCheck.findError(
+                binding,
+                trace -> SqlLanguage.bindStandardBody(routine, binding, trace, true),
+                actual)
+            == null
+        && actual.hasSameMeaning(expected);
   }
 
   /**

@@ -217,8 +217,16 @@ public final class DeferredChecks implements SessionState.Resource {
       new ForeignKeyEnforcer(context.getCatalog(), table, key).runChecks(context, checks);
     } else {
       Index index = table.getIndex(((Constraint.Unique) constraint).indexOid());
-      new IndexWriter(new TableExpressions(context, table), index)
-          .checkDuplicates(context, checks.stream().map(PendingCheck::values).toList());
+      Runnable check =
+          () ->
+              new IndexWriter(new TableExpressions(context, table), index)
+                  .checkDuplicates(context, checks.stream().map(PendingCheck::values).toList());
+      if (index.getExpressions().isEmpty()) {
+        check.run();
+      } else {
+        // The role that commits need not be the one that wrote, and must not run the owner's code.
+        context.getSecurity().runRestrictedAction(table, check);
+      }
     }
   }
 

@@ -374,7 +374,8 @@ public final class ForeignKeyMapping {
             + " is still referenced from table \""
             + child.name()
             + "\".";
-    return Violations.create(context, SqlState.FOREIGN_KEY_VIOLATION, child, message, detail)
+    return Violations.create(
+            context, SqlState.FOREIGN_KEY_VIOLATION, child, message, detail, parent)
         .with(SqlException.Field.CONSTRAINT, constraint.name());
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.BindingTrace;
 import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.binder.Scope;
 import dev.quorate.sql.binder.TypedLiteral;
@@ -76,6 +77,11 @@ public final class TableExpressions {
   /** See {@link Binder#findContextualLiterals}. */
   public List<TypedLiteral> findContextualLiterals(Expr expression) {
     return binder.findContextualLiterals(expression);
+  }
+
+  /** See {@link Binder#setTrace}. */
+  public void setTrace(BindingTrace trace) {
+    binder.setTrace(trace);
   }
 
   /** See {@link Binder#qualifyRoutineCalls}. */

@@ -26,6 +26,17 @@ public final class Violations {
       Table table,
       String message,
       @Nullable String detail) {
+    return create(context, state, table, message, detail, table);
+  }
+
+  /** Is {@link #create} for a {@code detail} that has values of {@code describedTable}. */
+  static SqlException create(
+      ExecutionContext context,
+      SqlState state,
+      Table table,
+      String message,
+      @Nullable String detail,
+      Table describedTable) {
     SqlException error =
         new SqlException(state, message)
             .with(
@@ -34,8 +45,8 @@ public final class Violations {
             .with(SqlException.Field.TABLE, table.name());
     // A handler in a SECURITY DEFINER function sees the error too.
     if (detail != null
-        && canReadAll(context, context.getSecurity().getCallerRole(), table)
-        && canReadAll(context, context.getCurrentRole(), table)) {
+        && canReadAll(context, context.getSecurity().getCallerRole(), describedTable)
+        && canReadAll(context, context.getCurrentRole(), describedTable)) {
       error.with(SqlException.Field.DETAIL, detail);
     }
     return error;

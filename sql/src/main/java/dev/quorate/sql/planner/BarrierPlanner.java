@@ -1,6 +1,8 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.executor.FrameCache;
 import dev.quorate.sql.executor.Gate;
+import dev.quorate.sql.executor.GatedValue;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
@@ -57,15 +59,25 @@ final class BarrierPlanner {
 
   /** Adds {@code conjunct} to {@code pushed} unless it could reveal a hidden row. */
   private boolean tryPush(Scalar conjunct, List<Scalar> pushed, List<Scalar> gates) {
-    if (!isLeakproof(conjunct)) {
-      if (!comparesWithOuterValue(conjunct)) {
-        return false;
-      }
-      conjunct.getChildren().stream()
-          .filter(operand -> !isLeakproof(operand))
-          .forEach(operand -> gates.add(createEvaluation(operand)));
+    if (isLeakproof(conjunct)) {
+      return pushed.add(conjunct);
     }
-    return pushed.add(conjunct);
+    return comparesWithOuterValue(conjunct)
+        && pushed.add(
+            Scalars.mapChildren(
+                conjunct, operand -> isLeakproof(operand) ? operand : addGate(operand, gates)));
+  }
+
+  /** Adds the evaluation of {@code operand} to {@code gates}, and returns what stands for it. */
+  private Scalar addGate(Scalar operand, List<Scalar> gates) {
+    if (Scalars.isImmutable(operand) && !Subquery.isPartOf(operand)) {
+      gates.add(createEvaluation(operand));
+      return operand;
+    }
+    // A second evaluation could be observed, as by a notice, or could fail unlike the first.
+    FrameCache cache = planner.slots.allocateCache(Scalars.getSlots(operand));
+    gates.add(createEvaluation(new GatedValue(operand, cache, true)));
+    return new GatedValue(operand, cache, false);
   }
 
   private boolean isLeakproof(Scalar value) {

@@ -63,7 +63,7 @@ final class SqlBody implements CompiledRoutine {
   }
 
   /** No search path may change the meaning of a standard body. */
-  private static List<ParsedStatement> parseBody(RoutineDefinition.Body body) {
+  static List<ParsedStatement> parseBody(RoutineDefinition.Body body) {
     if (!body.isStandard()) {
       return Parser.parseScript(body.source());
     }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.routine;
 
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.VariableResolver;
@@ -26,9 +27,11 @@ public final class SqlParameters implements VariableResolver {
   private final List<FieldSource> fieldSources = new ArrayList<>();
   private final Map<List<String>, Integer> indexesByName = new HashMap<>();
   private final String routineName;
+  private final RoutineDefinition.Body body;
 
   public SqlParameters(ResolvedRoutine routine) {
     routineName = routine.definition().name();
+    body = routine.definition().body();
     List<RoutineDefinition.Parameter> declared = routine.definition().parameters();
     inputPositions =
         IntStream.range(0, declared.size())
@@ -78,6 +81,13 @@ public final class SqlParameters implements VariableResolver {
   @Override
   public ConflictRule getConflictRule() {
     return ConflictRule.USE_COLUMN;
+  }
+
+  @Override
+  public NameResolver adaptResolver(NameResolver resolver) {
+    return body.isStandard()
+        ? resolver.forStandardBody(routine -> body.usedOids().contains(routine.oid()))
+        : resolver;
   }
 
   @Override

@@ -88,6 +88,7 @@ public final class ExecutionContext implements QueryContext {
   private int triggerDepth;
 
   private boolean isRoutine;
+  private boolean isBindingOnly;
   private boolean isNonVolatileRoutine;
   private @Nullable TriggerData trigger;
   private @Nullable VariableResolver variables;
@@ -150,6 +151,7 @@ public final class ExecutionContext implements QueryContext {
     derived.trigger = trigger;
     derived.bindingVersion = bindingVersion;
     derived.variables = variables;
+    derived.isBindingOnly = isBindingOnly;
     return derived;
   }
 
@@ -164,6 +166,7 @@ public final class ExecutionContext implements QueryContext {
     nested.routineDepth = routineDepth;
     nested.triggerDepth = triggerDepth;
     nested.trigger = trigger;
+    nested.isBindingOnly = isBindingOnly;
     return nested;
   }
 
@@ -183,6 +186,10 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns the context of a routine that this one calls, for {@code event} if a trigger does. */
   public ExecutionContext createForRoutine(boolean isNonVolatile, @Nullable TriggerData event) {
+    if (isBindingOnly) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "cannot call a function while binding a definition");
+    }
     if (routineDepth >= RoutineInvoker.MAX_DEPTH) {
       throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
           .with(
@@ -275,6 +282,17 @@ public final class ExecutionContext implements QueryContext {
   /** Returns the event of the innermost routine, if a trigger has called it. */
   public @Nullable TriggerData getTrigger() {
     return trigger;
+  }
+
+  /**
+   * Returns a context for checking or printing a definition, which any role may have written. No
+   * routine runs in it or in those derived from it, so the author gains no privilege of the caller.
+   */
+  public ExecutionContext forBindingOnly() {
+    ExecutionContext derived = withCatalog(catalog);
+    derived.reader = reader;
+    derived.isBindingOnly = true;
+    return isForStoredExpressions() ? derived.forStoredExpressions() : derived;
   }
 
   /** Returns a context whose binder lacks what the releases of {@code version} lack. */
@@ -583,6 +601,10 @@ public final class ExecutionContext implements QueryContext {
   }
 
   public void addNotice(Notice notice) {
+    if (isBindingOnly && parent != null) {
+      parent.addNotice(notice);
+      return;
+    }
     if (notices == null) {
       notices = new ArrayList<>();
     }
@@ -726,7 +748,10 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public void checkDomain(int domainOid, @Nullable Object value) {
-    environment.domainChecker().checkValue(this, domainOid, value);
+    // The literals of a definition passed their checks when it was created.
+    if (!isBindingOnly) {
+      environment.domainChecker().checkValue(this, domainOid, value);
+    }
   }
 
   private TypeContext getTextSettings() {

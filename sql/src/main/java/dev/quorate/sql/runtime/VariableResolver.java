@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.NameResolver;
 import java.util.List;
 
 /** Maps the names of a routine's variables to the parameters of one of its statements. */
@@ -12,6 +13,11 @@ public interface VariableResolver {
   }
 
   ConflictRule getConflictRule();
+
+  /** Returns the resolver of the statement's other names, given that of the routine's caller. */
+  default NameResolver adaptResolver(NameResolver resolver) {
+    return resolver;
+  }
 
   /** Returns whether {@code names}, followed by {@code .*} if {@code isStar}, is a variable. */
   boolean isVariable(List<String> names, boolean isStar);

@@ -43,7 +43,7 @@ final class DefinitionPrinter {
   private final boolean pretty;
 
   DefinitionPrinter(ExecutionContext context, boolean pretty) {
-    this.context = context;
+    this.context = context.forBindingOnly();
     this.catalog = context.getCatalog();
     this.names = new NameTranslator(context.forStoredExpressions(), context);
     this.pretty = pretty;

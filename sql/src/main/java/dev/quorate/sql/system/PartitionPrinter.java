@@ -27,7 +27,7 @@ final class PartitionPrinter {
   private final Catalog catalog;
 
   PartitionPrinter(ExecutionContext context) {
-    this.context = context;
+    this.context = context.forBindingOnly();
     catalog = context.getCatalog();
   }
 

@@ -34,7 +34,7 @@ final class RoutinePrinter {
   private final RoutineDefinition routine;
 
   RoutinePrinter(ExecutionContext context, RoutineDefinition routine) {
-    this.context = context;
+    this.context = context.forBindingOnly();
     this.routine = routine;
   }
 

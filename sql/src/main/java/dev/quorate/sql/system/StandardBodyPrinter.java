@@ -95,7 +95,8 @@ final class StandardBodyPrinter {
     SqlParameters parameters = new SqlParameters(ResolvedRoutine.ofDeclaration(routine, binding));
     binding.setVariables(parameters);
     Binder binder =
-        DmlPlanner.createBinder(binding, binding.createResolver(), parameters.getTypes());
+        DmlPlanner.createBinder(
+            binding, parameters.adaptResolver(binding.createResolver()), parameters.getTypes());
     binder.enableVariables();
     DataStatement explicit =
         PrintedConstants.normalizeAll(ExplicitForm.expandStatement(statement, binder), context);

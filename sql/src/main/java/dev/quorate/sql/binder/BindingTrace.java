@@ -1,0 +1,121 @@
+package dev.quorate.sql.binder;
+
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.ArrayValue;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.EnumLabel;
+import dev.quorate.sql.type.RangeValue;
+import dev.quorate.sql.type.RecordValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The meaning of a definition's text in one catalog, in the order of binding: the OIDs, positions
+ * and types that its names and literals denote. It has no names, so equal traces of one text in two
+ * catalogs show that the text means the same in both. The views, policies and defaults that the
+ * text only uses are not part of it.
+ */
+public final class BindingTrace {
+  private final List<Object> entries = new ArrayList<>();
+  private final Set<Integer> parameterOffsets = new HashSet<>();
+
+  /** Binds the query of {@code view}, and records its meaning. */
+  public void bindView(ViewDefinition view, ExecutionContext context) {
+    Scope scope = ResolvedNames.createScope(view, context);
+    scope.statement.trace = this;
+    var _ = new ResolvedNames(Parser.parseQuery(view.query()), scope, null);
+  }
+
+  public boolean hasSameMeaning(BindingTrace other) {
+    return entries.equals(other.entries);
+  }
+
+  /** Returns the offsets of the names that denote a routine's parameters. */
+  public Set<Integer> getParameterOffsets() {
+    return parameterOffsets;
+  }
+
+  void recordType(DataType type) {
+    entries.add(type.getDeclaredOid());
+  }
+
+  void recordParameter(Expr.ColumnRef reference) {
+    entries.add("parameter");
+    parameterOffsets.add(reference.position().offset());
+  }
+
+  /** The depth of its query tells apart the columns of two references to one relation. */
+  void recordColumn(Expr.ColumnRef reference, BoundColumn column, Scope scope) {
+    int depth = 0;
+    for (Scope level = scope;
+        reference.names().size() == 1
+            && level != null
+            && level.findLocalColumn(reference.getColumnName()) == null;
+        level = level.parent) {
+      depth++;
+    }
+    entries.add(List.of(depth, column.relationOid(), column.position()));
+  }
+
+  void recordJoinColumns(List<String> names) {
+    entries.add(List.copyOf(names));
+  }
+
+  void recordRoutine(RoutineDefinition routine) {
+    entries.add(routine.oid());
+  }
+
+  void recordField(DataType rowType, int index, Catalog catalog) {
+    entries.add(rowType.isComposite() ? listPositions(rowType, catalog).get(index) : index);
+  }
+
+  /** Records that the text gives all the fields of {@code rowType}, in their order. */
+  void recordFields(DataType rowType, Catalog catalog) {
+    entries.add(listPositions(rowType, catalog));
+  }
+
+  /** Records the parts of the value of a literal that the catalog determines. */
+  public void recordLiteral(DataType type, @Nullable Object value, Catalog catalog) {
+    recordType(type);
+    recordValue(value, catalog);
+  }
+
+  private void recordValue(@Nullable Object value, Catalog catalog) {
+    switch (value) {
+      case EnumLabel label -> entries.add(label.oid());
+      // It can be the OID of an alias type such as regproc.
+      case Long number -> entries.add(number);
+      case RecordValue row -> {
+        recordFields(row.type(), catalog);
+        Arrays.stream(row.values()).forEach(field -> recordValue(field, catalog));
+      }
+      case ArrayValue array ->
+          Arrays.stream(array.elements()).forEach(element -> recordValue(element, catalog));
+      case RangeValue range -> {
+        for (RangeValue.Span span : range.spans()) {
+          recordValue(span.lower().value(), catalog);
+          recordValue(span.upper().value(), catalog);
+        }
+      }
+      case null, default -> {}
+    }
+  }
+
+  private static List<Integer> listPositions(DataType rowType, Catalog catalog) {
+    Relation relation = catalog.find(Relation.class, rowType.getOid());
+    return relation != null
+        ? relation.getLivePositions()
+        : IntStream.range(0, rowType.getFields().size()).boxed().toList();
+  }
+}

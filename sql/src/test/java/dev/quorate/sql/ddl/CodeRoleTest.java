@@ -1,0 +1,187 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.error.SqlException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A role's code never runs with the privileges of another role that has not called it. */
+class CodeRoleTest extends DatabaseTest {
+  private static final String VALUE = "cardinality('{1}'::checked[])";
+
+  @BeforeEach
+  void createTenant() {
+    session.execute(
+        "CREATE USER tenant; CREATE SCHEMA tenant AUTHORIZATION tenant; CREATE SEQUENCE foreign_calls");
+    other.execute(
+        """
+        SET ROLE tenant;
+        CREATE FUNCTION count_call() RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN IF current_user <> 'tenant' THEN PERFORM nextval('public.foreign_calls'); END IF; END $$;
+        CREATE FUNCTION observe(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN PERFORM tenant.count_call(); RETURN value; END';
+        CREATE DOMAIN checked AS int CHECK (observe(VALUE) > 0);
+        CREATE TABLE item (id int)
+        """);
+  }
+
+  private void assertNoForeignCall() {
+    assertThat(session.query("SELECT is_called FROM foreign_calls")).containsExactly("f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE FUNCTION compute() RETURNS int RETURN %s",
+        "CREATE FUNCTION compute() RETURNS int RETURN (SELECT %s FROM item)",
+        "CREATE FUNCTION compute() RETURNS void BEGIN ATOMIC INSERT INTO item VALUES (%s); END",
+        "CREATE FUNCTION compute(n int DEFAULT %s) RETURNS int RETURN (SELECT n FROM item)",
+        "CREATE VIEW shown AS SELECT %s FROM item",
+        "CREATE POLICY own ON item USING (id = %s)",
+        "CREATE INDEX ON item (id) WHERE id = %s",
+        "ALTER TABLE item ADD CHECK (id = %s)",
+        "ALTER TABLE item ALTER id SET DEFAULT %s",
+        "CREATE TRIGGER skips BEFORE UPDATE ON item FOR EACH ROW WHEN (NEW.id = %s) EXECUTE FUNCTION suppress_redundant_updates_trigger()"
+      })
+  void checkingAndPrintingADefinitionRunNoCode(String definition) {
+    other.execute(definition.formatted(VALUE));
+    other.execute("ALTER TABLE item ADD note text");
+    session.execute(
+        """
+        GRANT SELECT ON tenant.item TO PUBLIC;
+        ALTER TABLE tenant.item ADD amount int;
+        SELECT pg_get_functiondef(oid), pg_get_function_sqlbody(oid) FROM pg_proc WHERE proname = 'compute';
+        SELECT pg_get_constraintdef(oid) FROM pg_constraint;
+        SELECT pg_get_triggerdef(oid) FROM pg_trigger;
+        TABLE pg_views; TABLE pg_policies; TABLE pg_indexes; TABLE pg_depend;
+        SELECT * FROM information_schema.columns WHERE table_schema = 'tenant'
+        """);
+    assertNoForeignCall();
+  }
+
+  @Test
+  void deferredCheckRunsAsTheOwnerOfItsIndex() {
+    other.execute(
+        "CREATE TABLE event (id int, EXCLUDE (observe(id) WITH =) DEFERRABLE INITIALLY DEFERRED)");
+    session.execute(
+        "BEGIN; SET ROLE tenant; INSERT INTO tenant.event VALUES (1); RESET ROLE; COMMIT");
+    assertNoForeignCall();
+  }
+
+  @Test
+  void bodyNeedsNoUsageOfItsSchemas() {
+    session.execute(
+        """
+        CREATE SCHEMA private;
+        CREATE TYPE private.state AS ENUM ('open');
+        CREATE SEQUENCE private.counter;
+        CREATE TABLE private.rate AS SELECT 19 AS percent;
+        CREATE FUNCTION private.get_one() RETURNS int RETURN 1;
+        CREATE FUNCTION describe() RETURNS text
+          RETURN (SELECT concat(percent, private.get_one(), 'open'::private.state, nextval('private.counter')) FROM private.rate);
+        GRANT USAGE ON private.counter TO tenant
+        """);
+    assertThat(other.getSqlState("SELECT describe()")).isEqualTo("42501");
+    session.execute("GRANT SELECT ON private.rate TO tenant");
+    assertThat(other.query("SELECT describe()")).containsExactly("191open1");
+  }
+
+  @Test
+  void bodyIgnoresAnOverloadThatWasCreatedConcurrently() {
+    session.execute("CREATE FUNCTION tenant.fee(numeric) RETURNS int RETURN 7");
+    session.execute(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; CREATE FUNCTION quote() RETURNS int SECURITY DEFINER RETURN tenant.fee(1)");
+    var overload =
+        runInBackground(
+            () -> other.getSqlState("CREATE FUNCTION fee(int) RETURNS int RETURN observe(0)"));
+    waitUntil(() ->
+        overload.isDone()
+            || database.getStorage().getCoordinator().listLocks().stream()
+                .anyMatch(lock -> !lock.granted()));
+    session.execute("COMMIT");
+    overload.join();
+    assertThat(other.query("SELECT quote()")).containsExactly("7");
+    assertNoForeignCall();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM document WHERE %s AND amount > report_call()",
+        "SELECT FROM document WHERE %s AND amount = ANY (ARRAY[report_call(), 5])",
+        "SELECT FROM document WHERE %s AND amount > (SELECT report_call())",
+        "SELECT FROM generate_series(1, 2) n, LATERAL (SELECT FROM document WHERE %s AND amount > n + report_call() LIMIT 1) rows",
+        "SELECT FROM shown WHERE %s AND amount > report_call()",
+        "UPDATE document SET amount = 0 WHERE %s AND amount > report_call()",
+        "DELETE FROM document WHERE %s AND amount > report_call()",
+        "MERGE INTO document USING (SELECT) source ON %s AND amount > report_call() WHEN MATCHED THEN DELETE"
+      })
+  void numberOfCallsDoesNotDependOnAHiddenRow(String sql) {
+    session.execute(
+        """
+        CREATE TABLE member AS SELECT 1 AS tenant_id;
+        CREATE TABLE document (id int PRIMARY KEY, tenant_id int, note text, amount int);
+        INSERT INTO document VALUES (1, 1, 'own', 1), (2, 2, 'secret', 1);
+        ALTER TABLE document ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON document USING (tenant_id IN (TABLE member));
+        CREATE VIEW shown AS SELECT document.* FROM document JOIN member USING (tenant_id);
+        GRANT ALL ON member, document, shown TO tenant
+        """);
+    other.execute(
+        "CREATE FUNCTION report_call() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RAISE NOTICE 'called'; RETURN 0; END $$");
+    for (String mode : List.of("force_generic_plan", "force_custom_plan")) {
+      other.execute("SET plan_cache_mode = " + mode);
+      assertThat(other.execute(sql.formatted("id = 2 AND note = 'secret'")).notices)
+          .hasSameSizeAs(other.execute(sql.formatted("id = 2 AND note = 'other'")).notices);
+    }
+  }
+
+  @Test
+  void foreignKeyErrorShowsOnlyAReadableParentKey() {
+    session.execute(
+        """
+        CREATE TABLE customer (id int PRIMARY KEY, email text UNIQUE);
+        CREATE TABLE complaint (email text REFERENCES customer (email));
+        INSERT INTO customer VALUES (1, 'secret');
+        INSERT INTO complaint VALUES ('secret');
+        GRANT SELECT (id), DELETE ON customer TO tenant;
+        GRANT SELECT ON complaint TO tenant
+        """);
+    assertThatExceptionOfType(SqlException.class)
+        .isThrownBy(() -> other.execute("DELETE FROM customer WHERE id = 1"))
+        .satisfies(error -> assertThat(error.getCode()).isEqualTo("23503"))
+        .satisfies(
+            error -> assertThat(error.getFields()).doesNotContainKey(SqlException.Field.DETAIL));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PASSWORD 'chosen'", "LOGIN"})
+  void onlyASuperuserAltersAReplicationRole(String change) {
+    session.execute(
+        "ALTER ROLE tenant CREATEROLE; CREATE ROLE streaming REPLICATION; CREATE ROLE clerk");
+    other.execute("ALTER ROLE clerk " + change);
+    assertThat(other.getSqlState("ALTER ROLE streaming " + change)).isEqualTo("42501");
+  }
+
+  @Test
+  void dropOwnedRevokesPrivilegesOnTheDatabaseAndItsSystemSchemas() {
+    session.execute("CREATE DATABASE shop");
+    try (TestSession shop = database.connectTo("shop", "quorate")) {
+      shop.execute(
+          """
+          CREATE ROLE reader;
+          GRANT USAGE ON SCHEMA information_schema TO reader;
+          GRANT CONNECT ON DATABASE shop TO reader;
+          DROP OWNED BY reader
+          """);
+      assertThat(shop.getSqlState("DROP ROLE reader")).isEqualTo("00000");
+    }
+  }
+}

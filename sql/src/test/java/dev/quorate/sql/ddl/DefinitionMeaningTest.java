@@ -1,0 +1,233 @@
+package dev.quorate.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A schema change keeps the meaning of every kind of stored definition, or is refused. */
+class DefinitionMeaningTest extends DatabaseTest {
+  /** {@code definition} stores the integer expression %s, whose value {@code query} returns. */
+  private record Holder(String definition, String query) {}
+
+  /** {@code expression} is 2 before {@code changes}, and would then be invalid or another value. */
+  private record Change(String expression, List<String> changes) {}
+
+  private static final String SETUP =
+      """
+      CREATE TYPE state AS ENUM ('open', 'paid');
+      CREATE TYPE size AS (height int, width int);
+      CREATE TYPE parcel AS (state state, size size);
+      CREATE FUNCTION get_rank(value anyenum) RETURNS int LANGUAGE sql IMMUTABLE
+        AS 'SELECT cardinality(enum_range(NULL, value))';
+      CREATE FUNCTION get_width(value size) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT value.width';
+      CREATE FUNCTION get_size() RETURNS size LANGUAGE plpgsql IMMUTABLE
+        AS 'DECLARE result size; BEGIN result := json_populate_record(result, json_object(ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = ''size''::regclass AND NOT attisdropped ORDER BY attnum), ARRAY(SELECT attnum::text FROM pg_attribute WHERE attrelid = ''size''::regclass AND NOT attisdropped ORDER BY attnum))); RETURN result; END';
+      CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+      """;
+
+  private static final String INSERT = "INSERT INTO item VALUES (2) RETURNING id";
+
+  private static final List<Holder> HOLDERS =
+      List.of(
+          new Holder(
+              "CREATE TABLE item (id int DEFAULT %s)",
+              "INSERT INTO item DEFAULT VALUES RETURNING id"),
+          new Holder(
+              "CREATE TABLE item (id int, n int GENERATED ALWAYS AS (%s) STORED)",
+              "INSERT INTO item VALUES (0) RETURNING n"),
+          new Holder("CREATE TABLE item (id int CHECK (id = %s))", INSERT),
+          new Holder(
+              "CREATE TABLE item (id int); CREATE UNIQUE INDEX ON item (id) WHERE id <> %s",
+              INSERT),
+          new Holder(
+              "CREATE TABLE item (id int) PARTITION BY LIST ((id - %s)); CREATE TABLE part PARTITION OF item FOR VALUES IN (0)",
+              INSERT),
+          new Holder(
+              "CREATE TABLE item (id int); CREATE TRIGGER skips BEFORE INSERT ON item FOR EACH ROW WHEN (NEW.id <> %s) EXECUTE FUNCTION skip_row()",
+              INSERT),
+          new Holder(
+              "CREATE TABLE item (id int); ALTER TABLE item ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON item USING (id = %s); CREATE ROLE clerk; GRANT ALL ON item TO clerk; CREATE FUNCTION add_item() RETURNS int LANGUAGE sql SECURITY DEFINER AS '"
+                  + INSERT
+                  + "'; ALTER FUNCTION add_item OWNER TO clerk",
+              "SELECT add_item()"),
+          new Holder("CREATE DOMAIN code AS int CHECK (VALUE = %s)", "SELECT 2::code"),
+          new Holder(
+              "CREATE DOMAIN code AS int DEFAULT %s; CREATE TABLE item (id code)",
+              "INSERT INTO item DEFAULT VALUES RETURNING id"),
+          new Holder("CREATE VIEW shown AS SELECT %s AS id", "TABLE shown"),
+          new Holder(
+              "CREATE TABLE item (id int); CREATE VIEW shown AS TABLE item; ALTER VIEW shown ALTER id SET DEFAULT %s",
+              "INSERT INTO shown DEFAULT VALUES RETURNING id"),
+          new Holder(
+              "CREATE MATERIALIZED VIEW saved AS SELECT %s AS id",
+              "REFRESH MATERIALIZED VIEW saved; TABLE saved"),
+          new Holder(
+              "CREATE FUNCTION compute(id int DEFAULT %s) RETURNS int LANGUAGE sql AS 'SELECT id'",
+              "SELECT compute()"),
+          new Holder("CREATE FUNCTION compute() RETURNS int RETURN %s", "SELECT compute()"),
+          new Holder(
+              "CREATE TABLE item (id int); CREATE FUNCTION compute() RETURNS int BEGIN ATOMIC SELECT 1; INSERT INTO item VALUES (%s) RETURNING id; END",
+              "SELECT compute()"));
+
+  private static final List<String> LABEL_SWAP =
+      List.of(
+          "ALTER TYPE state RENAME VALUE 'paid' TO 'settled'",
+          "ALTER TYPE state RENAME VALUE 'open' TO 'paid'");
+
+  private static final List<String> FIELD_SHIFT =
+      List.of("ALTER TYPE size DROP ATTRIBUTE height, ADD ATTRIBUTE depth int");
+
+  private static final List<Change> CHANGES =
+      List.of(
+          new Change("get_rank('paid'::state)", LABEL_SWAP),
+          new Change("get_rank(('{paid}'::state[])[1])", LABEL_SWAP),
+          new Change("get_rank(('(paid,)'::parcel).state)", LABEL_SWAP),
+          new Change("get_width('(1,2)')", FIELD_SHIFT),
+          new Change("get_width('(1,2)')", List.of("ALTER TYPE size ADD ATTRIBUTE depth int")),
+          new Change("get_width(ROW(1, 2)::size)", FIELD_SHIFT),
+          new Change("get_width(('(,\"(1,2)\")'::parcel).size)", FIELD_SHIFT),
+          new Change(
+              "(get_size()).width",
+              List.of(
+                  "ALTER TYPE size RENAME ATTRIBUTE width TO depth",
+                  "ALTER TYPE size RENAME ATTRIBUTE height TO width")),
+          new Change(
+              "(get_size()).width",
+              List.of("ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE width int")));
+
+  static Stream<Arguments> listChanges() {
+    return CHANGES.stream().map(change -> Arguments.of(change.expression(), change.changes()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void typeChangeKeepsTheMeaningOfEveryDefinition(String expression, List<String> changes) {
+    session.execute(SETUP);
+    for (Holder holder : HOLDERS) {
+      String definition = holder.definition().formatted(expression);
+      session.execute("BEGIN; " + definition);
+      assertThat(session.query(holder.query())).as(definition).containsExactly("2");
+      for (String change : changes) {
+        session.execute("SAVEPOINT before_change");
+        String state = session.getSqlState(change);
+        if (!state.equals("00000")) {
+          assertThat(state).as(definition).isIn("2BP01", "0A000");
+          session.execute("ROLLBACK TO before_change");
+          break;
+        }
+        assertThat(session.getSqlState(holder.query())).as(definition).isEqualTo("00000");
+        assertThat(session.query(holder.query())).as(definition).containsExactly("2");
+      }
+      session.execute("ROLLBACK");
+    }
+  }
+
+  @Test
+  void changeThatKeepsEveryMeaningIsAccepted() {
+    session.execute(SETUP);
+    for (Holder holder : HOLDERS) {
+      String definition =
+          holder.definition().formatted("get_rank('paid'::state) + (get_size()).width - 2");
+      session.execute("BEGIN; " + definition);
+      session.execute(
+          """
+          ALTER TYPE state RENAME VALUE 'open' TO 'draft';
+          ALTER TYPE size RENAME ATTRIBUTE height TO length;
+          ALTER TYPE size ADD ATTRIBUTE depth int
+          """);
+      assertThat(session.query(holder.query())).as(definition).containsExactly("2");
+      session.execute("ROLLBACK");
+    }
+  }
+
+  @Test
+  void initialStateOfAnAggregateKeepsItsLabel() {
+    session.execute(
+        """
+        CREATE TYPE state AS ENUM ('open', 'paid');
+        CREATE FUNCTION keep(state, int) RETURNS state LANGUAGE sql AS 'SELECT $1';
+        CREATE AGGREGATE first_state(int) (sfunc = keep, stype = state, initcond = 'paid')
+        """);
+    assertThat(session.getSqlState(LABEL_SWAP.getFirst())).isEqualTo("0A000");
+  }
+
+  @Test
+  void parameterOfABodyIsNotCapturedByAnAddedColumn() {
+    session.execute(
+        """
+        CREATE TABLE shipment (id int, customer int);
+        INSERT INTO shipment VALUES (1, 1), (2, 2);
+        CREATE FUNCTION cancel(customer_id int) RETURNS bigint BEGIN ATOMIC
+          SELECT 'é', customer_id FROM shipment;
+          DELETE FROM shipment WHERE customer = customer_id;
+          SELECT count(*) FROM shipment WHERE customer <> Customer_Id;
+        END;
+        ALTER TABLE shipment ADD customer_id int GENERATED ALWAYS AS (customer) STORED
+        """);
+    assertThat(session.query("SELECT cancel(1)")).containsExactly("1");
+    assertThat(session.query("SELECT id FROM shipment")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1 FROM item WHERE EXISTS (SELECT FROM tag WHERE tag_id = id) | ALTER TABLE tag ADD id int
+          SELECT 1 FROM item NATURAL JOIN tag | ALTER TABLE tag ADD id int
+          SELECT 1 FROM item WHERE item IS NULL | ALTER TABLE item ADD item int
+          SELECT max(id) FROM (SELECT 1 AS id, 1 AS bucket FROM tag GROUP BY bucket) rows | ALTER TABLE tag ADD bucket int
+          SELECT amount FROM item | ALTER TABLE item DROP amount
+          SELECT (id / 2)::int FROM item | ALTER TABLE item ALTER id TYPE numeric
+          SELECT id FROM item | ALTER TABLE item DROP id, ADD id int
+          SELECT compute.amount | ALTER FUNCTION compute RENAME TO calculate
+          SELECT fee(1) | CREATE FUNCTION fee(int) RETURNS int RETURN 0
+          SELECT fee(1) | CREATE FUNCTION fee(numeric, int DEFAULT 0) RETURNS int RETURN 0
+          SELECT fee(1) | ALTER FUNCTION other_fee RENAME TO fee
+          """)
+  void changeOfWhatABodyDenotesIsRefused(String statement, String change) {
+    session.execute(
+        """
+        CREATE TABLE item (id int, amount int);
+        CREATE TABLE tag (tag_id int);
+        CREATE FUNCTION fee(numeric) RETURNS int RETURN 7;
+        CREATE FUNCTION other_fee(int) RETURNS int RETURN 0;
+        CREATE FUNCTION compute(amount int) RETURNS int BEGIN ATOMIC %s; END
+        """
+            .formatted(statement));
+    assertThat(session.getSqlState(change)).isEqualTo("2BP01");
+    session.execute(
+        "ALTER TABLE item ADD note text; CREATE FUNCTION fee(date) RETURNS int RETURN 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LIST (site) | DEFAULT | DROP ATTRIBUTE region | 2BP01
+          LIST (site) | DEFAULT | ADD ATTRIBUTE shelf int | 00000
+          LIST (site) | DEFAULT | RENAME ATTRIBUTE region TO area | 00000
+          LIST ((site IS NOT NULL)) | DEFAULT | ADD ATTRIBUTE shelf int | 2BP01
+          LIST (((site).warehouse)) | DEFAULT | DROP ATTRIBUTE region | 00000
+          LIST (id) | DEFAULT | DROP ATTRIBUTE region | 00000
+          """)
+  void fieldChangeLeavesEachRowInItsPartition(
+      String key, String bound, String change, String expectedState) {
+    session.execute(
+        """
+        CREATE TYPE site AS (region int, warehouse int);
+        CREATE TABLE stock (site site, id int) PARTITION BY %s;
+        CREATE TABLE part PARTITION OF stock %s
+        """
+            .formatted(key, bound));
+    assertThat(session.getSqlState("ALTER TYPE site " + change)).isEqualTo(expectedState);
+  }
+}

@@ -49,6 +49,11 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return false;
   }
 
+  /** Returns whether the locked row {@code key} has a later version, even one with equal values. */
+  default boolean isUpdatedAfterSnapshot(byte[] key) {
+    return false;
+  }
+
   /** Returns whether a statement keeps its snapshot whatever has changed in a row that it locks. */
   default boolean rechecksChangedRows() {
     return false;

@@ -35,7 +35,7 @@ public final class ReservedKeys {
     return encode('O', chunkIndex);
   }
 
-  /** Stores a term, and the latest start time of a transaction whose locks were revoked in it. */
+  /** Stores a term, and the transactions whose locks were revoked in it. */
   public static byte[] forLockRevocation(int sessionBucket) {
     return encode('K', sessionBucket);
   }

@@ -17,6 +17,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** The life of replication slots across nodes, faults and limits. */
@@ -330,6 +333,95 @@ class SlotIT {
           .forEach((sql, state) ->
               assertThat(findState(() -> statement.execute(sql))).as(sql).isEqualTo(state));
     }
+  }
+
+  /** The result has several chunks, and a fetch size makes it a portal's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void firstStatementOfABlockGetsAllChanges(int fetchSize) throws Exception {
+    createSlot("billing");
+    runSql(cluster, 1, "INSERT INTO item SELECT generate_series(1, 10000)");
+    try (Connection connection = cluster.connect(2);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(fetchSize);
+      for (String verb : List.of("peek", "get")) {
+        ResultSet changes = statement.executeQuery("SELECT data FROM " + formatChanges(verb));
+        // The others are BEGIN, the relation and COMMIT.
+        assertThat(AdminCommands.readRows(changes)).hasSize(10_003);
+        connection.commit();
+      }
+    }
+  }
+
+  @Test
+  void queryWhoseFunctionNeedsTheCoordinatorGetsAllChanges() throws Exception {
+    createSlot("billing");
+    for (String volatility : List.of("STABLE", "VOLATILE")) {
+      runSql(
+          cluster,
+          1,
+          "CREATE OR REPLACE FUNCTION get_batch() RETURNS int8 %s LANGUAGE plpgsql AS 'BEGIN RETURN txid_current(); END'"
+              .formatted(volatility));
+      String sql = "SELECT count(get_batch()) FROM " + formatChanges("get");
+      for (boolean isAutocommit : new boolean[] {true, false}) {
+        runSql(cluster, 1, "INSERT INTO item SELECT count(*) FROM item");
+        try (Connection connection = cluster.connect(2);
+            Statement statement = connection.createStatement()) {
+          connection.setAutoCommit(isAutocommit);
+          assertThat(AdminCommands.readRows(statement.executeQuery(sql)))
+              .containsExactly(List.of("4"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void statementThatHasConsumedChangesDoesNotRunAgainAfterAFailover() throws Exception {
+    createSlot("billing");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    int coordinatorId = cluster.waitForCoordinator();
+    int followerId = coordinatorId % 3 + 1;
+    String position = runSql(cluster, followerId, "SELECT pg_current_wal_lsn()");
+    FutureTask<String> archiving =
+        new FutureTask<>(() ->
+            findState(() ->
+                runSql(
+                    cluster,
+                    followerId,
+                    "INSERT INTO filler SELECT pg_sleep(60)::text FROM " + formatChanges("get"))));
+    Thread.ofPlatform().daemon().start(archiving);
+    waitUntilTrue(
+        followerId, "SELECT confirmed_flush_lsn >= '" + position + "' FROM pg_replication_slots");
+    cluster.restart(coordinatorId);
+    assertThat(archiving.get()).isEqualTo("40001");
+  }
+
+  @Test
+  void renamingOfItsPublicationHidesNoChange() throws Exception {
+    runSql(cluster, 1, "ALTER PUBLICATION everything RENAME TO draft");
+    createSlot("billing");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    runSql(cluster, 1, "ALTER PUBLICATION draft RENAME TO everything");
+    try (SlotConsumer consumer = new SlotConsumer(cluster, 1, "billing")) {
+      runSql(cluster, 1, "ALTER PUBLICATION everything RENAME TO retired");
+      runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+      runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item");
+      runSql(cluster, 1, "INSERT INTO item VALUES (3)");
+      for (String key : List.of("1", "2", "3")) {
+        assertThat(consumer.readKeys()).containsExactly(key);
+      }
+      runSql(cluster, 1, "DROP PUBLICATION retired; ALTER PUBLICATION everything RENAME TO other");
+      runSql(cluster, 1, "INSERT INTO item VALUES (4)");
+      runSql(cluster, 1, "ALTER PUBLICATION other RENAME TO everything");
+      // pgjdbc reports the end of the connection, and not its error.
+      assertThatThrownBy(consumer::readKeys).isInstanceOf(SQLException.class);
+    }
+  }
+
+  private static String formatChanges(String verb) {
+    return "pg_logical_slot_%s_binary_changes('billing', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')"
+        .formatted(verb);
   }
 
   private static void createSlot(String name) throws SQLException {

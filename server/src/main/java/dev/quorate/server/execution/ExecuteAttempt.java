@@ -25,6 +25,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LocalTransaction;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.Transaction;
 import io.netty.buffer.ByteBuf;
@@ -133,12 +134,17 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   /** It also sends the notices so far, which show the progress of a long procedure. */
   @Override
-  public void announceCommit() {
-    if (!isCommitAnnounced || unsentNotices != null) {
+  public void announceCommit(boolean changesSettings) {
+    if (!isCommitAnnounced || changesSettings || unsentNotices != null) {
       running.forbidRefusal();
-      running.announceCommit(takeOutput());
+      running.announceCommit(takeOutput(), Reply.COMMITTING_TAG);
     }
     isCommitAnnounced = true;
+  }
+
+  @Override
+  public void confirmCommit() {
+    running.announceCommit(Reply.NO_OUTPUT, Reply.COMMITTED_TAG);
   }
 
   private LockSummary summarizeLocks(VolatileValues volatileValues) {
@@ -197,11 +203,23 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
         return Reply.TEMPLATE_REJECTED;
       }
+      if (request.hasFlag(Execute.STANDALONE)
+          && engine.findEffects(statement, session, transaction).contains(Effect.READS_RELATIONS)) {
+        throw new NeedsCoordinatorException();
+      }
       List<Column> columns = toWireColumns(description.columns());
       if (request.expectedResult() != null && columns != null) {
         request.expectedResult().requireMatch(columns);
       }
       writeDescription(output, columns, request.resultFormats(), request.flags());
+      // A replay has no READ ONLY mode, which a routine can observe, as by handling 25006.
+      if (session.isReadOnly()
+          && !transaction.isReadOnly()
+          && engine
+              .findEffects(statement, session, transaction)
+              .contains(Effect.RUNS_UNANALYZED_CODE)) {
+        context.forbidReplay();
+      }
       if (transaction.isBlocking()
           && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
         engine.excludeWriters(statement, session, transaction);

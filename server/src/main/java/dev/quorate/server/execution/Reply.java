@@ -66,8 +66,14 @@ public record Reply(
   /** The tag of a READ COMMITTED statement whose access log held, so its local reply stands. */
   public static final String VALIDATED_TAG = "VALIDATED";
 
-  /** The tag of a {@link Status#PARTIAL} reply of a CALL or DO that is about to commit a part. */
+  /**
+   * The tag of a {@link Status#PARTIAL} reply of a CALL or DO that is about to commit a part. The
+   * session's state travels with it.
+   */
   public static final String COMMITTING_TAG = "COMMITTING";
+
+  /** The tag of the next one, if that part has changed the settings. Earlier releases ignore it. */
+  public static final String COMMITTED_TAG = "COMMITTED";
 
   /** What only some kinds of request return. */
   public sealed interface Detail permits Analysis, Recording, Confirmation, Mismatch, DrawnValues {}

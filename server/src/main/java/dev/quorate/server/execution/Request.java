@@ -138,6 +138,12 @@ public sealed interface Request {
     /** The rows are a cursor's; see {@link ResultEncoder#includeOtherFormat}. */
     public static final int BOTH_FORMATS = 128;
 
+    /**
+     * The statement runs outside its session's transaction, so a plan that can read rows needs the
+     * coordinator instead. It is never forwarded.
+     */
+    public static final int STANDALONE = 256;
+
     public Execute(
         StatementSource source,
         Parameters parameters,

@@ -296,9 +296,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  /** Sends {@code output}, and waits until the session knows that a part may commit. */
-  void announceCommit(byte[] output) {
-    sendIntermediate(Reply.Status.PARTIAL, output, Reply.COMMITTING_TAG);
+  /** Sends {@code output}, and waits until the session knows what {@code tag} says of a commit. */
+  void announceCommit(byte[] output, String tag) {
+    sendIntermediate(Reply.Status.PARTIAL, output, tag);
     awaitFollowUp();
   }
 

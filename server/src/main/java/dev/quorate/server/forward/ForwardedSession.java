@@ -227,7 +227,8 @@ final class ForwardedSession {
     ByteBuf frames = channel.beginFrame(FrameType.REPLY, streamId);
     frames.writeBoolean(backend.holdsSessionLocks());
     frames.writeLong(isAutocommit ? backend.reserveNextTransactionId() : 0);
-    if (reply.isIntermediate()) {
+    // The worker of a procedure that is about to commit waits for the next request.
+    if (reply.isIntermediate() && !reply.tag().equals(Reply.COMMITTING_TAG)) {
       StateSynchronizer.writeNoChanges(frames);
     } else {
       state.writeChanges(frames);

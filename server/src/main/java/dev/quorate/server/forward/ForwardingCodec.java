@@ -230,7 +230,7 @@ final class ForwardingCodec {
         Formats.read(input),
         readSignature(input),
         input.readInt(),
-        input.readByte());
+        input.readUnsignedByte());
   }
 
   private static void writeSignature(ByteBuf output, @Nullable ResultSignature signature) {

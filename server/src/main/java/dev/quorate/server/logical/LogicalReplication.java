@@ -6,7 +6,6 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogHistory;
 import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -302,30 +301,26 @@ public final class LogicalReplication implements AutoCloseable {
       long position,
       PgOutputOptions options,
       PgOutputEncoder.Sink sink) {
-    Catalog catalog =
+    // Formats and filters read no rows, so this transaction never takes a snapshot.
+    Transaction unused = database.beginStaleRead();
+    PgOutputEncoder encoder =
         readApplied((reader, _) -> {
           Catalog current = getEngine().getCatalog(reader).inDatabase(slot.databaseOid());
-          for (String name : options.publicationNames()) {
-            if (current.findPublication(name) == null) {
-              throw Publication.createMissingError(name);
-            }
-          }
+          StreamPublications publications =
+              new StreamPublications(options.publicationNames(), current);
           // The history of a lost slot is deleted.
           SlotRegistry.requireSlot(
                   SlotTable.decode(reader.getWithoutValidation(ReservedKeys.REPLICATION_SLOTS))
                       .findSlot(slot.name()),
                   slot.name())
               .requireNotLost();
-          return CatalogHistory.restoreCatalog(reader, current, slot.checkpoint().catalogNumber());
+          return new PgOutputEncoder(
+              options,
+              publications,
+              CatalogHistory.restoreCatalog(reader, current, slot.checkpoint().catalogNumber()),
+              version -> getEngine().createDecodingContext(session, unused, version),
+              sink);
         });
-    // Formats and filters read no rows, so this transaction never takes a snapshot.
-    Transaction unused = database.beginStaleRead();
-    PgOutputEncoder encoder =
-        new PgOutputEncoder(
-            options,
-            catalog,
-            version -> getEngine().createDecodingContext(session, unused, version),
-            sink);
     return new LogDecoder(new LogReader(registry, slot), encoder, slot.checkpoint(), position);
   }
 

@@ -41,6 +41,7 @@ final class PgOutputEncoder {
   private static final long NO_POSITION = 0;
 
   private final PgOutputOptions options;
+  private final StreamPublications publications;
   private final Function<Catalog, ExecutionContext> contextFactory;
   private final Sink sink;
   private final Map<Integer, Optional<TableMapping>> mappingsByOid = new HashMap<>();
@@ -55,12 +56,15 @@ final class PgOutputEncoder {
 
   PgOutputEncoder(
       PgOutputOptions options,
+      StreamPublications publications,
       Catalog catalog,
       Function<Catalog, ExecutionContext> contextFactory,
       Sink sink) {
     this.options = options;
     this.contextFactory = contextFactory;
+    this.publications = publications;
     this.sink = sink;
+    publications.recordCatalog(catalog);
     context = contextFactory.apply(catalog);
   }
 
@@ -70,6 +74,7 @@ final class PgOutputEncoder {
 
   void setCatalog(Catalog catalog) {
     context = contextFactory.apply(catalog);
+    publications.recordCatalog(catalog);
     mappingsByOid.clear();
   }
 
@@ -123,7 +128,8 @@ final class PgOutputEncoder {
       // The table may be of another database, or the slot may precede the first publication.
       mapping =
           Optional.ofNullable(getCatalog().find(Table.class, tableOid))
-              .map(table -> TableMapping.create(context, table, options.publicationNames()));
+              .map(table ->
+                  TableMapping.create(context, table, publications.resolveOids(getCatalog())));
       mappingsByOid.put(tableOid, mapping);
     }
     return mapping.isPresent() && mapping.get().publishes(action) ? mapping.get() : null;

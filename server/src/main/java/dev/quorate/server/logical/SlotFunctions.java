@@ -13,10 +13,12 @@ import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Signature;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Extension;
+import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.sql.type.RecordValue;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -79,16 +81,24 @@ final class SlotFunctions implements Extension {
     for (String verb : List.of("get", "peek")) {
       String declaration = "pg_logical_slot_" + verb + "_binary_changes" + CHANGES_PARAMETERS;
       DataType rowType = Signature.parse(declaration).resultType();
-      declareOperation(builder, declaration)
+      boolean consumes = verb.equals("get");
+      (consumes ? declareOperation(builder, declaration) : declareCall(builder, declaration))
+          .addEffects(Effect.DECODES_CHANGES)
           .acceptNulls()
           .asSetReturning((context, arguments) ->
-              readChanges(ExecutionContext.from(context), arguments, verb.equals("get")).stream()
+              readChanges(ExecutionContext.from(context), arguments, consumes).stream()
                   .map(values -> new RecordValue(rowType, values))
                   .iterator());
     }
   }
 
+  /** Declares a function that changes a slot, and so must call {@link #startOperation}. */
   private static FunctionDeclaration declareOperation(
+      FunctionRegistry.Builder builder, String declaration) {
+    return declareCall(builder, declaration).addEffects(Effect.PREVENTS_RETRY);
+  }
+
+  private static FunctionDeclaration declareCall(
       FunctionRegistry.Builder builder, String declaration) {
     return builder.define(declaration).markVolatile().addEffects(Effect.ADMINISTERS_CLUSTER);
   }
@@ -105,8 +115,21 @@ final class SlotFunctions implements Extension {
 
   private static Caller startOperation(FunctionContext functionContext) {
     ExecutionContext context = ExecutionContext.from(functionContext);
+    Caller caller = authorizeCaller(context);
+    SessionState session = context.getSession();
+    if (context.getTransaction().isReadOnly()
+        && !session.isReadOnly()
+        && (context.isNested() || session.getPlanEffects().contains(Effect.RUNS_UNANALYZED_CODE))) {
+      // A routine could need the coordinator later, when the statement can no longer start again.
+      throw new NeedsCoordinatorException();
+    }
+    context.startUnrepeatableEffect();
+    return caller;
+  }
+
+  private static Caller authorizeCaller(ExecutionContext context) {
     LogicalReplication.requirePrivilege(context.readNewestRole());
-    context.startIrreversibleEffect();
+    context.getTransaction().forbidRerun();
     return new Caller(
         context.getSession().getDatabaseOid(),
         context.getSession().getProcessId(),
@@ -138,7 +161,7 @@ final class SlotFunctions implements Extension {
     if ((Boolean) arguments[0]) {
       Annotation.write(context.getTransaction(), Annotation.Kind.MESSAGE, databaseOid, content);
     } else {
-      context.startIrreversibleEffect();
+      context.startUnrepeatableEffect();
       SideTransactions.run(
           context,
           side -> {
@@ -186,7 +209,7 @@ final class SlotFunctions implements Extension {
 
   private List<Object[]> readChanges(
       ExecutionContext context, Object[] arguments, boolean consumes) {
-    Caller caller = startOperation(context);
+    Caller caller = consumes ? startOperation(context) : authorizeCaller(context);
     List<Object> words = Arrays.asList(arguments).subList(3, arguments.length);
     if (arguments[0] == null || words.contains(null) || words.size() % 2 != 0) {
       throw new SqlException(
@@ -206,7 +229,7 @@ final class SlotFunctions implements Extension {
           lease,
           output,
           Math.min(
-              arguments[1] instanceof Long limit ? limit : Long.MAX_VALUE,
+              arguments[1] instanceof Long limit && limit != 0 ? limit : Long.MAX_VALUE,
               replication.getAppliedPosition()),
           arguments[2] instanceof Long count && count > 0 ? count : Long.MAX_VALUE,
           consumes);

@@ -21,6 +21,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How the publications of one stream send the changes of one version of a table. */
@@ -78,12 +79,12 @@ final class TableMapping {
     }
   }
 
-  /** Returns null if none of {@code publicationNames} includes {@code table}. */
+  /** Returns null if none of {@code publicationOids} includes {@code table}. */
   static @Nullable TableMapping create(
-      ExecutionContext context, Table table, List<String> publicationNames) {
+      ExecutionContext context, Table table, Set<Integer> publicationOids) {
     List<PublishedTable> publications =
         PublishedTable.listAll(context.getCatalog(), table).stream()
-            .filter(published -> publicationNames.contains(published.publication().name()))
+            .filter(published -> publicationOids.contains(published.publication().oid()))
             .toList();
     return publications.isEmpty() ? null : new TableMapping(context, table, publications);
   }

@@ -90,6 +90,7 @@ final class CoordinatorLink {
   private final SessionState session;
   private final Routes routes;
   private final CrashCounter crashes = new CrashCounter();
+  final ProcedureCommits procedureCommits;
 
   private @Nullable Route route;
   private @Nullable Backend backend;
@@ -113,7 +114,7 @@ final class CoordinatorLink {
   /** Whether that statement is a CALL or DO, which announces its first commit. */
   private boolean hasCommittingProcedure;
 
-  /** Whether its final reply, even an error, leaves the settings of its last commit. */
+  /** Whether its end, even by an error, leaves the settings of its last commit. */
   private boolean hasCommittedSettings;
 
   private @Nullable CompletableFuture<?> interruptibleWait;
@@ -123,6 +124,7 @@ final class CoordinatorLink {
   CoordinatorLink(SessionState session, Routes routes) {
     this.session = session;
     this.routes = routes;
+    procedureCommits = new ProcedureCommits(session);
   }
 
   void setRequestAge(LongSupplier requestAgeNanos) {
@@ -176,7 +178,7 @@ final class CoordinatorLink {
   /** Sends the unsent steps and then {@code last}, if any. The reply is never in doubt. */
   CompletableFuture<Reply> send(@Nullable ReplayStep last) {
     if (state == State.UNOPENED) {
-      hasCommittingProcedure = false;
+      procedureCommits.startTransaction();
       commitsInSteps =
           last != null
               && last.request() instanceof Request.Execute execute
@@ -221,6 +223,8 @@ final class CoordinatorLink {
     record = new ReplayRecord();
     transactionId = 0;
     hasReportedEffects = false;
+    commitsInSteps = false;
+    hasCommittingProcedure = false;
   }
 
   @Nullable SqlException getInterruptReason() {
@@ -378,7 +382,7 @@ final class CoordinatorLink {
   }
 
   private void recordSuccess(Call call, Reply reply) {
-    if (reply.status() == Status.PARTIAL && reply.tag().equals(Reply.COMMITTING_TAG)) {
+    if (reply.status() == Status.PARTIAL && procedureCommits.recordReply(reply)) {
       commitsInSteps = true;
       hasCommittingProcedure = true;
       hasCommittedSettings = true;
@@ -439,8 +443,9 @@ final class CoordinatorLink {
 
   /** Follows {@code failure}, which shows that the transaction's present ID can never commit. */
   private CompletableFuture<Reply> recover(Call call, Reply failure) {
-    // Only a final reply brings the settings.
-    hasCommittedSettings &= call.step != null && call.step.request() == Step.COMMIT;
+    if (hasCommittingProcedure && (call.step == null || call.step.request() != Step.COMMIT)) {
+      procedureCommits.restoreCommittedSettings();
+    }
     if (call.step != null && call.step.request() == Step.COMMIT && hasOnlyRead()) {
       // A quorum has confirmed each reply, and nothing is left to commit.
       return abort().thenApply(_ -> Reply.COMPLETE);

@@ -31,6 +31,8 @@ final class ReplicaExecution {
   enum Mode {
     /** It is expected not to. Its caller starts a refused statement again, on the coordinator. */
     TENTATIVE,
+    /** Is {@link #TENTATIVE} for one statement outside the session's transaction. */
+    STANDALONE,
     /** The client has declared it READ ONLY, so a refused statement gets 25006. */
     READ_ONLY,
     /** Its hand-over failed, as when rows that it read have changed, so one gets 40001. */
@@ -63,7 +65,7 @@ final class ReplicaExecution {
     this.session = session;
     this.backend = backend;
     this.link = link;
-    calls = mode == Mode.TENTATIVE ? null : new ForwardedFunctionCalls();
+    calls = mode == Mode.TENTATIVE || mode == Mode.STANDALONE ? null : new ForwardedFunctionCalls();
     session.setForwardedFunctionCalls(calls);
   }
 
@@ -73,6 +75,7 @@ final class ReplicaExecution {
         return completedFuture(Reply.createLost());
       }
       route = chooseRoute(request);
+      session.clearPlanEffects();
       session.setCoordinatorTransactionId(link.getTransactionId());
     }
     if (route == StatementRoute.COORDINATOR) {
@@ -92,6 +95,10 @@ final class ReplicaExecution {
     CompletableFuture<Reply> result = new CompletableFuture<>();
     serveCalls(calls, backend.submit(request), result);
     return result;
+  }
+
+  boolean isStandalone() {
+    return mode == Mode.STANDALONE;
   }
 
   /** Follows the transaction's last statement. */
@@ -121,7 +128,7 @@ final class ReplicaExecution {
     if (isSavepointRequest(request) && !link.isUnopened()) {
       return StatementRoute.COORDINATOR;
     }
-    return mode == Mode.TENTATIVE || request.findStatement() == null
+    return calls == null || request.findStatement() == null
         ? StatementRoute.REPLICA
         : RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),

@@ -94,6 +94,11 @@ public final class RoutedTransaction {
     return link.takeCommittedSettingsFlag();
   }
 
+  /** See {@link ProcedureCommits#areTemporaryObjectsInDoubt}. */
+  public boolean areTemporaryObjectsInDoubt() {
+    return link.procedureCommits.areTemporaryObjectsInDoubt();
+  }
+
   public boolean holdsSessionLocks() {
     return link.holdsSessionLocks();
   }
@@ -131,6 +136,15 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> dispatch(Request request, boolean mayRunLocally) {
+    if (state instanceof Reading(ReplicaExecution replica) && replica.isStandalone()) {
+      return routeUnlessInterrupted(request, mayRunLocally)
+          .thenCompose(reply ->
+              reply.isIntermediate() ? completedFuture(reply) : rollback().thenApply(_ -> reply));
+    }
+    return routeUnlessInterrupted(request, mayRunLocally);
+  }
+
+  private CompletableFuture<Reply> routeUnlessInterrupted(Request request, boolean mayRunLocally) {
     if (request != Step.STOP && isInterrupted()) {
       return failInterruptedStatement();
     }
@@ -182,6 +196,12 @@ public final class RoutedTransaction {
    * @param expectsNoWrites whether no later request of a transaction that starts now can write
    */
   public CompletableFuture<Reply> submitOrStart(Request request, boolean expectsNoWrites) {
+    return submitOrStart(request, expectsNoWrites, false);
+  }
+
+  /** With {@code isRefused}, this node's replica has refused the request. */
+  private CompletableFuture<Reply> submitOrStart(
+      Request request, boolean expectsNoWrites, boolean isRefused) {
     if (state != Plain.IDLE || isInterrupted()) {
       return submit(request);
     }
@@ -191,13 +211,13 @@ public final class RoutedTransaction {
         routes.awaitStart(
             session.isInTransactionBlock() ? Work.BLOCK : Work.REQUEST, earlierWaitNanos, request);
     if (start.isDone()) {
-      return start(request, expectsNoWrites, earlierWaitNanos);
+      return start(request, expectsNoWrites, isRefused, earlierWaitNanos);
     }
     interrupts.setStartWait(start);
     return start
         .handle((waitedNanos, failure) ->
             failure == null
-                ? start(request, expectsNoWrites, earlierWaitNanos + waitedNanos)
+                ? start(request, expectsNoWrites, isRefused, earlierWaitNanos + waitedNanos)
                 : completedFuture(
                     Reply.createFailure(Status.FAILED, Errors.toSqlException(failure))))
         .thenCompose(Function.identity());
@@ -224,10 +244,13 @@ public final class RoutedTransaction {
     return link.hasPrefetched();
   }
 
-  /** Runs {@code request} in a read-only transaction of its own; none may be open. */
+  /**
+   * Runs {@code request} in a read-only transaction of its own, which ends with the final reply.
+   * None may be open.
+   */
   public CompletableFuture<Reply> submitOutsideTransaction(Request request) {
-    beginReading(Mode.TENTATIVE);
-    return submit(request).thenCompose(reply -> rollback().thenApply(_ -> reply));
+    beginReading(Mode.STANDALONE);
+    return submit(request);
   }
 
   /** Starts a READ ONLY transaction as {@code reader}, which reads this node; none may be open. */
@@ -351,7 +374,7 @@ public final class RoutedTransaction {
   }
 
   private CompletableFuture<Reply> start(
-      Request request, boolean expectsNoWrites, long waitedNanos) {
+      Request request, boolean expectsNoWrites, boolean isRefused, long waitedNanos) {
     if (link.isClosed()) {
       return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
     }
@@ -367,14 +390,24 @@ public final class RoutedTransaction {
     boolean mayWrite =
         !expectsNoWrites
             || (!session.isReadOnly() && statement != null && statement.hasWritingPlan());
+    // A portal ends with its transaction.
+    boolean mayStandAlone =
+        !isRefused
+            && !(request instanceof Request.Execute execute
+                && execute.portalCall() != null
+                && request.getSyntacticEffects().contains(Effect.DECODES_CHANGES));
     StatementRoute route =
         RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),
             new RoutingPolicy.Starting(
-                mayWrite, commitFollows, link.holdsSessionLocks(), mayRunLocally));
+                mayWrite, commitFollows, link.holdsSessionLocks(), mayStandAlone, mayRunLocally));
     link.setQueuedNanos(waitedNanos);
     return switch (route) {
-      case STANDALONE -> submitOutsideTransaction(request);
+      case STANDALONE ->
+          startTentatively(
+              Mode.STANDALONE,
+              request,
+              ((Request.Execute) request).withFlag(Request.Execute.STANDALONE));
       case REPLICA -> startOnReplica(request);
       case LOCAL, COORDINATOR -> {
         forwarder.startTransaction();
@@ -396,13 +429,31 @@ public final class RoutedTransaction {
       beginReading(Mode.READ_ONLY);
       return submit(request);
     }
-    beginReading(Mode.TENTATIVE);
-    return submit(request)
-        // The plan can have effects that the syntax does not show, as in a view that calls nextval.
-        .thenCompose(reply ->
-            reply.needsCoordinator()
-                ? rollback().thenCompose(_ -> submitOrStart(request, false))
-                : completedFuture(reply));
+    return startTentatively(Mode.TENTATIVE, request, request);
+  }
+
+  /**
+   * Runs {@code localRequest} on the replica, and {@code request} instead if that refuses it. A
+   * plan can have effects that the syntax does not show, as in a view that calls nextval.
+   */
+  private CompletableFuture<Reply> startTentatively(
+      Mode mode, Request request, Request localRequest) {
+    beginReading(mode);
+    long effectCount = session.getUnrepeatableEffectCount();
+    return submit(localRequest)
+        .thenCompose(reply -> {
+          if (!reply.needsCoordinator()) {
+            return completedFuture(reply);
+          }
+          if (session.getUnrepeatableEffectCount() != effectCount) {
+            return completedFuture(
+                Reply.createFailure(
+                    Status.FAILED,
+                    SqlException.unsupported(
+                        "a query whose STABLE function needs the coordinator after an effect that no rollback undoes")));
+          }
+          return rollback().thenCompose(_ -> submitOrStart(request, false, true));
+        });
   }
 
   private void beginReading(Mode mode) {

@@ -24,12 +24,15 @@ final class RoutingPolicy {
    *
    * @param mayWriteLater false if the transaction is READ ONLY or has no other statement
    * @param commitFollows whether the transaction commits right after this statement
+   * @param mayStandAlone false if later requests continue the statement, or if its plan has turned
+   *     out to need the transaction
    * @param mayRunLocally whether the settings, this node and past executions allow local execution
    */
   record Starting(
       boolean mayWriteLater,
       boolean commitFollows,
       boolean holdsSessionLocks,
+      boolean mayStandAlone,
       boolean mayRunLocally)
       implements RoutingState {}
 
@@ -46,9 +49,11 @@ final class RoutingPolicy {
   private static final PlanEffects ADMINISTRATIVE_EFFECTS =
       PlanEffects.of(
           Effect.ADMINISTERS_CLUSTER,
+          Effect.DECODES_CHANGES,
           Effect.READS_NODE_STATUS,
           Effect.CALLS_VOLATILE_FUNCTION,
-          Effect.PREVENTS_REPLAY);
+          Effect.PREVENTS_REPLAY,
+          Effect.PREVENTS_RETRY);
 
   private RoutingPolicy() {}
 
@@ -71,7 +76,8 @@ final class RoutingPolicy {
     if (onlyReads) {
       return StatementRoute.REPLICA;
     }
-    if (effects.contains(Effect.ADMINISTERS_CLUSTER)
+    if (state.mayStandAlone()
+        && effects.contains(Effect.ADMINISTERS_CLUSTER)
         && ADMINISTRATIVE_EFFECTS.containsAll(effects)) {
       // A switchover would wait for the transaction that its own call had opened.
       return StatementRoute.STANDALONE;
@@ -85,9 +91,11 @@ final class RoutingPolicy {
     if (effects.containsAny(PlanEffects.DATA_EFFECTS)) {
       return StatementRoute.REPLICA;
     }
+    // The coordinator has neither the snapshot nor the reads, and any expression can hide a routine
+    // that reads or writes. So it runs only LOCK TABLE, and single calls of built-in functions.
     boolean isForwarded =
         state.keepsSnapshot()
-            ? effects.needsCoordinator() && !effects.contains(Effect.READS_RELATIONS)
+            ? effects.contains(Effect.LOCKS_TABLES)
             : effects.needsCoordinator() || state.holdsSessionLocks();
     return isForwarded ? StatementRoute.COORDINATOR : StatementRoute.REPLICA;
   }

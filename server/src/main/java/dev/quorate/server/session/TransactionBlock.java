@@ -310,7 +310,7 @@ final class TransactionBlock {
    * new ones may name freed storage, and without them a name could denote a permanent table.
    */
   void checkTemporaryObjectsKnown() {
-    if (areTemporaryObjectsInDoubt) {
+    if (areTemporaryObjectsInDoubt || transaction.areTemporaryObjectsInDoubt()) {
       throw new SqlException(
           SqlState.ADMIN_SHUTDOWN,
           "terminating connection because a transaction with an unknown outcome changed its temporary tables");

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** PL/pgSQL through a follower: commits, failovers, cancels, raised codes and cursors. */
 class ProceduralCodeTest extends ScriptedClusterTest {
@@ -158,7 +159,6 @@ class ProceduralCodeTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("Only the final reply of a statement carries the session's settings")
   void failoverKeepsTheCommittedSettings() {
     lockGate();
     var pending =
@@ -169,6 +169,81 @@ class ProceduralCodeTest extends ScriptedClusterTest {
     session.awaitLastReply(pending);
 
     assertThat(session.query("SHOW application_name")).startsWith("D(kept)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, FOLLOWER})
+  void failoverKeepsTheCommittedTemporaryTables(int nodeId) {
+    ClientConnection client = connect(nodeId);
+    client.query("CREATE TEMP TABLE staging AS SELECT 1 AS id");
+    lockGate();
+    var pending =
+        client.sendQuery(
+            """
+            DO $$ BEGIN
+              TRUNCATE staging; INSERT INTO staging VALUES (2); CREATE TEMP TABLE kept AS SELECT 3; COMMIT;
+              TRUNCATE staging; CREATE TEMP TABLE undone (); DELETE FROM gate;
+            END $$
+            """);
+    cluster.loop.runFor(REQUEST_MICROS);
+    electSuccessor(true);
+    assertThat(client.awaitLastReply(pending)).isEqualTo("E(08007)");
+    assertThat(client.query("SELECT *, to_regclass('undone') IS NULL FROM staging, kept"))
+        .isEqualTo("D(2,3,t) C(SELECT 1)");
+  }
+
+  /** The coordinator fails at each point of the block's commits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverLeavesCommittedTemporaryRowsOrEndsTheSession(boolean keepsTail) {
+    Set<String> replies = new HashSet<>();
+    for (long delayMicros = 0; !replies.contains("D(3) C(SELECT 1)"); delayMicros += 250) {
+      ClientConnection client = connect(FOLLOWER);
+      client.query("CREATE TEMP TABLE staging AS SELECT 1 AS id");
+      var pending =
+          client.sendQuery(
+              """
+              DO $$ BEGIN
+                TRUNCATE staging; INSERT INTO staging VALUES (2); COMMIT;
+                TRUNCATE staging; INSERT INTO staging VALUES (3);
+              END $$
+              """);
+      cluster.loop.runFor(delayMicros);
+      boolean isAnswered = pending.isDone();
+      failOver(keepsTail);
+      client.awaitLastReply(pending);
+      String reply = client.query("TABLE staging");
+      assertThat(reply).matches("D\\([123]\\) C\\(SELECT 1\\)|E\\(57P01\\)");
+      if (isAnswered || !reply.startsWith("D(3)")) {
+        replies.add(reply);
+      }
+    }
+    assertThat(replies).contains("E(57P01)", "D(2) C(SELECT 1)");
+  }
+
+  @Test
+  void cancelAtAnIntermediateReplyKeepsOnlyTheCommittedState() {
+    session.query("CREATE TEMP TABLE batch AS SELECT 0 AS id; SET job.batch = 0");
+    String state =
+        "SELECT current_setting('job.batch')::int = id AND id = (%s) FROM batch"
+            .formatted(COUNT_ROWS);
+    for (long delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
+      var pending =
+          session.sendQuery(
+              """
+              DO $$ BEGIN LOOP
+                INSERT INTO step VALUES (1);
+                PERFORM set_config('job.batch', count(*)::text, false) FROM step;
+                TRUNCATE batch;
+                INSERT INTO batch SELECT count(*) FROM step;
+                COMMIT;
+              END LOOP; END $$
+              """);
+      cluster.loop.runFor(1_000 + delayMicros);
+      session.cancel();
+      assertThat(session.awaitLastReply(pending)).isEqualTo("E(57014)");
+      assertThat(session.query(state)).as("after %d us", delayMicros).startsWith("D(t)");
+    }
   }
 
   /** The server acts on each of these codes when the error is its own. */

@@ -136,6 +136,20 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     assertThat(lock).isDone();
   }
 
+  /** Process IDs that are equal modulo 256 share a key of the logged revocations. */
+  @Test
+  void failedCommitsOfOtherSessionsRefuseNoReplay() {
+    holder.query("CREATE TABLE part (item_id int REFERENCES item INITIALLY DEFERRED)");
+    holder.query("BEGIN; SELECT FROM item WHERE id = 1 FOR UPDATE; INSERT INTO event VALUES (1)");
+    for (int count = 0; count < 256; count++) {
+      ClientConnection other = connect(FOLLOWER);
+      assertThat(other.query("BEGIN; INSERT INTO part VALUES (3); COMMIT")).isEqualTo("E(23503)");
+      other.close();
+    }
+    failOver(true);
+    assertThat(holder.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
   private void closeChannels() {
     List.copyOf(cluster.connections).forEach(connection -> connection.serverEnd.closeNow());
   }

@@ -15,7 +15,6 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +85,8 @@ record Merge(
       LockedRow row = lockRow(context.getTransaction(), key, joinedValue, modify.mode());
       key = row == null ? key : row.key();
       value = row == null ? null : row.value();
-      if (!Arrays.equals(value, joinedValue)) {
+      if (value == null
+          || recheck.isNeeded(context.getTransaction(), modify.mode(), key, value, joinedValue)) {
         action =
             chooseAction(
                 value != null && recheck.testRow(key, value, joinedValue, frame, context),

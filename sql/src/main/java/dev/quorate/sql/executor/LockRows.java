@@ -50,6 +50,8 @@ public record LockRows(
    * @param fixedPositions the columns that the input has used in other ways than in {@code
    *     condition}. If one has changed, a READ COMMITTED row needs a {@link FullRecheck}, and a
    *     serializable statement is rerun
+   * @param isVolatile whether a {@link FullRecheck} calls a volatile function, whose result can
+   *     change although no column has. Every updated READ COMMITTED row then needs one
    * @param scannedValueSlot gets the scanned value of a row that needs a full recheck, or else
    *     null.
    * @param fullRecheck true if it is left to a {@link RecheckRows}, after the locks of all tables
@@ -58,8 +60,16 @@ public record LockRows(
       Scalar condition,
       TableReader reader,
       int[] fixedPositions,
+      boolean isVolatile,
       int scannedValueSlot,
       Scalar fullRecheck) {
+    /** Returns whether the row {@code key}, now locked in {@code mode}, needs {@link #testRow}. */
+    public boolean isNeeded(
+        Transaction transaction, LockMode mode, byte[] key, byte[] value, byte[] scannedValue) {
+      return !Arrays.equals(value, scannedValue)
+          || (isVolatile && mode != LockMode.KEY_SHARE && transaction.isUpdatedAfterSnapshot(key));
+    }
+
     /**
      * Loads {@code value}, the successor of {@code scannedValue}, and returns whether it qualifies.
      */
@@ -67,9 +77,10 @@ public record LockRows(
         byte[] key, byte[] value, byte[] scannedValue, Object[] frame, QueryContext context) {
       reader.loadRow(key, value, frame);
       RowCodec codec = reader.layout().getRowCodec(key);
-      if (fixedPositions.length > 0
-          && !codec.hasIdenticalColumns(
-              codec.decode(value), codec.decode(scannedValue), fixedPositions)) {
+      if ((isVolatile && context.getTransaction().rechecksChangedRows())
+          || (fixedPositions.length > 0
+              && !codec.hasIdenticalColumns(
+                  codec.decode(value), codec.decode(scannedValue), fixedPositions))) {
         if (context.getTransaction().rechecksChangedRows()) {
           frame[scannedValueSlot] = scannedValue;
           return fullRecheck.test(frame, context);
@@ -171,7 +182,7 @@ public record LockRows(
       return false;
     }
     reader.loadRow(row.key(), row.value(), frame);
-    return Arrays.equals(row.value(), scannedValue)
+    return !recheck.isNeeded(transaction, lock.mode, row.key(), row.value(), scannedValue)
         || recheck.testRow(row.key(), row.value(), scannedValue, frame, context);
   }
 

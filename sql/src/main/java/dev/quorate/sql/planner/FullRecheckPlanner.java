@@ -41,6 +41,8 @@ final class FullRecheckPlanner {
   /** Collected from the last to the first, so that only what a later one reads is computed. */
   private final List<Scalar> reversedSteps = new ArrayList<>();
 
+  private boolean isVolatile;
+
   /** {@code requiredSlots} are those that are read after the recheck. */
   FullRecheckPlanner(
       Planner planner, List<BoundTable> tables, LogicalNode rows, BitSet requiredSlots) {
@@ -58,6 +60,11 @@ final class FullRecheckPlanner {
 
   int getScannedValueSlot(BoundTable table) {
     return Objects.requireNonNull(scannedValueSlots.get(table)).index();
+  }
+
+  /** Returns whether the recheck calls a volatile function. */
+  boolean isVolatile() {
+    return isVolatile;
   }
 
   BitSet getReadSlots() {
@@ -104,9 +111,13 @@ final class FullRecheckPlanner {
     }
     node.getInputs().forEach(this::findChangingSlots);
     if (node instanceof LogicalNode.Project project) {
+      // A derived table without a locked row keeps its volatile values, as in PostgreSQL.
+      boolean hasLockedRow = project.input().getProducedSlots().intersects(lockedSlots);
       for (int index = 0; index < project.slots().size(); index++) {
+        Scalar value = project.values().get(index);
         changingSlots.set(
-            project.slots().get(index).index(), mayChange(project.values().get(index)));
+            project.slots().get(index).index(),
+            mayChange(value) || (hasLockedRow && Scalars.isVolatile(value)));
       }
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
       if (mayChangeMatch(join)) {
@@ -199,6 +210,7 @@ final class FullRecheckPlanner {
   private Scalar overwriteSlot(Slot slot, Scalar value) {
     writtenSlots.set(slot.index());
     value.collectSlots(readSlots);
+    isVolatile |= Scalars.isVolatile(value);
     return new Let(slot, Simplifier.simplify(value), Constant.TRUE);
   }
 
@@ -253,7 +265,8 @@ final class FullRecheckPlanner {
   private Scalar reevaluateCondition(Scalar condition) {
     List<Scalar> tests = new ArrayList<>();
     for (Scalar conjunct : Simplifier.toConjuncts(condition)) {
-      if (mayChange(conjunct)) {
+      if (mayChange(conjunct) || Scalars.isVolatile(conjunct)) {
+        isVolatile |= Scalars.isVolatile(conjunct);
         conjunct.collectSlots(readSlots);
         tests.add(conjunct);
         if (conjunct instanceof Subquery subquery) {

@@ -61,7 +61,7 @@ final class LockPlanner {
             request.withRequiredSlots(
                 SlotSets.unite(request.requiredSlots(), full.getInputSlots())),
             full);
-    return hasFixedColumns(locked.operator())
+    return full.isVolatile() || hasFixedColumns(locked.operator())
         ? locked.extend(full.createOperator(locked.operator()), 1)
         : locked;
   }
@@ -75,7 +75,7 @@ final class LockPlanner {
         Simplifier.toConjuncts(condition),
         new BitSet(),
         SlotSets.unite(reloadedSlots, full.getReadSlots()),
-        full.getScannedValueSlot(table),
+        full,
         full::compileRecheck);
   }
 
@@ -148,13 +148,7 @@ final class LockPlanner {
             input.operator(),
             lock,
             reader,
-            createRecheck(
-                table,
-                conditions,
-                fixedSlots,
-                new BitSet(),
-                full.getScannedValueSlot(table),
-                () -> Constant.TRUE),
+            createRecheck(table, conditions, fixedSlots, new BitSet(), full, () -> Constant.TRUE),
             skipping),
         1);
   }
@@ -169,7 +163,7 @@ final class LockPlanner {
       List<Scalar> conditions,
       BitSet fixedSlots,
       BitSet reloadedSlots,
-      int scannedValueSlot,
+      FullRecheckPlanner full,
       Supplier<Scalar> fullRecheck) {
     BitSet ownSlots = Scalars.getSlots(table.getColumns());
     BitSet otherLockedSlots = SlotSets.subtract(lockedSlots, ownSlots);
@@ -190,8 +184,9 @@ final class LockPlanner {
         planner.compiler.compileConjuncts(repeatable),
         table.createReader(SlotSets.unite(Scalars.getSlots(repeatable), reloadedSlots)),
         fixedSlots.stream().map(slot -> slot - table.getFirstSlot()).toArray(),
-        scannedValueSlot,
-        fixedSlots.isEmpty() ? Constant.TRUE : fullRecheck.get());
+        full.isVolatile(),
+        full.getScannedValueSlot(table),
+        fixedSlots.isEmpty() && !full.isVolatile() ? Constant.TRUE : fullRecheck.get());
   }
 
   /**

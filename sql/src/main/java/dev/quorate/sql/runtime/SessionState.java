@@ -52,6 +52,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
 
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
+  private long unrepeatableEffectCount;
   private PlanEffects planEffects = PlanEffects.NONE;
   private @Nullable StatementHost statementHost;
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
@@ -213,17 +214,30 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     clientAddress = address;
   }
 
+  /** Returns how many unrepeatable effects the session's statements have started on this node. */
+  public long getUnrepeatableEffectCount() {
+    return unrepeatableEffectCount;
+  }
+
   /** See {@link StatementHost#announceEffect}. */
   void announceEffect() {
+    unrepeatableEffectCount++;
     if (statementHost != null) {
       statementHost.announceEffect();
     }
   }
 
   /** See {@link StatementHost#announceCommit}. */
-  void announceCommit() {
+  void announceCommit(boolean changesSettings) {
     if (statementHost != null) {
-      statementHost.announceCommit();
+      statementHost.announceCommit(changesSettings);
+    }
+  }
+
+  /** See {@link StatementHost#confirmCommit}. */
+  void confirmCommit() {
+    if (statementHost != null) {
+      statementHost.confirmCommit();
     }
   }
 

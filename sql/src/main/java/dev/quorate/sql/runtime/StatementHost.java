@@ -5,8 +5,14 @@ public interface StatementHost {
   /** Blocks until the session's node knows that it must not send the statement again. */
   void announceEffect();
 
-  /** Blocks until the session's node knows that a part of the statement may have committed. */
-  void announceCommit();
+  /**
+   * Blocks until the session's node knows that a part of the statement may have committed, and with
+   * {@code changesSettings}, which settings and temporary tables that commit leaves.
+   */
+  void announceCommit(boolean changesSettings);
+
+  /** Blocks until the session's node knows that the announced settings have committed. */
+  void confirmCommit();
 
   /** Sends the session an intermediate reply without output, and blocks until its next request. */
   void yieldToSession();

@@ -70,6 +70,9 @@ public final class TransactionControl {
       T result = code.get();
       control.commit();
       return result;
+    } catch (StatementStoppedException _) {
+      // A stopped statement would count as a success, and keep the settings of this transaction.
+      throw new SqlException(SqlState.QUERY_CANCELED, "the statement was stopped");
     } finally {
       context.setTransactionControl(null);
       control.rollBack();
@@ -135,7 +138,9 @@ public final class TransactionControl {
     }
     if (commits) {
       checkTemporaryTables();
-      commit();
+      if (commit()) {
+        session.confirmCommit();
+      }
     } else {
       rollBack();
       session.rollBackTo(start);
@@ -191,7 +196,8 @@ public final class TransactionControl {
             .equals(old.indexes().stream().map(normalizer).toList());
   }
 
-  private void commit() {
+  /** Returns whether the transaction has changed the settings or the temporary tables. */
+  private boolean commit() {
     runStatement(
         outermost,
         context -> {
@@ -200,13 +206,15 @@ public final class TransactionControl {
         });
     awaitReplyBarrier();
     SessionSettings settings = session.getSessionSettings().dropLocalValues();
-    if (transaction.hasEffects() || !settings.equals(start.settings())) {
+    boolean changesSettings = !settings.equals(start.settings());
+    if (transaction.hasEffects() || changesSettings) {
       outermost.startIrreversibleEffect();
-      session.announceCommit();
+      session.announceCommit(changesSettings);
     }
     // No cancel ends this wait, since the client must learn that the commit may have happened.
     awaitCompletion(transaction.commit());
     outermost.committedSettings = settings;
+    return changesSettings;
   }
 
   private static void awaitCompletion(CompletableFuture<?> future) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows when the transactions that may be replayed in this term lost their locks: with the previous
@@ -19,7 +20,9 @@ import java.util.function.Consumer;
 final class LostLocks {
   private record Revocation(long startMicros, int epoch) {}
 
-  /** Sessions share a logged revocation time if their process IDs are equal modulo this. */
+  /**
+   * Sessions share the key of their logged revocations if their process IDs are equal modulo this.
+   */
   private static final int BUCKET_COUNT = 256;
 
   private final long term;
@@ -28,11 +31,11 @@ final class LostLocks {
   private final Consumer<Change> committer;
   private final Map<Integer, Revocation> revocationsByProcessId = new ConcurrentHashMap<>();
 
-  /** By bucket, the latest start time of a transaction whose locks this term has revoked. */
-  private final long[] revokedStartMicros = new long[BUCKET_COUNT];
+  /** By bucket, the transactions whose locks this term has revoked. */
+  private final RevokedTransactions[] revoked = new RevokedTransactions[BUCKET_COUNT];
 
-  /** The same for the previous term. */
-  private final long[] previousRevokedStartMicros = new long[BUCKET_COUNT];
+  /** The stored form of the same for the previous term, or null if it revoked none. */
+  private final byte[] @Nullable [] previousRevoked = new byte[BUCKET_COUNT][];
 
   /**
    * {@code previousTerm} is that of the event before this term's opening event, or 0 if unknown.
@@ -50,8 +53,9 @@ final class LostLocks {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       byte[] stored = rows.get(ReservedKeys.forLockRevocation(bucket));
       if (stored != null && ByteBuffer.wrap(stored).getLong() == previousTerm) {
-        previousRevokedStartMicros[bucket] = ByteBuffer.wrap(stored).getLong(Long.BYTES);
+        previousRevoked[bucket] = stored;
       }
+      revoked[bucket] = new RevokedTransactions();
     }
   }
 
@@ -70,10 +74,9 @@ final class LostLocks {
    */
   synchronized void logRevocation(LockOwner locks, long startMicros) {
     int bucket = locks.getGroup().processId % BUCKET_COUNT;
-    if (startMicros > revokedStartMicros[bucket]) {
-      revokedStartMicros[bucket] = startMicros;
-      byte[] value = ByteBuffer.allocate(2 * Long.BYTES).putLong(term).putLong(startMicros).array();
-      committer.accept(Change.put(ReservedKeys.forLockRevocation(bucket), value));
+    if (revoked[bucket].add(locks.getGroup(), startMicros)) {
+      committer.accept(
+          Change.put(ReservedKeys.forLockRevocation(bucket), revoked[bucket].encode(term)));
     }
   }
 
@@ -88,8 +91,9 @@ final class LostLocks {
   }
 
   private int findLastHeldEpoch(int processId, long startMicros, long grantingTerm) {
+    byte[] stored = previousRevoked[processId % BUCKET_COUNT];
     if (grantingTerm == previousTerm
-        && startMicros > previousRevokedStartMicros[processId % BUCKET_COUNT]) {
+        && (stored == null || !RevokedTransactions.mayContain(stored, processId, startMicros))) {
       return previousTermEpoch;
     }
     Revocation revocation = grantingTerm == term ? revocationsByProcessId.get(processId) : null;

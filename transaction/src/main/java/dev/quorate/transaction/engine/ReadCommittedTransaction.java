@@ -140,6 +140,11 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public boolean isUpdatedAfterSnapshot(byte[] key) {
+    return LaterVersions.isWrittenSince(statements.getSnapshot(), key);
+  }
+
+  @Override
   public boolean rechecksChangedRows() {
     return true;
   }

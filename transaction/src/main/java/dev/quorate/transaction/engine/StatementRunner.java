@@ -64,9 +64,6 @@ final class StatementRunner {
   private int operationCount;
   private int rerunsWithoutNewLocks;
 
-  /** From before the running or last statement took its snapshot. */
-  private long strongTableLockMark;
-
   private @Nullable Object rerunInput;
 
   private boolean isAdmitted;
@@ -155,7 +152,7 @@ final class StatementRunner {
         // Otherwise the statement may need a rerun, and fail if it has sent rows by then.
         && snapshot.hasNewestSchemaAndAllVersions()
         // It has no table locks yet, and must see the writes of their previous holders.
-        && !coordinator.rows.hasHadStrongTableLockerSince(strongTableLockMark)) {
+        && !locks.hasHadStrongTableLocker()) {
       attempt.state = State.WAITING;
     }
   }
@@ -165,7 +162,7 @@ final class StatementRunner {
     control.startStatement();
     transaction.checkSpillIntact();
     if (!followsWait) {
-      strongTableLockMark = coordinator.rows.getStrongTableLockMark();
+      locks.markStatementStart();
     }
     if (snapshot != null) {
       if (isolation == Isolation.SERIALIZABLE

@@ -11,8 +11,10 @@ import dev.quorate.transaction.spill.SpilledKey;
 import dev.quorate.transaction.spill.SpilledKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -58,7 +60,11 @@ public final class LockOwner {
   private @Nullable CompletableFuture<Void> claim;
   private boolean hasAwaitedClaim;
   private long timeoutMillis;
-  private boolean hasRequestedStrongTableLock;
+
+  /** The tables of {@link #lockTableStrongly}; null before its first call. */
+  private @Nullable Set<Long> strongTableIds;
+
+  private long strongTableLockMark;
   private boolean hasWaitedForTable;
 
   /** The request being waited for, which is also that of {@link #group}. */
@@ -387,10 +393,24 @@ public final class LockOwner {
       acquire(getTableKey(tableId), LockModes.INTENT_WRITE);
       recordWrittenTable(tableId, true);
     }
+    hasWaitedForTable |= table.hasStrongLockerEndedSince(tableId, strongTableLockMark);
     return true;
   }
 
-  /** Returns whether an intent lock was waited for since the last call. */
+  /** Precedes the snapshot of a statement. */
+  public void markStatementStart() {
+    strongTableLockMark = table.getStrongTableLockMark();
+  }
+
+  /** Returns whether any table has had a strong locker since {@link #markStatementStart}. */
+  public boolean hasHadStrongTableLocker() {
+    return table.hasHadStrongTableLockerSince(strongTableLockMark);
+  }
+
+  /**
+   * Returns whether an intent lock was waited for since the last call, or would have been at the
+   * last {@link #markStatementStart}.
+   */
   public boolean pollTableWait() {
     boolean hasWaited = hasWaitedForTable;
     hasWaitedForTable = false;
@@ -403,10 +423,11 @@ public final class LockOwner {
   }
 
   public void lockTableStrongly(long tableId, int mode) {
-    if (!hasRequestedStrongTableLock) {
-      hasRequestedStrongTableLock = true;
+    if (strongTableIds == null) {
+      strongTableIds = new HashSet<>();
       table.strongTableLockerCount.incrementAndGet();
     }
+    strongTableIds.add(tableId);
     table.openOwners.get().forEach(owner -> owner.moveIntentLock(tableId, getTableKey(tableId)));
     acquire(getTableKey(tableId), mode);
   }
@@ -443,6 +464,9 @@ public final class LockOwner {
     isReleased = true;
     endClaim();
     cancelRequest();
+    if (strongTableIds != null) {
+      table.recordStrongLockerEnd(strongTableIds);
+    }
     held.releaseAll();
     List<Lock> moved;
     synchronized (this) {
@@ -456,8 +480,7 @@ public final class LockOwner {
     if (moved != null) {
       moved.forEach(entry -> table.release(entry, this));
     }
-    if (hasRequestedStrongTableLock) {
-      table.endedStrongTableLockerCount.incrementAndGet();
+    if (strongTableIds != null) {
       table.strongTableLockerCount.decrementAndGet();
     }
   }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param <E> a key's lock, with whatever else is kept for that key
  */
 public abstract class LockTable<E extends Lock> {
+  private static final int STRONG_LOCK_STAMP_COUNT = 1 << 12;
+
   /** A {@code request} whose owner blocks that of {@code previous}. */
   private record WaitPath(Lock.Request request, @Nullable WaitPath previous) {
     List<Lock.Request> listRequests() {
@@ -39,7 +42,10 @@ public abstract class LockTable<E extends Lock> {
   final AtomicInteger strongTableLockerCount = new AtomicInteger();
 
   /** How many such transactions have ended. It rises before the count above falls. */
-  final AtomicLong endedStrongTableLockerCount = new AtomicLong();
+  private final AtomicLong endedStrongTableLockerCount = new AtomicLong();
+
+  /** By table ID modulo the length, the count above at the end of the last strong locker. */
+  private final AtomicLongArray strongLockStamps = new AtomicLongArray(STRONG_LOCK_STAMP_COUNT);
 
   /** Lists the owners of the open transactions. */
   final Supplier<Stream<LockOwner>> openOwners;
@@ -81,6 +87,22 @@ public abstract class LockTable<E extends Lock> {
   /** Returns whether {@link #hasStrongTableLocker} has held at any time since {@code mark}. */
   public boolean hasHadStrongTableLockerSince(long mark) {
     return hasStrongTableLocker() || endedStrongTableLockerCount.get() != mark;
+  }
+
+  /** Returns false only if no strong locker of {@code tableId} has ended since {@code mark}. */
+  boolean hasStrongLockerEndedSince(long tableId, long mark) {
+    return strongLockStamps.get(Math.floorMod(tableId, STRONG_LOCK_STAMP_COUNT)) > mark;
+  }
+
+  /**
+   * Follows the commit, if any, of a strong locker of {@code tableIds}, and precedes its release.
+   */
+  void recordStrongLockerEnd(Set<Long> tableIds) {
+    long stamp = endedStrongTableLockerCount.incrementAndGet();
+    for (long tableId : tableIds) {
+      strongLockStamps.accumulateAndGet(
+          Math.floorMod(tableId, STRONG_LOCK_STAMP_COUNT), stamp, Math::max);
+    }
   }
 
   synchronized void publishSpilledLocks(SpilledLocks changed) {

@@ -90,6 +90,13 @@ public final class LaterVersions {
     return removal;
   }
 
+  /** Returns whether a commit after the position is known to have written {@code key}. */
+  public static boolean isWrittenSince(Snapshot snapshot, byte[] key) {
+    RowEntry entry = snapshot.rows.find(new Key(key));
+    Version version = entry == null ? null : entry.findCommitted(snapshot.history.getLast());
+    return version != null && version.commit.sequence > snapshot.getPosition().sequence;
+  }
+
   /** Returns whether a locked entry was updated since the position, but never exclusively. */
   public static boolean hasOnlyNonKeyUpdates(Snapshot snapshot, RowEntry entry) {
     boolean isUpdated = false;

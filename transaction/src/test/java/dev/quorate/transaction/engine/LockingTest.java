@@ -44,6 +44,26 @@ class LockingTest extends TransactionFixture {
     assertThat(readCommittedRows()).isEqualTo(Map.of(1, 111L));
   }
 
+  /** The holder ends between the statement's snapshot and its lock request, so nothing waits. */
+  @Test
+  void readCommittedWriterSeesTheCommitOfOnlyItsTablesPreviousLocker() {
+    for (long lockedTableId : new long[] {TABLE_ID + 1, TABLE_ID}) {
+      commitValue(1, 0);
+      Transaction holder = begin();
+      run(holder, () -> holder.lockTable(lockedTableId, TableLockMode.ROW_ACCESS_EXCLUSIVE));
+      put(holder, 1, 7);
+      Transaction writer = database.begin(Isolation.READ_COMMITTED);
+      byte[] value =
+          writer.runStatement(() -> {
+            holder.commit().join();
+            writer.lockTable(TABLE_ID, TableLockMode.WRITE);
+            return writer.get(encodeKey(1), VALUE_COLUMN);
+          });
+      assertThat(decodeValue(value)).isEqualTo(lockedTableId == TABLE_ID ? 7 : 0);
+      writer.rollback();
+    }
+  }
+
   @Test
   void hasConflictsOfPostgresql() {
     String[] expected = {"...X", "..XX", ".XXX", "XXXX"};

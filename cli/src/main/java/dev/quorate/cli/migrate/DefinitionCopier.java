@@ -16,11 +16,35 @@ final class DefinitionCopier {
   private static final Pattern ROLE_STATEMENT =
       Pattern.compile("(?:CREATE|ALTER|COMMENT ON) ROLE (" + NAME + ")");
 
+  private static final Pattern MEMBERSHIP =
+      Pattern.compile("GRANT (" + NAME + ") TO (" + NAME + ")");
+
   /** The clauses of a membership that a cluster has no use for. */
   private static final Pattern MEMBERSHIP_CLAUSES =
       Pattern.compile("(?: WITH INHERIT TRUE|, INHERIT TRUE)? GRANTED BY " + NAME + "$");
 
+  private static final String QUALIFIED_NAME = "(?:\"[^\"]*+\"|[^\\s\"]++)++";
+
+  /** Old rows can violate such a check, and the source has already fired such a trigger. */
+  private static final Pattern POSTPONED_STATEMENT =
+      Pattern.compile(
+          ("ALTER (?:TABLE|DOMAIN) (?:ONLY )?%s\\s++(?:ADD CONSTRAINT %s CHECK .* NOT VALID"
+                  + "|(?:ENABLE|ENABLE ALWAYS|ENABLE REPLICA|DISABLE) TRIGGER .*)")
+              .formatted(QUALIFIED_NAME, NAME),
+          Pattern.DOTALL);
+
+  /** A statement up to its first literal. Any literal can be a password. */
+  private static final Pattern STATEMENT_START = Pattern.compile("(?:\"[^\"]*+\"|[^\"'$]++)*+");
+
+  private static final Pattern LITERAL = Pattern.compile("\"[^\"]*+\"|'((?:[^']++|'')*+)'");
+  private static final Pattern SECRET_KEYWORD = Pattern.compile("(?i)passw|secret|\\bOPTIONS\\b");
   private static final int MAX_QUOTED_LENGTH = 120;
+
+  /**
+   * @param refusals a line for each statement that the target has refused
+   * @param postponedStatements accepted, but left for the cutover. The others have been run
+   */
+  record Result(List<String> refusals, List<String> postponedStatements) {}
 
   private final SqlSession target;
   private final List<String> refusals = new ArrayList<>();
@@ -29,8 +53,7 @@ final class DefinitionCopier {
     this.target = target;
   }
 
-  /** Returns a line for each statement that the target has refused. The others have been run. */
-  static List<String> copyDefinitions(SourceDatabase database, SqlSession source, SqlSession target)
+  static Result copyDefinitions(SourceDatabase database, SqlSession source, SqlSession target)
       throws SQLException, IOException, InterruptedException {
     DefinitionCopier copier = new DefinitionCopier(target);
     boolean isSuperuser = source.queryValue("SHOW is_superuser").equals("on");
@@ -38,26 +61,84 @@ final class DefinitionCopier {
       copier.refusals.add("the passwords of roles are not copied: only a superuser can read them");
     }
     copier.copyRoles(database.dumpRoles(isSuperuser));
-    for (String statement : database.dumpSchema()) {
-      copier.tryExecute(statement);
-    }
+    List<String> postponedStatements = copier.copySchema(database.dumpSchema());
     copier.copyDatabase(source);
-    return copier.refusals;
+    return new Result(copier.refusals, postponedStatements);
   }
 
-  /** A role that the target already has keeps its password and attributes. */
+  /**
+   * A role that the target already has keeps its password, attributes and memberships. It may
+   * belong to another service, whose privileges the source's roles must not gain.
+   */
   private void copyRoles(List<String> statements) throws SQLException {
-    Set<String> existingNames =
-        new HashSet<>(target.queryColumn("SELECT quote_ident(rolname) FROM pg_roles"));
+    Set<String> existingNames = new HashSet<>(target.queryColumn("SELECT rolname FROM pg_roles"));
     for (String statement : statements) {
       Matcher role = ROLE_STATEMENT.matcher(statement);
-      if (!role.lookingAt() || !existingNames.contains(role.group(1))) {
-        tryExecute(MEMBERSHIP_CLAUSES.matcher(statement).replaceFirst(""));
+      Matcher membership = MEMBERSHIP.matcher(statement);
+      if (membership.lookingAt()) {
+        copyMembership(
+            MEMBERSHIP_CLAUSES.matcher(statement).replaceFirst(""),
+            unquoteName(membership.group(1)),
+            unquoteName(membership.group(2)),
+            existingNames);
+      } else if (!role.lookingAt() || !existingNames.contains(unquoteName(role.group(1)))) {
+        tryExecute(statement);
       }
     }
   }
 
-  /** Only a dump that creates the database has its owner, privileges and settings. */
+  private void copyMembership(
+      String statement, String group, String member, Set<String> existingNames)
+      throws SQLException {
+    boolean isExistingGroup = existingNames.contains(group) && !group.startsWith("pg_");
+    if (existingNames.contains(member)
+        ? target.hasRows("SELECT 1 FROM pg_roles WHERE rolname = ? AND rolsuper", member)
+        : !isExistingGroup) {
+      tryExecute(statement);
+    } else if (!target.hasRows(
+        "SELECT 1 FROM pg_roles g, pg_roles m, pg_auth_members WHERE roleid = g.oid AND member = m.oid AND g.rolname = ? AND m.rolname = ?",
+        group,
+        member)) {
+      refusals.add(
+          "%s: the cluster already has the role %s; if it is the same one, grant this there"
+              .formatted(statement, isExistingGroup ? group : member));
+    }
+  }
+
+  private static String unquoteName(String name) {
+    return name.startsWith("\"")
+        ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+        : name;
+  }
+
+  /** Returns the postponed statements. */
+  private List<String> copySchema(List<String> statements) throws SQLException {
+    List<String> postponed = new ArrayList<>();
+    boolean hasPostponedCheck = false;
+    for (String statement : statements) {
+      if (POSTPONED_STATEMENT.matcher(statement).matches()
+          || (hasPostponedCheck && statement.startsWith("COMMENT ON CONSTRAINT "))) {
+        postponed.add(statement);
+        hasPostponedCheck |= statement.endsWith(" NOT VALID");
+      } else {
+        tryExecute(statement);
+      }
+    }
+    List<String> accepted = new ArrayList<>();
+    target.execute("SAVEPOINT postponed");
+    for (String statement : postponed) {
+      if (tryExecute(statement)) {
+        accepted.add(statement);
+      }
+    }
+    target.execute("ROLLBACK TO postponed; RELEASE postponed");
+    return accepted;
+  }
+
+  /**
+   * Only a dump that creates the database has its owner, privileges and settings. The owner can
+   * store any text in a setting, so each value is quoted.
+   */
   private void copyDatabase(SqlSession source) throws SQLException {
     String name = target.queryValue("SELECT current_database()");
     for (String statement :
@@ -73,19 +154,25 @@ final class DefinitionCopier {
               CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
             FROM d, aclexplode(datacl) WHERE grantee <> datdba
             UNION ALL
-            SELECT format('ALTER %s DATABASE %I SET %s TO %s',
+            (SELECT format('ALTER %s DATABASE %I SET %s TO %s',
               CASE WHEN setrole <> 0 THEN format('ROLE %s IN', setrole::regrole) END, target,
               (SELECT string_agg(quote_ident(part), '.') FROM unnest(string_to_array(name, '.')) part),
-              CASE WHEN name = 'search_path' AND value <> '""' THEN value ELSE quote_literal(value) END)
-            FROM d JOIN pg_db_role_setting ON setdatabase = d.oid, unnest(setconfig) setting,
-              split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value\
+              CASE WHEN name <> 'search_path' THEN quote_literal(value) ELSE (
+                SELECT coalesce(string_agg(
+                  quote_literal(coalesce(replace(item[1], '""', '"'), lower(item[2]))), ', '), $$''$$)
+                FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') item) END)
+            FROM d JOIN pg_db_role_setting ON setdatabase = d.oid OR (setdatabase = 0 AND setrole = 0),
+              unnest(setconfig) setting,
+              split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value
+            ORDER BY setdatabase)\
             """,
             name)) {
       tryExecute(statement);
     }
   }
 
-  private void tryExecute(String statement) throws SQLException {
+  /** Returns whether the target has accepted {@code statement}. */
+  private boolean tryExecute(String statement) throws SQLException {
     target.execute("SAVEPOINT definition");
     try {
       target.execute(statement);
@@ -93,16 +180,30 @@ final class DefinitionCopier {
       if (MigrateCommand.isTransient(e) || e.getServerErrorMessage() == null) {
         throw e;
       }
-      target.execute("ROLLBACK TO definition");
-      String start = statement.replaceFirst("(?s) PASSWORD .*", "").replaceAll("\\s+", " ");
+      target.execute("ROLLBACK TO definition; RELEASE definition");
       refusals.add(
-          "%s: %s"
-              .formatted(
-                  start.length() > MAX_QUOTED_LENGTH
-                      ? start.substring(0, MAX_QUOTED_LENGTH) + "..."
-                      : start,
-                  e.getServerErrorMessage().getMessage()));
+          describeRefusal(statement, String.valueOf(e.getServerErrorMessage().getMessage())));
+      return false;
     }
     target.execute("RELEASE definition");
+    return true;
+  }
+
+  /** Returns a line that has no literal of {@code statement}, unless {@code reason} may name it. */
+  static String describeRefusal(String statement, String reason) {
+    String start = STATEMENT_START.matcher(statement).results().findFirst().orElseThrow().group();
+    String line = start.replaceAll("\\s+", " ").strip();
+    if (line.length() > MAX_QUOTED_LENGTH || start.length() < statement.length()) {
+      line = line.substring(0, Math.min(line.length(), MAX_QUOTED_LENGTH)) + "...";
+    }
+    if (SECRET_KEYWORD.matcher(statement).find()) {
+      for (Matcher literal = LITERAL.matcher(statement); literal.find(); ) {
+        String text = literal.group(1);
+        if (text != null && !text.isEmpty()) {
+          reason = reason.replace(text, "...").replace(text.replace("''", "'"), "...");
+        }
+      }
+    }
+    return line + ": " + reason;
   }
 }

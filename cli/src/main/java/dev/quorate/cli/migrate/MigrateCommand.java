@@ -1,7 +1,7 @@
 package dev.quorate.cli.migrate;
 
 import dev.quorate.cli.local.ConnectionOptions;
-import dev.quorate.cli.migrate.Replication.Stage;
+import dev.quorate.cli.migrate.MigrationState.Stage;
 import dev.quorate.server.subscription.ConnectionString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,7 +56,7 @@ public final class MigrateCommand implements Callable<Integer> {
       names = "--reverse",
       paramLabel = "CONNINFO",
       description =
-          "With --cutover: subscribe the source to the cluster, which it reaches with this connection string.")
+          "With --cutover: subscribe the source to the cluster, which it reaches with this connection string. QUORATE_REVERSE_PASSWORD can hold the password.")
   @Nullable String reverseText;
 
   @Option(names = "--name", description = "The name of the publication, slot and subscription.")
@@ -72,20 +71,26 @@ public final class MigrateCommand implements Callable<Integer> {
       description = "The directory of pg_dump and pg_dumpall. Default: those in PATH.")
   @Nullable Path programDirectory;
 
-  /** Whether this process has let writers start, after which a new comparison would be wrong. */
-  private boolean hasAdmittedWriters;
-
   static final class TargetOptions extends ConnectionOptions {
     TargetOptions() {
       super("quorate-migrate");
     }
 
+    /** A node sends keepalives while a statement runs, so the timeout ends only a silent one. */
     SqlSession openSession() throws SQLException {
       return new SqlSession(
           connect(
               "postgresql",
               String.join(",", hosts),
-              Map.of("loginTimeout", "30", "preferQueryMode", "simple", "tcpKeepAlive", "true")));
+              Map.of(
+                  "loginTimeout",
+                  "30",
+                  "socketTimeout",
+                  "10",
+                  "preferQueryMode",
+                  "simple",
+                  "tcpKeepAlive",
+                  "true")));
     }
   }
 
@@ -104,15 +109,15 @@ public final class MigrateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--jobs must be positive, --reverse needs --cutover, and --check excludes --cutover");
     }
-    ConnectionString connection = parseConnectionString("--source", sourceText);
     SourceDatabase database =
         new SourceDatabase(
-            connection.findPassword() == null
-                ? connection.withValue("password", System.getenv("PGPASSWORD"))
-                : connection,
+            addPassword(parseConnectionString("--source", sourceText), "PGPASSWORD"),
             programDirectory);
     ConnectionString reverse =
-        reverseText == null ? null : parseConnectionString("--reverse", reverseText);
+        reverseText == null
+            ? null
+            : addPassword(
+                parseConnectionString("--reverse", reverseText), "QUORATE_REVERSE_PASSWORD");
     boolean hasConnected = false;
     for (int retryCount = 0; ; retryCount++) {
       long startNanos = System.nanoTime();
@@ -125,10 +130,7 @@ public final class MigrateCommand implements Callable<Integer> {
         if (System.nanoTime() - startNanos > RETRY_COUNT_LIFETIME.toNanos()) {
           retryCount = 0;
         }
-        if (!hasConnected
-            || hasAdmittedWriters
-            || !isTransient(e)
-            || retryCount == MAX_RETRY_COUNT) {
+        if (!hasConnected || !isTransient(e) || retryCount == MAX_RETRY_COUNT) {
           throw e;
         }
         System.err.println("Continuing after: " + e.getMessage());
@@ -139,155 +141,111 @@ public final class MigrateCommand implements Callable<Integer> {
 
   private void migrate(
       SourceDatabase database,
-      @Nullable ConnectionString reverse,
+      @Nullable ConnectionString reverseConnection,
       SqlSession source,
       SqlSession target)
       throws SQLException, IOException, InterruptedException {
     Replication replication = new Replication(name, source, target);
-    Stage stage = replication.readStage();
-    if (stage == Stage.NOT_STARTED) {
-      copyDefinitions(database, replication, source, target);
-    } else if (stage != Stage.FOLLOWING && !cutsOver) {
+    ReverseReplication reverse = new ReverseReplication(name + "_reverse", source, target);
+    Relations relations = new Relations(source, target);
+    MigrationState state = replication.findState();
+    if (state == null) {
+      state = copyDefinitions(database, replication, reverse, relations);
+      if (onlyChecks) {
+        return;
+      }
+    }
+    replication.requireSource(state);
+    if (state.stage() != Stage.FOLLOWING && !cutsOver) {
       throw new MigrationException("the cutover has begun; repeat the command with --cutover");
     }
-    if (stage == Stage.NOT_STARTED && onlyChecks) {
-      return;
-    }
-    Cutover cutover = new Cutover(source, target);
-    requireNoOmissions(cutover);
-    List<SourceDatabase.Table> tables = listTables(cutover);
-    if (stage == Stage.NOT_STARTED || stage == Stage.FOLLOWING) {
-      requireNone(
+    relations.requireNoOmissions(skipsRefused ? state.omissions() : List.of());
+    relations.findOmissions().forEach(System.out::println);
+    if (state.stage() == Stage.FOLLOWING) {
+      MigrationException.requireNone(
           SourceDatabase.findObstacles(source), "change the source, and repeat the command");
-      if (onlyChecks) {
-        System.out.println("The cluster has every table of the source.");
-        return;
-      }
+    }
+    if (onlyChecks) {
+      System.out.println("The cluster has every table of the source.");
+    } else if (cutsOver) {
+      Cutover.Options options =
+          new Cutover.Options(
+              database::openSession, cluster::openSession, jobCount, reverseConnection);
+      new Cutover(options, replication, reverse, relations, state).run();
+    } else {
+      List<SourceDatabase.Table> tables = relations.listTables();
       replication.followTables(tables);
       replication.waitUntilCaughtUp();
-      if (!cutsOver) {
-        System.out.printf(
-            "The cluster follows %d tables, and lags by less than a second. Stop the source's writers, and repeat the command with --cutover.%n",
-            tables.size());
-        return;
-      }
+      System.out.printf(
+          "The cluster follows %d tables, and lags by less than a second. Stop the source's writers, and repeat the command with --cutover.%n",
+          tables.size());
     }
-    if (stage != Stage.VERIFIED) {
-      cutOver(database, reverse, replication, cutover, tables, stage == Stage.CUT_OVER);
-    }
-    if (cutover.enableReverseSubscription(getReverseName())) {
-      System.out.println(
-          "The source follows the cluster, by the subscription " + getReverseName() + ".");
-    }
-    replication.dropObjects();
-    System.out.println("The migration is complete.");
   }
 
   /** The definitions commit together with the subscription, whose presence then implies them. */
-  private void copyDefinitions(
-      SourceDatabase database, Replication replication, SqlSession source, SqlSession target)
+  private MigrationState copyDefinitions(
+      SourceDatabase database,
+      Replication replication,
+      ReverseReplication reverse,
+      Relations relations)
       throws SQLException, IOException, InterruptedException {
+    SqlSession source = relations.source();
+    SqlSession target = relations.target();
+    // No option may let a copy add rows to live tables, or reset their sequences.
+    MigrationException.requireNone(
+        relations.listCommon("relkind IN ('r', 'p', 'S')").stream()
+            .map(relation -> "relation " + relation + " is already in the cluster")
+            .toList(),
+        "nothing was changed; there is no migration "
+            + name
+            + " in progress, so it is complete, or these relations have another origin");
     List<String> obstacles = SourceDatabase.findObstacles(source);
     if (replication.hasSlot()) {
       obstacles.add("the slot " + name + " belongs to another migration: drop it, or pass --name");
     }
+    if (reverse.hasPublication() || !reverse.listSlots().isEmpty()) {
+      obstacles.add(
+          "the cluster's publication or slot "
+              + reverse.name()
+              + " belongs to another migration: drop it, or pass --name");
+    }
+    // A relation that is created during the dump has not been refused.
+    List<String> omissions = relations.findOmissions();
     target.execute("BEGIN");
     List<String> refusals = new ArrayList<>(SourceDatabase.findUnpublishedData(source));
-    refusals.addAll(DefinitionCopier.copyDefinitions(database, source, target));
+    DefinitionCopier.Result result = DefinitionCopier.copyDefinitions(database, source, target);
+    refusals.addAll(result.refusals());
     refusals.forEach(System.out::println);
-    requireNone(obstacles, "nothing was changed; change the source, and repeat the command");
+    MigrationException.requireNone(
+        obstacles, "nothing was changed; change the source, and repeat the command");
     if (!refusals.isEmpty() && !skipsRefused) {
       throw new MigrationException(
           "nothing was changed; resolve the %d findings above, or pass --skip-refused"
               .formatted(refusals.size()));
     }
+    omissions.retainAll(new HashSet<>(relations.findOmissions()));
+    MigrationState state =
+        new MigrationState(
+            Stage.FOLLOWING,
+            SourceDatabase.readId(source),
+            omissions,
+            result.postponedStatements(),
+            0);
     if (onlyChecks) {
       System.out.println("The database can be migrated.");
-      return;
-    }
-    replication.createSubscription(database.connectionString());
-    target.execute("COMMIT");
-    System.out.println("Copied the roles and the definitions.");
-  }
-
-  /** Returns the tables to migrate. One that was created since the start can be missing here. */
-  private static List<SourceDatabase.Table> listTables(Cutover cutover) throws SQLException {
-    Set<String> commonNames = new HashSet<>(cutover.listCommonRelations("relkind = 'r'"));
-    return SourceDatabase.listTables(cutover.source()).stream()
-        .filter(table -> commonNames.contains(table.name()))
-        .toList();
-  }
-
-  /** The source can have gained data that is not migrated since its definitions were copied. */
-  private void requireNoOmissions(Cutover cutover) throws SQLException, MigrationException {
-    List<String> omissions = new ArrayList<>(SourceDatabase.findUnpublishedData(cutover.source()));
-    omissions.addAll(cutover.findMissingRelations("table", "relkind = 'r'"));
-    omissions.addAll(cutover.findMissingRelations("sequence", "relkind = 'S'"));
-    if (skipsRefused) {
-      omissions.forEach(System.out::println);
     } else {
-      requireNone(
-          omissions,
-          "create the missing relations in the cluster, change the source, or pass --skip-refused");
+      replication.createSubscription(database.connectionString());
+      replication.storeState(state);
+      target.execute("COMMIT");
+      System.out.println("Copied the roles and the definitions.");
     }
+    return state;
   }
 
-  private void cutOver(
-      SourceDatabase database,
-      @Nullable ConnectionString reverse,
-      Replication replication,
-      Cutover cutover,
-      List<SourceDatabase.Table> tables,
-      boolean isRepeated)
-      throws SQLException, IOException, InterruptedException {
-    String manualEnd =
-        "To end the migration anyway, run DROP SUBSCRIPTION %s in the cluster and DROP PUBLICATION %s in the source"
-            .formatted(name, name);
-    try (TableComparison comparison = new TableComparison(tables)) {
-      if (!isRepeated) {
-        replication.setEnabled(false);
-        cutover.copySequences();
-      }
-      comparison.takeSnapshots(database::openSession, cluster::openSession, jobCount);
-      if (!isRepeated) {
-        if (replication.hasUnappliedChanges()) {
-          replication.setEnabled(true);
-          throw new MigrationException(
-              "the source is still being written; stop its writers, and repeat the command");
-        }
-        cutover.refreshMaterializedViews();
-        if (reverse != null) {
-          cutover.createReverseSubscription(getReverseName(), reverse, tables);
-        }
-        replication.storeStage(Stage.CUT_OVER);
-      }
-      hasAdmittedWriters = true;
-      System.out.println("Writers can start on the cluster. The comparison reads snapshots.");
-      requireNone(
-          comparison.findDifferences(),
-          (isRepeated ? "writes since the first cutover also count as differences. " : "")
-              + manualEnd);
-      if (replication.hasUnappliedChanges()) {
-        throw new MigrationException(
-            "the source was written after the cutover, and the cluster LACKS those changes. ALTER SUBSCRIPTION %s ENABLE applies them. %s"
-                .formatted(name, manualEnd));
-      }
-      replication.storeStage(Stage.VERIFIED);
-      System.out.printf(
-          "All %d tables are equal, with %,d rows.%n",
-          tables.size(), comparison.getSourceRowCount());
-    }
-  }
-
-  private String getReverseName() {
-    return name + "_reverse";
-  }
-
-  private static void requireNone(List<String> findings, String advice) throws MigrationException {
-    if (!findings.isEmpty()) {
-      findings.forEach(System.out::println);
-      throw new MigrationException(advice);
-    }
+  private static ConnectionString addPassword(ConnectionString connection, String variableName) {
+    return connection.findPassword() == null
+        ? connection.withValue("password", System.getenv(variableName))
+        : connection;
   }
 
   /** A converter of picocli would print the text, and so the password. */

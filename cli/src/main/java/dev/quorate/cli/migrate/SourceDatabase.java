@@ -4,6 +4,7 @@ import dev.quorate.server.subscription.ConnectionString;
 import dev.quorate.server.subscription.DumpScripts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -81,7 +82,49 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
           "table %s has no replica identity, so a publication would make its updates fail: add a primary key, or run ALTER TABLE %s REPLICA IDENTITY FULL"
               .formatted(name, name));
     }
+    if (session.getMajorVersion() >= 12) {
+      // Version 18 refuses the updates of such a table. The others publish no value of the column.
+      for (String name :
+          listRelations(
+              session,
+              """
+              relkind = 'r' AND relpersistence = 'p' AND EXISTS (SELECT FROM pg_attribute
+                WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped AND CASE
+                  WHEN relreplident = 'f' THEN %b
+                  ELSE EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid
+                    AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
+                    AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END) END)\
+              """
+                  .formatted(session.getMajorVersion() >= 18))) {
+        obstacles.add(
+            "table %s has a generated column in its replica identity, which is not published: give it a key without one"
+                .formatted(name));
+      }
+    }
     return obstacles;
+  }
+
+  /** Returns a line for each transaction of the database that has written, and can still commit. */
+  static List<String> findOpenWriters(SqlSession session) throws SQLException {
+    // The sessions come first, since one of them can prepare its transaction meanwhile.
+    List<String> writers =
+        new ArrayList<>(
+            session.queryColumn(
+                """
+                SELECT format('process %s of the source has uncommitted writes', pid)
+                FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL
+                  AND pid <> pg_backend_pid() AND backend_type IS DISTINCT FROM 'autovacuum worker'\
+                """));
+    writers.addAll(
+        session.queryColumn(
+            "SELECT format('the source has the prepared transaction %L', gid) FROM pg_prepared_xacts WHERE database = current_database()"));
+    return writers;
+  }
+
+  /** Returns what identifies the database, also on a promoted standby. */
+  static String readId(SqlSession session) throws SQLException {
+    return session.queryValue(
+        "SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database WHERE datname = current_database()");
   }
 
   /** Returns the data that logical replication leaves behind. */
@@ -114,13 +157,36 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
     command.addAll(List.of(options));
     command.addAll(List.of("--no-password", "--encoding=UTF8"));
     // Other users can read the arguments of a process.
-    command.add("--dbname=" + connectionString.withValue("password", null).formatParameters());
+    command.add(
+        "--dbname="
+            + connectionString
+                .withValue("password", null)
+                .withValue("sslpassword", null)
+                .formatParameters());
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     String password = connectionString.findPassword();
     if (password != null) {
       builder.environment().put("PGPASSWORD", password);
     }
+    String keyPassword = connectionString.findKeyPassword();
+    if (keyPassword == null) {
+      return readStatements(program, builder);
+    }
+    // libpq has no variable for it. Only the owner can read a temporary file.
+    Path serviceFile = Files.createTempFile("quorate-migrate", ".conf");
+    try {
+      Files.writeString(serviceFile, "[source]\nsslpassword=" + keyPassword + "\n");
+      builder.environment().put("PGSERVICEFILE", serviceFile.toString());
+      builder.environment().put("PGSERVICE", "source");
+      return readStatements(program, builder);
+    } finally {
+      Files.delete(serviceFile);
+    }
+  }
+
+  private static List<String> readStatements(String program, ProcessBuilder builder)
+      throws IOException, InterruptedException {
     Process process = builder.start();
     String script = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.waitFor() != 0) {

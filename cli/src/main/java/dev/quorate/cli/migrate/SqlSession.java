@@ -21,8 +21,10 @@ final class SqlSession implements AutoCloseable {
       """
       SET search_path = ''; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
       SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off;
+      SET default_transaction_read_only = off; SET synchronous_commit = on;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
-      SET default_transaction_read_only = off; SET synchronous_commit = on\
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE setting NOT IN ('0', 'off')
+        AND name IN ('idle_session_timeout', 'transaction_timeout', 'quote_all_identifiers')\
       """;
 
   private final Connection connection;
@@ -31,6 +33,21 @@ final class SqlSession implements AutoCloseable {
   SqlSession(Connection connection) throws SQLException {
     this.connection = connection;
     execute(SETTINGS);
+  }
+
+  /**
+   * Gives the session the settings of an application's. From then on, the caller must qualify each
+   * name. The driver's startup message has replaced the default time zone.
+   */
+  void restoreDatabaseSettings() throws SQLException {
+    execute(
+        """
+        SELECT set_config('TimeZone', substr(setting, length('TimeZone=') + 1), false)
+        FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+        WHERE datname = current_database() AND setrole = 0 AND lower(setting) LIKE 'timezone=%';
+        RESET IntervalStyle; RESET extra_float_digits; RESET bytea_output; RESET row_security;
+        RESET search_path\
+        """);
   }
 
   int getMajorVersion() throws SQLException {

@@ -192,6 +192,58 @@ final class SubscriptionIT {
   }
 
   @Test
+  void triggersHaveTheDatabasesSettingsAndOneTransactionOfThePublisher() throws Exception {
+    executeOnBoth("CREATE TABLE item (id int PRIMARY KEY, booked timestamptz)");
+    execute(
+        target,
+        """
+        ALTER DATABASE quorate SET TimeZone = 'America/New_York';
+        ALTER TABLE item ADD day date, ADD transaction_id int8;
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          NEW.day := NEW.booked::date; NEW.transaction_id := txid_current(); RETURN NEW; END $$;
+        CREATE TRIGGER stamp BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION stamp();
+        ALTER TABLE item ENABLE REPLICA TRIGGER stamp
+        """);
+    subscribe("FOR ALL TABLES", "WITH (copy_data = false, enabled = false)");
+    for (int id = 0; id < 20; id++) {
+      execute(source, "INSERT INTO item VALUES (" + id + ", '2026-12-31 21:00-05')");
+    }
+    execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+    waitUntilCaughtUp();
+    execute(target, "ALTER DATABASE quorate RESET TimeZone");
+    assertThat(
+            queryRows(target, "SELECT day, count(DISTINCT transaction_id) FROM item GROUP BY day"))
+        .containsExactly("2026-12-31|20");
+  }
+
+  @Test
+  void appliesBinaryArraysOfUserDefinedTypes() throws Exception {
+    executeOnBoth(
+        """
+        CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TYPE pair AS (moods mood[]);
+        CREATE TABLE item (id int PRIMARY KEY, moods mood[], pairs pair[])
+        """);
+    subscribe("FOR ALL TABLES", "WITH (copy_data = false, binary)");
+    execute(source, "INSERT INTO item VALUES (1, '{sad}', ARRAY[ROW('{glad}')::pair])");
+    waitUntilCaughtUp();
+    assertEqualTables("item");
+  }
+
+  @Test
+  void truncatesATableThatAPartitionedTableReferences() throws Exception {
+    executeOnBoth(
+        """
+        CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
+        CREATE TABLE child (id int PRIMARY KEY REFERENCES parent) PARTITION BY LIST (id);
+        CREATE TABLE child_all PARTITION OF child DEFAULT; INSERT INTO child VALUES (1)
+        """);
+    subscribe("FOR ALL TABLES", "WITH (copy_data = false)");
+    execute(source, "TRUNCATE parent, child");
+    waitUntilCaughtUp();
+    assertEqualTables("parent", "child");
+  }
+
+  @Test
   void copiesATableThatForcesRowSecurity() throws Exception {
     executeOnBoth("CREATE TABLE item (id int PRIMARY KEY)");
     execute(

@@ -1,9 +1,11 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.sql.ast.TriggerStatement.Enablement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.dml.DeferredTriggers;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.parser.Identifiers;
@@ -27,11 +29,14 @@ final class ChangeApplier {
   private final Map<Integer, StreamMessage.Relation> relationsById = new HashMap<>();
   private final Map<Integer, Target> targetsById = new HashMap<>();
 
+  private boolean hasLocalEffects;
+
   /** The local side of a relation in {@link #catalog}. */
   private static final class Target {
     final Catalog catalog;
     final Table table;
     final boolean isTrusted;
+    final boolean firesTriggers;
 
     /** Null until a change is applied, since the table may not be subscribed. */
     @Nullable TableMapping mapping;
@@ -40,6 +45,11 @@ final class ChangeApplier {
       this.catalog = catalog;
       this.table = table;
       this.isTrusted = isTrusted;
+      firesTriggers =
+          catalog.listSubtree(table).stream()
+              .flatMap(member -> catalog.getTriggers(member.oid()).stream())
+              .map(Trigger::enablement)
+              .anyMatch(mode -> mode == Enablement.REPLICA || mode == Enablement.ALWAYS);
     }
   }
 
@@ -90,7 +100,23 @@ final class ChangeApplier {
       target.mapping = new TableMapping(context, getRelation(change.relationId()), target.table);
       prefetcher.setMapping(change.relationId(), target.mapping);
     }
+    hasLocalEffects |= target.firesTriggers || target.mapping.hasComputedDefaults();
     target.mapping.applyChange(context, change);
+  }
+
+  /** Throws the reason of the refusal if the table needs {@code change}. */
+  void refuseChange(StreamMessage.RefusedChange change) {
+    if (session.evaluateStatement(
+        context -> needsChanges.test(getTarget(context, change.relationId()).table.oid()))) {
+      throw change.reason();
+    }
+  }
+
+  /** Returns whether a trigger or a default can have run since the last call. */
+  boolean takeLocalEffects() {
+    boolean result = hasLocalEffects;
+    hasLocalEffects = false;
+    return result;
   }
 
   void applyTruncate(StreamMessage.Truncate truncate) {
@@ -113,7 +139,8 @@ final class ChangeApplier {
               .collect(
                   Collectors.joining(
                       ", ", "TRUNCATE ", truncate.restartsIdentity() ? " RESTART IDENTITY" : "")),
-          group.size() < truncate.relationIds().size());
+          group.size() < truncate.relationIds().size()
+              || group.stream().anyMatch(target -> target.table.partition() != null));
     }
   }
 

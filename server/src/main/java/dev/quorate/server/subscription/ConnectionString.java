@@ -109,6 +109,10 @@ public final class ConnectionString {
     return valuesByKeyword.get("password");
   }
 
+  public @Nullable String findKeyPassword() {
+    return valuesByKeyword.get("sslpassword");
+  }
+
   /** Returns a copy in which {@code keyword} has {@code value}, or is absent if that is null. */
   public ConnectionString withValue(String keyword, @Nullable String value) {
     ConnectionString copy = new ConnectionString();

@@ -3,22 +3,28 @@ package dev.quorate.server.subscription;
 import dev.quorate.pgwire.PgOutput;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Subscription;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.type.LsnFormat;
+import dev.quorate.transaction.TransactionException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.copy.PGCopyInputStream;
@@ -33,8 +39,11 @@ final class Publisher implements AutoCloseable {
       """
       SET search_path = ''; SET IntervalStyle = postgres; SET extra_float_digits = 3;
       SET statement_timeout = 0; SET lock_timeout = 0; SET row_security = off;
-      SET idle_in_transaction_session_timeout = 0\
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN
+        ('idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')\
       """;
+
+  private static final byte COPY_DATA = 'd';
 
   /** The published part of a table, as a query. */
   record TableQuery(List<String> columnNames, String sql) {}
@@ -43,6 +52,16 @@ final class Publisher implements AutoCloseable {
   private final Connection connection;
   private final Cancellation cancellation;
   private final Runnable abortAction = this::abort;
+  private final MessageMemory messageMemory = new MessageMemory();
+
+  /** The slot that this connection is creating or using, by which a probe finds it. */
+  private volatile @Nullable String activeSlotName;
+
+  private volatile boolean isStreaming;
+
+  // Only the reading thread uses these.
+  private boolean hasLargeMessage;
+  private @Nullable RuntimeException messageRefusal;
 
   private Publisher(Subscription subscription, Connection connection, Cancellation cancellation) {
     this.subscription = subscription;
@@ -53,19 +72,23 @@ final class Publisher implements AutoCloseable {
 
   static Publisher connect(Subscription subscription, Cancellation cancellation)
       throws SQLException {
+    return connect(subscription, cancellation, Map.of(PGProperty.REPLICATION, "database"));
+  }
+
+  private static Publisher connect(
+      Subscription subscription, Cancellation cancellation, Map<PGProperty, String> addedProperties)
+      throws SQLException {
     cancellation.throwIfCanceled();
+    Map<PGProperty, String> properties = new EnumMap<>(PGProperty.class);
+    properties.put(PGProperty.ASSUME_MIN_SERVER_VERSION, "10");
+    properties.put(PGProperty.PREFER_QUERY_MODE, "simple");
+    properties.put(PGProperty.LOGIN_TIMEOUT, "30");
+    properties.put(PGProperty.SOCKET_FACTORY, PollingSocketFactory.class.getName());
+    properties.put(PGProperty.APPLICATION_NAME, subscription.name());
+    properties.putAll(addedProperties);
     Connection connection;
     try {
-      connection =
-          ConnectionString.parse(subscription.source().connection())
-              .connect(
-                  Map.of(
-                      PGProperty.REPLICATION, "database",
-                      PGProperty.ASSUME_MIN_SERVER_VERSION, "10",
-                      PGProperty.PREFER_QUERY_MODE, "simple",
-                      PGProperty.LOGIN_TIMEOUT, "30",
-                      PGProperty.SOCKET_FACTORY, PollingSocketFactory.class.getName(),
-                      PGProperty.APPLICATION_NAME, subscription.name()));
+      connection = ConnectionString.parse(subscription.source().connection()).connect(properties);
     } catch (SQLException e) {
       throw new SQLException(
           "could not connect to the publisher: " + e.getMessage(),
@@ -73,8 +96,9 @@ final class Publisher implements AutoCloseable {
     }
     Publisher publisher = new Publisher(subscription, connection, cancellation);
     try {
+      GuardedSocket.install(connection, publisher.new MessageGuard());
       publisher.execute(SESSION_SETTINGS);
-    } catch (SQLException e) {
+    } catch (SQLException | RuntimeException e) {
       publisher.close();
       throw e;
     }
@@ -94,20 +118,53 @@ final class Publisher implements AutoCloseable {
         .toList();
   }
 
-  void createSlot() throws SQLException {
-    execute(
-        "CREATE_REPLICATION_SLOT %s LOGICAL %s NOEXPORT_SNAPSHOT"
-            .formatted(quoteName(getSlotName()), PgOutput.PLUGIN_NAME));
+  /** Returns the LSN from which the new slot has every commit. */
+  long createSlot() throws SQLException {
+    return createSlot(getSlotName(), "LOGICAL " + PgOutput.PLUGIN_NAME + " NOEXPORT_SNAPSHOT");
+  }
+
+  private long createSlot(String slotName, String options) throws SQLException {
+    activeSlotName = slotName;
+    String sql = "CREATE_REPLICATION_SLOT %s %s".formatted(quoteName(slotName), options);
+    return LsnFormat.parseLsn(query(sql).getFirst().get(1));
   }
 
   void dropSlot() throws SQLException {
     execute("DROP_REPLICATION_SLOT " + quoteName(getSlotName()) + " WAIT");
   }
 
-  boolean isSlotActive() throws SQLException {
+  /**
+   * Throws if the publisher no longer has this connection's session, as after a reboot, of which a
+   * connection that only reads gets no notice. The probe takes none of its WAL senders.
+   */
+  void requireLiveSession() throws SQLException {
+    String slotName = activeSlotName;
+    if (slotName == null) {
+      return;
+    }
+    try (Publisher probe = connect(subscription, cancellation, Map.of())) {
+      probe.connection.setNetworkTimeout(
+          Runnable::run, (int) GuardedSocket.PROBE_INTERVAL.toMillis());
+      if (probe
+          .query(
+              "SELECT slot_name FROM pg_catalog.pg_replication_slots WHERE (active OR temporary) AND slot_name = "
+                  + Identifiers.quoteLiteral(slotName))
+          .isEmpty()) {
+        throw new SQLException(
+            "the publisher has dropped the connection", SqlState.CONNECTION_FAILURE.getCode());
+      }
+    }
+  }
+
+  /** Returns the end of the publisher's durable log. */
+  long readCurrentLsn() throws SQLException {
+    return LsnFormat.parseLsn(query("IDENTIFY_SYSTEM").getFirst().get(2));
+  }
+
+  /** Returns whether the publisher's commits can wait for the confirmations of a stream. */
+  boolean hasSynchronousStandbys() throws SQLException {
     return !query(
-            "SELECT slot_name FROM pg_catalog.pg_replication_slots WHERE active AND slot_name = "
-                + Identifiers.quoteLiteral(getSlotName()))
+            "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'synchronous_standby_names' AND setting <> ''")
         .isEmpty();
   }
 
@@ -128,15 +185,14 @@ final class Publisher implements AutoCloseable {
    */
   long beginSnapshot(String temporarySlotName) throws SQLException {
     execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
-    String sql =
-        "CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL %s USE_SNAPSHOT"
-            .formatted(quoteName(temporarySlotName), PgOutput.PLUGIN_NAME);
-    return LogSequenceNumber.valueOf(query(sql).getFirst().get(1)).asLong();
+    return createSlot(
+        temporarySlotName, "TEMPORARY LOGICAL " + PgOutput.PLUGIN_NAME + " USE_SNAPSHOT");
   }
 
   void endSnapshot(String temporarySlotName) throws SQLException {
     execute("COMMIT");
     execute("DROP_REPLICATION_SLOT " + quoteName(temporarySlotName));
+    activeSlotName = null;
   }
 
   /** Returns the columns and rows of the table {@code name} that the publications have. */
@@ -191,8 +247,37 @@ final class Publisher implements AutoCloseable {
         connection.unwrap(PGConnection.class), "COPY (" + query.sql() + ") TO STDOUT");
   }
 
-  /** Streams the transactions that commit from {@code startLsn}; 0 is the slot's position. */
-  PGReplicationStream startStream(long startLsn) throws SQLException {
+  /** Returns whether the last message was large, so that it holds {@link #getMessageMemory}. */
+  boolean takeLargeMessage() {
+    boolean result = hasLargeMessage;
+    hasLargeMessage = false;
+    return result;
+  }
+
+  /** Returns why the stream's last large message is truncated, or null if it is whole. */
+  @Nullable RuntimeException findMessageRefusal() {
+    return messageRefusal;
+  }
+
+  MessageMemory getMessageMemory() {
+    return messageMemory;
+  }
+
+  /**
+   * Streams the transactions that commit from {@code startLsn}; 0 is the slot's position.
+   *
+   * @param usesSlotCopy whether to read a temporary copy, so that no confirmation moves the slot
+   */
+  PGReplicationStream startStream(long startLsn, boolean usesSlotCopy) throws SQLException {
+    String slotName = usesSlotCopy ? createTemporarySlotName(0) : getSlotName();
+    if (usesSlotCopy) {
+      execute(
+          "SELECT pg_catalog.pg_copy_logical_replication_slot(%s, %s, true)"
+              .formatted(
+                  Identifiers.quoteLiteral(getSlotName()), Identifiers.quoteLiteral(slotName)));
+    }
+    activeSlotName = slotName;
+    isStreaming = true;
     String publicationNames =
         subscription.source().publications().stream()
             .map(Publisher::quoteName)
@@ -203,7 +288,7 @@ final class Publisher implements AutoCloseable {
             .getReplicationAPI()
             .replicationStream()
             .logical()
-            .withSlotName(quoteName(getSlotName()))
+            .withSlotName(quoteName(slotName))
             .withStartPosition(LogSequenceNumber.valueOf(startLsn))
             .withSlotOption("proto_version", 1)
             // The driver puts a value between quotes as it is.
@@ -214,6 +299,12 @@ final class Publisher implements AutoCloseable {
             .withStatusInterval(0, TimeUnit.MILLISECONDS);
     return (subscription.options().binary() ? builder.withSlotOption("binary", true) : builder)
         .start();
+  }
+
+  /** The slot of an interrupted attempt can still exist, so each name is new. */
+  String createTemporarySlotName(int tableOid) {
+    return "quorate_%d_sync_%d_%x"
+        .formatted(subscription.oid(), tableOid, ThreadLocalRandom.current().nextInt());
   }
 
   private String getSlotName() {
@@ -273,5 +364,36 @@ final class Publisher implements AutoCloseable {
   public void close() {
     cancellation.removeAction(abortAction);
     abort();
+    messageMemory.close();
+  }
+
+  private final class MessageGuard implements GuardedSocket.Guard {
+    /** A stream continues after a refused change, which may belong to a skipped transaction. */
+    @Override
+    public boolean admitMessage(byte type, int sizeBytes) {
+      hasLargeMessage = true;
+      messageRefusal = null;
+      try {
+        messageMemory.reserveMessage(sizeBytes);
+      } catch (SqlException | TransactionException e) {
+        if (!isStreaming || type != COPY_DATA) {
+          throw e;
+        }
+        messageRefusal = e;
+      }
+      if (!isStreaming && type == COPY_DATA) {
+        messageMemory.releaseCopies();
+      }
+      return messageRefusal == null;
+    }
+
+    @Override
+    public void probeConnection() throws IOException {
+      try {
+        requireLiveSession();
+      } catch (SQLException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
   }
 }

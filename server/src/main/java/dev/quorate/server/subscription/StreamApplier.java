@@ -11,6 +11,7 @@ import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.transaction.Transaction;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +34,24 @@ final class StreamApplier {
   private static final int MAX_GROUP_CHANGES = 1_000;
 
   private static final int MAX_PENDING_COMMITS = 32;
+  private static final Duration COPY_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** The subscription has been altered, so its state must be read again. */
   static final class DefinitionChangedException extends RuntimeException {
     private static final long serialVersionUID = 1;
+  }
+
+  /** The publisher has returned to an earlier position. No retry could tell once it has passed. */
+  static final class RewindException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    RewindException(long publisherLsn, long storedLsn) {
+      super(
+          ("the publisher is at %s, before the subscription's position %s, as after its restore;"
+                  + " create the subscription again on empty tables")
+              .formatted(LsnFormat.formatLsn(publisherLsn), LsnFormat.formatLsn(storedLsn)),
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode());
+    }
   }
 
   private final WorkerSession session;
@@ -45,6 +61,7 @@ final class StreamApplier {
   private final ChangeApplier changes;
   private final boolean isCopying;
   private final long isolatedLsn;
+  private final long lastSnapshotLsn;
 
   /** The tables that this stream writes. */
   private final Map<Integer, TableState> tables = new HashMap<>();
@@ -62,6 +79,11 @@ final class StreamApplier {
 
   /** The commit of the publisher's transaction that is being applied, or 0 between those. */
   private long commitLsn;
+
+  private @Nullable ReplayVerifier verifier;
+
+  /** Whether the stream reads a copy of the slot, which need not keep the changes of the copies. */
+  private boolean confirmsAppliedLsn;
 
   private int groupChangeCount;
   private int groupTransactionCount;
@@ -95,6 +117,8 @@ final class StreamApplier {
         tables.put(oid, table);
       }
     });
+    lastSnapshotLsn =
+        allTables.values().stream().mapToLong(TableState::snapshotLsn).max().orElse(0);
     appliedLsn = progress.appliedLsn();
     resumeLsn = progress.resumeLsn();
     skipLsn = progress.skipLsn();
@@ -104,27 +128,84 @@ final class StreamApplier {
   /**
    * Applies the stream until {@code shouldStop} holds between transactions, and no table is still
    * catching up. After an exception, the caller must roll the session back.
+   *
+   * @param mayReplay whether the stream may start at the slot, for a {@link ReplayVerifier}
    */
-  void run(Cancellation cancellation, BooleanSupplier shouldStop) throws SQLException {
+  void run(Cancellation cancellation, BooleanSupplier shouldStop, boolean mayReplay)
+      throws SQLException {
     try (Publisher publisher = Publisher.connect(subscription, cancellation)) {
-      requireNoGap(publisher.readSlotLsn());
-    }
-    long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
-    try (StreamReceiver receiver =
-        StreamReceiver.start(subscription, startLsn, prefetcher, cancellation)) {
-      while (session.isInTransaction() || !laggingTables.isEmpty() || !shouldStop.getAsBoolean()) {
-        List<StreamMessage> chunk = receiver.pollChunk();
-        for (StreamMessage message : chunk) {
-          applyMessage(message, receiver);
+      // Commits that wait for a confirmation would block the copies, whose slots wait for them.
+      confirmsAppliedLsn = isCopying && publisher.hasSynchronousStandbys();
+      long slotLsn = publisher.readSlotLsn();
+      if (slotLsn != 0) {
+        requireNoRewind(publisher.readCurrentLsn());
+      }
+      if (isCopying && tables.isEmpty() && !confirmsAppliedLsn) {
+        publisher.close();
+        while (!shouldStop.getAsBoolean() && !cancellation.isCanceled()) {
+          cancellation.sleep(COPY_POLL_INTERVAL);
         }
-        if (session.isInTransaction() && commitLsn == 0) {
-          commitGroup(receiver);
-        } else if (chunk.isEmpty() && !session.isInTransaction()) {
-          // This notices a new table or a position to skip while the stream is idle.
-          beginGroup();
-          session.rollback();
+        return;
+      }
+      requireNoGap(slotLsn);
+      long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
+      if (mayReplay && slotLsn < resumeLsn && resumeLsn == appliedLsn && sendTimestamp != 0) {
+        verifier = new ReplayVerifier(slotLsn, createProgress());
+        startLsn = slotLsn;
+      }
+      try (StreamReceiver receiver =
+          StreamReceiver.start(
+              publisher,
+              publisher.startStream(startLsn, confirmsAppliedLsn),
+              prefetcher,
+              cancellation)) {
+        while (session.isInTransaction()
+            || !laggingTables.isEmpty()
+            || !shouldStop.getAsBoolean()) {
+          applyChunk(receiver.pollChunk(), receiver);
         }
       }
+    }
+  }
+
+  private void applyChunk(List<StreamMessage> chunk, StreamReceiver receiver) {
+    for (StreamMessage message : chunk) {
+      if (!tryReplayMessage(message)) {
+        applyMessage(message, receiver);
+      }
+    }
+    if (session.isInTransaction() && commitLsn == 0) {
+      commitGroup(receiver);
+    } else if (chunk.isEmpty() && !session.isInTransaction()) {
+      // This notices a new table or a position to skip while the stream is idle.
+      beginGroup();
+      session.rollback();
+    }
+  }
+
+  private boolean tryReplayMessage(StreamMessage message) {
+    if (verifier == null) {
+      return false;
+    }
+    boolean isReplayed = verifier.consumeMessage(message);
+    if (verifier.isDone()) {
+      verifier = null;
+      // Its commit confirms the replayed transactions.
+      beginGroup();
+    }
+    return isReplayed;
+  }
+
+  /** Returns whether the stream has not yet reached the applied position. */
+  boolean isReplaying() {
+    return verifier != null;
+  }
+
+  /** A publisher whose log ends before a stored position will use that position again. */
+  private void requireNoRewind(long publisherLsn) throws RewindException {
+    long storedLsn = Math.max(appliedLsn, lastSnapshotLsn);
+    if (publisherLsn < storedLsn) {
+      throw new RewindException(publisherLsn, storedLsn);
     }
   }
 
@@ -136,10 +217,14 @@ final class StreamApplier {
     if (slotLsn <= resumeLsn) {
       return;
     }
+    // No table needs a change that precedes its copy.
     long requiredLsn =
-        resumeLsn != 0
-            ? resumeLsn
-            : laggingTables.values().stream().min(Long::compare).orElse(appliedLsn);
+        Math.max(
+            resumeLsn,
+            tables.values().stream().mapToLong(TableState::snapshotLsn).min().orElse(slotLsn));
+    if (requiredLsn == 0) {
+      requiredLsn = appliedLsn;
+    }
     if (slotLsn == skipLsn) {
       // The next transaction's commit can start at this very position.
       skipLsn = 0;
@@ -150,6 +235,7 @@ final class StreamApplier {
                   + " again on empty tables, or accept their loss with SKIP (lsn = '%2$s')")
               .formatted(LsnFormat.formatLsn(requiredLsn), LsnFormat.formatLsn(slotLsn)));
     }
+    sendTimestamp = 0;
     advancePosition(slotLsn);
   }
 
@@ -169,6 +255,10 @@ final class StreamApplier {
         requireTransaction();
         changes.applyChange(change);
         groupChangeCount++;
+      }
+      case StreamMessage.RefusedChange change -> {
+        requireTransaction();
+        changes.refuseChange(change);
       }
       case StreamMessage.Begin begin -> {
         if (commitLsn != 0) {
@@ -203,10 +293,14 @@ final class StreamApplier {
           subscription.name(),
           LsnFormat.formatLsn(commitLsn));
     }
-    sendTimestamp = commit.timestamp();
+    if (commitLsn >= appliedLsn) {
+      sendTimestamp = commit.timestamp();
+    }
     advancePosition(commit.endLsn());
-    // Deferred checks and triggers must see the end of this transaction, and of no later one.
-    if (session.hasDeferredWork() || ++groupChangeCount >= MAX_GROUP_CHANGES) {
+    // Deferred checks, triggers and defaults must not see a later transaction as part of this one.
+    if (changes.takeLocalEffects()
+        || session.hasDeferredWork()
+        || ++groupChangeCount >= MAX_GROUP_CHANGES) {
       commitGroup(receiver);
     } else {
       groupTransactionCount++;
@@ -248,9 +342,12 @@ final class StreamApplier {
     }
   }
 
+  private Progress createProgress() {
+    return new Progress(appliedLsn, resumeLsn, skipLsn, sendTimestamp, DateTimes.readClock(), true);
+  }
+
   private void commitGroup(StreamReceiver receiver) {
-    Progress progress =
-        new Progress(appliedLsn, resumeLsn, skipLsn, sendTimestamp, DateTimes.readClock(), true);
+    Progress progress = createProgress();
     List<Integer> readyOids =
         laggingTables.entrySet().stream()
             .filter(entry -> resumeLsn >= Math.max(appliedLsn, entry.getValue()))
@@ -269,7 +366,8 @@ final class StreamApplier {
     CompletableFuture<?> commit = session.commit();
     groupChangeCount = 0;
     groupTransactionCount = 0;
-    pendingCommits.add(commit.thenRun(() -> receiver.confirmLsn(progress.resumeLsn())));
+    long confirmedLsn = confirmsAppliedLsn ? progress.appliedLsn() : progress.resumeLsn();
+    pendingCommits.add(commit.thenRun(() -> receiver.confirmLsn(confirmedLsn)));
     // No later group may commit after one that has failed its validation.
     if (commit.isCompletedExceptionally()) {
       commit.join();

@@ -48,6 +48,9 @@ sealed interface StreamMessage {
     }
   }
 
+  /** A row change whose tuples were not received, because of {@code reason}. */
+  record RefusedChange(int relationId, RuntimeException reason) implements StreamMessage {}
+
   record Truncate(List<Integer> relationIds, boolean restartsIdentity) implements StreamMessage {}
 
   /** Returns null for a message that a subscriber does not need. */
@@ -75,6 +78,15 @@ sealed interface StreamMessage {
     } catch (BufferUnderflowException _) {
       throw createViolation("a message ends early");
     }
+  }
+
+  /** Decodes the first bytes of a refused message. Throws {@code reason} unless it is a change. */
+  static RefusedChange decodeRefused(ByteBuffer input, RuntimeException reason) {
+    return switch (input.get()) {
+      case PgOutput.INSERT, PgOutput.UPDATE, PgOutput.DELETE ->
+          new RefusedChange(input.getInt(), reason);
+      default -> throw reason;
+    };
   }
 
   static SqlException createViolation(String reason) {

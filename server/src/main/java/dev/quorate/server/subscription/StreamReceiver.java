@@ -1,7 +1,5 @@
 package dev.quorate.server.subscription;
 
-import dev.quorate.sql.catalog.Subscription;
-import dev.quorate.sql.error.SqlState;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -33,9 +32,8 @@ final class StreamReceiver implements AutoCloseable {
   private static final long REPORT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** The driver hides keepalives, so after this silence another connection checks the slot. */
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = GuardedSocket.PROBE_INTERVAL.toNanos();
 
-  private final Subscription subscription;
   private final Cancellation cancellation;
   private final RowPrefetcher prefetcher;
   private final Publisher publisher;
@@ -46,44 +44,48 @@ final class StreamReceiver implements AutoCloseable {
   private volatile @Nullable Throwable failure;
   private volatile boolean isClosed;
 
-  /** Only the applier uses it. */
+  /** A chunk with a large message. No further one is read until the applier has applied it. */
+  private volatile @Nullable List<StreamMessage> largeChunk;
+
+  private final Semaphore appliedLargeChunks = new Semaphore(0);
+
+  // Only the applier uses these.
   private long lastChunkNanos = System.nanoTime();
+  private boolean isApplyingLargeChunk;
 
   /** Only the receiving thread uses it. */
   private long lastReportNanos = System.nanoTime() - REPORT_INTERVAL_NANOS;
 
   private StreamReceiver(
-      Subscription subscription,
       Cancellation cancellation,
       RowPrefetcher prefetcher,
       Publisher publisher,
       PGReplicationStream stream) {
-    this.subscription = subscription;
     this.cancellation = cancellation;
     this.prefetcher = prefetcher;
     this.publisher = publisher;
     this.stream = stream;
   }
 
+  /** Starts to read {@code stream}, which belongs to {@code publisher}. */
   static StreamReceiver start(
-      Subscription subscription, long startLsn, RowPrefetcher prefetcher, Cancellation cancellation)
-      throws SQLException {
-    Publisher publisher = Publisher.connect(subscription, cancellation);
-    try {
-      StreamReceiver receiver =
-          new StreamReceiver(
-              subscription, cancellation, prefetcher, publisher, publisher.startStream(startLsn));
-      Thread.ofPlatform().name("subscription-receiver").daemon().start(receiver::run);
-      return receiver;
-    } catch (SQLException | RuntimeException e) {
-      publisher.close();
-      throw e;
-    }
+      Publisher publisher,
+      PGReplicationStream stream,
+      RowPrefetcher prefetcher,
+      Cancellation cancellation) {
+    StreamReceiver receiver = new StreamReceiver(cancellation, prefetcher, publisher, stream);
+    Thread.ofPlatform().name("subscription-receiver").daemon().start(receiver::run);
+    return receiver;
   }
 
-  /** Returns the next messages, or none after a short wait. */
+  /** Returns the next messages, or none after a short wait. The previous ones become invalid. */
+  @SuppressWarnings("ReferenceEquality") // The large chunk is one object.
   List<StreamMessage> pollChunk() throws SQLException {
     cancellation.throwIfCanceled();
+    if (isApplyingLargeChunk) {
+      isApplyingLargeChunk = false;
+      appliedLargeChunks.release();
+    }
     List<StreamMessage> chunk;
     try {
       chunk = chunks.poll(POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
@@ -92,6 +94,7 @@ final class StreamReceiver implements AutoCloseable {
     }
     if (chunk != null) {
       lastChunkNanos = System.nanoTime();
+      isApplyingLargeChunk = chunk == largeChunk;
       return chunk;
     }
     switch (failure) {
@@ -101,12 +104,7 @@ final class StreamReceiver implements AutoCloseable {
       case Throwable e -> throw new IllegalStateException("the stream could not be read", e);
     }
     if (System.nanoTime() - lastChunkNanos > PROBE_INTERVAL_NANOS) {
-      try (Publisher probe = Publisher.connect(subscription, cancellation)) {
-        if (!probe.isSlotActive()) {
-          throw new SQLException(
-              "the publisher has dropped the stream", SqlState.CONNECTION_FAILURE.getCode());
-        }
-      }
+      publisher.requireLiveSession();
       lastChunkNanos = System.nanoTime();
     }
     return List.of();
@@ -120,7 +118,7 @@ final class StreamReceiver implements AutoCloseable {
   private void run() {
     try {
       receiveMessages();
-    } catch (SQLException | InterruptedException | RuntimeException | OutOfMemoryError e) {
+    } catch (SQLException | InterruptedException | RuntimeException e) {
       failure = e;
     }
   }
@@ -133,7 +131,15 @@ final class StreamReceiver implements AutoCloseable {
     long positionNanos = System.nanoTime();
     while (!isClosed) {
       ByteBuffer input = stream.readPending();
-      if (input != null) {
+      if (input != null && publisher.takeLargeMessage()) {
+        addLargeMessage(chunk, input);
+        // The received bytes must become garbage.
+        input = null;
+        queueLargeChunk(chunk);
+        chunk = new ArrayList<>();
+        chunkBytes = 0;
+        continue;
+      } else if (input != null) {
         chunkBytes += input.remaining();
         StreamMessage message = StreamMessage.decode(input);
         if (message instanceof StreamMessage.Commit commit) {
@@ -167,11 +173,38 @@ final class StreamReceiver implements AutoCloseable {
     }
   }
 
+  private void addLargeMessage(List<StreamMessage> chunk, ByteBuffer input) {
+    RuntimeException refusal = publisher.findMessageRefusal();
+    StreamMessage message =
+        refusal == null ? StreamMessage.decode(input) : StreamMessage.decodeRefused(input, refusal);
+    if (message != null) {
+      chunk.add(message);
+    }
+    publisher.getMessageMemory().releaseCopies();
+  }
+
+  /** Returns once {@code chunk} has been applied, and its memory released. */
+  private void queueLargeChunk(List<StreamMessage> chunk)
+      throws SQLException, InterruptedException {
+    largeChunk = chunk;
+    offerChunk(chunk);
+    while (!isClosed
+        && !appliedLargeChunks.tryAcquire(POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+      reportIfDue();
+    }
+    largeChunk = null;
+    publisher.getMessageMemory().releaseMessage();
+  }
+
   private void queueChunk(List<StreamMessage> chunk) throws SQLException, InterruptedException {
     // An applier that keeps up would read the same rows at the same time.
     if (!chunks.isEmpty()) {
       prefetcher.startPrefetch(chunk);
     }
+    offerChunk(chunk);
+  }
+
+  private void offerChunk(List<StreamMessage> chunk) throws SQLException, InterruptedException {
     while (!isClosed && !chunks.offer(chunk, POLL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
       reportIfDue();
     }

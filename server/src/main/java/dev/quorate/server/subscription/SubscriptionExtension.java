@@ -53,14 +53,13 @@ public record SubscriptionExtension(SubscriptionLauncher launcher)
   }
 
   @Override
-  public void createSlot(ExecutionContext context, Subscription subscription) {
-    callPublisher(
-        context,
-        subscription,
-        publisher -> {
-          publisher.createSlot();
-          return true;
-        });
+  public long createSlot(ExecutionContext context, Subscription subscription) {
+    return callPublisher(context, subscription, Publisher::createSlot);
+  }
+
+  @Override
+  public long readSlotLsn(ExecutionContext context, Subscription subscription) {
+    return callPublisher(context, subscription, Publisher::readSlotLsn);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.quorate.sql.catalog.SubscriptionState.TableState;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.transaction.engine.Coordinator;
@@ -37,7 +38,7 @@ final class SubscriptionWorker {
 
   private record StoredState(
       Subscription subscription,
-      String ownerName,
+      SessionSettings settings,
       Progress progress,
       Map<Integer, TableState> tables) {
     List<Integer> listTables(Phase phase) {
@@ -63,6 +64,7 @@ final class SubscriptionWorker {
   private long copyRetryMillis = MIN_RETRY_MILLIS;
   private long retryMillis = MIN_RETRY_MILLIS;
   private long isolatedLsn;
+  private boolean mayReplay = true;
 
   SubscriptionWorker(
       SqlEngine engine,
@@ -148,16 +150,12 @@ final class SubscriptionWorker {
           new TableCopier(
               scope,
               stored.subscription(),
-              stored.ownerName(),
+              stored.settings(),
               initialOids,
               (activity, error) -> handleFailure(activity, error, true));
     }
     TableCopier running = copier;
-    if (running != null && stored.listTables(Phase.READY).isEmpty()) {
-      while (!running.isDone() && !scope.cancellation().isCanceled()) {
-        scope.cancellation().sleep(POLL_INTERVAL);
-      }
-    } else if (running != null) {
+    if (running != null) {
       applyStream(stored, running::isDone);
     } else {
       applyStream(stored, () -> !initialOids.isEmpty() && isCopyDue());
@@ -185,7 +183,7 @@ final class SubscriptionWorker {
           session.evaluateStatement(context ->
               new StoredState(
                   subscription,
-                  WorkerSession.requireSuperuserOwner(context.getCatalog(), subscription).name(),
+                  WorkerSession.createSettings(context.getCatalog(), subscription),
                   state.readProgress(context.getTransaction()),
                   state.readTables(context.getTransaction(), context.getCatalog())));
       session.commit().join();
@@ -208,7 +206,7 @@ final class SubscriptionWorker {
 
   private void applyStream(StoredState stored, BooleanSupplier shouldStop) {
     long startNanos = System.nanoTime();
-    try (WorkerSession session = new WorkerSession(scope, stored.ownerName())) {
+    try (WorkerSession session = new WorkerSession(scope, stored.settings())) {
       StreamApplier applier =
           new StreamApplier(
               session,
@@ -218,12 +216,20 @@ final class SubscriptionWorker {
               copier != null,
               isolatedLsn);
       try {
-        applier.run(scope.cancellation(), shouldStop);
+        applier.run(scope.cancellation(), shouldStop, mayReplay);
+        mayReplay = true;
       } catch (StreamApplier.DefinitionChangedException _) {
         nextCopyNanos = System.nanoTime();
         retryMillis = MIN_RETRY_MILLIS;
       } catch (SQLException | RuntimeException e) {
         session.rollback();
+        // PostgreSQL cannot decode a change that is older than one of the publications.
+        mayReplay =
+            !applier.isReplaying()
+                || !Failure.of(e).sqlState().equals(SqlState.UNDEFINED_OBJECT.getCode());
+        if (!mayReplay) {
+          return;
+        }
         long commitLsn = applier.getCommitLsn();
         if (applier.hasDiscardedPredecessors()) {
           // The subscription must stop exactly before the failing transaction.
@@ -274,7 +280,8 @@ final class SubscriptionWorker {
     } catch (RuntimeException e) {
       LOGGER.debug("the error of subscription \"{}\" was not stored", definition.name(), e);
     }
-    if (definition.options().disableOnError() && !failure.isTransient()) {
+    if (error instanceof StreamApplier.RewindException
+        || (definition.options().disableOnError() && !failure.isTransient())) {
       needsDisabling = true;
       cancel();
     }

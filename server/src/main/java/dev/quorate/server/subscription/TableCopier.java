@@ -10,6 +10,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.LsnFormat;
 import java.io.InputStream;
 import java.sql.SQLException;
@@ -18,7 +19,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -36,7 +36,7 @@ final class TableCopier {
 
   private final WorkerSession.Scope scope;
   private final Subscription subscription;
-  private final String ownerName;
+  private final SessionSettings settings;
   private final BiConsumer<String, Exception> failureHandler;
   private final Queue<Integer> tableOids;
   private final List<Thread> threads = new ArrayList<>();
@@ -45,12 +45,12 @@ final class TableCopier {
   TableCopier(
       WorkerSession.Scope scope,
       Subscription subscription,
-      String ownerName,
+      SessionSettings settings,
       Collection<Integer> tableOids,
       BiConsumer<String, Exception> failureHandler) {
     this.scope = scope;
     this.subscription = subscription;
-    this.ownerName = ownerName;
+    this.settings = settings;
     this.failureHandler = failureHandler;
     this.tableOids = new ConcurrentLinkedQueue<>(tableOids);
     while (threads.size() < Math.min(MAX_THREAD_COUNT, tableOids.size())) {
@@ -80,7 +80,7 @@ final class TableCopier {
   /** After false, the connection is in an unknown state. */
   private boolean tryCopyTable(Publisher publisher, int tableOid) {
     String activity = "copying table " + tableOid;
-    try (WorkerSession session = new WorkerSession(scope, ownerName)) {
+    try (WorkerSession session = new WorkerSession(scope, settings)) {
       QualifiedName name =
           session.evaluateStatement(context -> {
             Table table = context.getCatalog().find(Table.class, tableOid);
@@ -101,14 +101,12 @@ final class TableCopier {
   private void copyTable(
       Publisher publisher, WorkerSession session, int tableOid, QualifiedName name)
       throws SQLException {
-    // The slot of an interrupted attempt can still exist.
-    String slotName =
-        "quorate_%d_sync_%d_%x"
-            .formatted(subscription.oid(), tableOid, ThreadLocalRandom.current().nextInt());
+    String slotName = publisher.createTemporarySlotName(tableOid);
     long snapshotLsn = publisher.beginSnapshot(slotName);
     Publisher.TableQuery query = publisher.createTableQuery(name);
     InputStream rows = publisher.startCopy(query);
     session.runStatement(context -> insertRows(context, session, tableOid, name, query, rows));
+    publisher.getMessageMemory().releaseMessage();
     publisher.endSnapshot(slotName);
     Subscription current = session.lockSubscription(subscription.oid());
     SubscriptionState state = new SubscriptionState(subscription.oid());

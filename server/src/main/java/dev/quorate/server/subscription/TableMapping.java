@@ -11,6 +11,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.StatementMemory;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +31,7 @@ final class TableMapping {
   private final BitSet publishedColumns = new BitSet();
   private final BitSet identityColumns = new BitSet();
   private final SubscribedTableWriter writer;
+  private final boolean hasComputedDefaults;
 
   TableMapping(ExecutionContext context, StreamMessage.Relation relation, Table table) {
     this.table = table;
@@ -40,9 +42,20 @@ final class TableMapping {
       publishedColumns.set(positions[index]);
       identityColumns.set(positions[index], relation.identityColumns().get(index));
     }
+    hasComputedDefaults =
+        table.getLivePositions().stream()
+            .filter(position -> !publishedColumns.get(position))
+            .map(table.columns()::get)
+            .anyMatch(column ->
+                column.generation() == Column.Generation.NONE && column.expression() != null);
     writer =
         new SubscribedTableWriter(
             context, table, publishedColumns, identityColumns, relation.isFullIdentity());
+  }
+
+  /** Returns whether a column that is not published has a default expression. */
+  boolean hasComputedDefaults() {
+    return hasComputedDefaults;
   }
 
   static Table resolveTable(Catalog catalog, QualifiedName name) {
@@ -119,12 +132,20 @@ final class TableMapping {
           "a tuple has %d columns; expected %d".formatted(tuple.length, positions.length));
     }
     Object[] row = new Object[table.columns().size()];
+    long rowBytes = 0;
     for (int index = 0; index < tuple.length; index++) {
       if (columns.get(positions[index])) {
         switch (tuple[index]) {
-          case String text -> row[positions[index]] = types[index].parseText(text, context);
-          case ByteBuffer bytes ->
-              row[positions[index]] = types[index].parseBinary(bytes.duplicate(), context);
+          case String text -> {
+            rowBytes += text.length();
+            StatementMemory.reserveValue(rowBytes);
+            row[positions[index]] = types[index].parseText(text, context);
+          }
+          case ByteBuffer bytes -> {
+            rowBytes += bytes.remaining();
+            StatementMemory.reserveValue(rowBytes);
+            row[positions[index]] = types[index].parseBinary(bytes.duplicate(), context);
+          }
           case null -> types[index].checkDomain(null, context);
           default -> {}
         }

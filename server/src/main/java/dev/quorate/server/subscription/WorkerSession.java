@@ -14,6 +14,7 @@ import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.SideTransactions;
 import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.sql.settings.LoginSettings;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.TypeContext;
@@ -43,24 +44,32 @@ final class WorkerSession implements AutoCloseable {
   record Scope(
       SqlEngine engine, Coordinator coordinator, int databaseOid, Cancellation cancellation) {}
 
+  private static final Map<String, String> FIXED_SETTINGS =
+      Map.of("session_replication_role", "replica", "search_path", "", "role", "none");
+
   private final Scope scope;
   private final SessionSettings settings;
   private final SessionState session;
   private final Runnable interruptAction = this::interruptStatement;
   private volatile @Nullable Transaction transaction;
 
-  WorkerSession(Scope scope, String userName) {
+  WorkerSession(Scope scope, SessionSettings settings) {
     this.scope = scope;
-    settings =
-        SessionSettings.create(
-            userName, Map.of("session_replication_role", "replica", "search_path", ""));
+    this.settings = settings;
     session = new SessionState(scope.databaseOid(), 0, settings);
     scope.cancellation().addAction(interruptAction);
   }
 
   /** Returns a session for the subscription's own state, which runs no code of users. */
   static WorkerSession createInternal(Scope scope) {
-    return new WorkerSession(scope, Catalog.BOOTSTRAP_ROLE_NAME);
+    return new WorkerSession(
+        scope, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, FIXED_SETTINGS));
+  }
+
+  /** Returns the settings for changes, which have the defaults of the database and the owner. */
+  static SessionSettings createSettings(Catalog catalog, Subscription subscription) {
+    return LoginSettings.create(
+        catalog, requireSuperuserOwner(catalog, subscription), Map.of(), FIXED_SETTINGS, _ -> {});
   }
 
   Coordinator getCoordinator() {
@@ -80,12 +89,11 @@ final class WorkerSession implements AutoCloseable {
       session.restore(checkpoint);
       session.getVolatileValues().startAttempt(VolatileValues.NONE, false);
       ExecutionContext context = scope.engine().createContext(session, current);
-      try {
+      try (var _ = StatementMemory.openForLongStatement(current::interrupt)) {
         return work.apply(context);
       } finally {
         context.close();
         session.getVolatileValues().endAttempt();
-        StatementMemory.forgetScannedRows();
       }
     });
   }

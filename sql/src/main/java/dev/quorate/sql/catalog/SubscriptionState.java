@@ -32,7 +32,8 @@ public record SubscriptionState(int subscriptionOid) {
    * @param resumeLsn the same for the copied tables. It is at most {@code appliedLsn}, and is what
    *     the slot is told
    * @param skipLsn the commit of the transaction to skip, or 0
-   * @param sendTimestamp the publisher's time of the last applied commit, or 0
+   * @param sendTimestamp the publisher's time of the stream's last commit before {@code
+   *     appliedLsn}, or 0 if it is unknown
    * @param receiptTimestamp the time of the last update, or 0
    * @param isStreaming whether a stream has advanced since the last error or definition change
    */
@@ -47,6 +48,10 @@ public record SubscriptionState(int subscriptionOid) {
     public Progress asStopped(long newSkipLsn) {
       return new Progress(
           appliedLsn, resumeLsn, newSkipLsn, sendTimestamp, receiptTimestamp, false);
+    }
+
+    public Progress withoutSendTimestamp() {
+      return new Progress(appliedLsn, resumeLsn, skipLsn, 0, receiptTimestamp, isStreaming);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
+import dev.quorate.sql.catalog.SubscriptionState.Progress;
 import dev.quorate.sql.catalog.SubscriptionState.TableState;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -159,11 +160,19 @@ final class SubscriptionDdl {
     updateTables(subscription, options);
     if (createsSlot) {
       execution.startUnrepeatableEffect();
-      getHost().createSlot(execution, subscription);
+      storeStartLsn(subscription, getHost().createSlot(execution, subscription));
       context.addNotice(
           SqlState.SUCCESSFUL_COMPLETION,
           "created replication slot \"" + stored.slotName() + "\" on publisher");
+    } else if (stored.slotName() != null) {
+      storeStartLsn(subscription, getHost().readSlotLsn(execution, subscription));
     }
+  }
+
+  /** A slot that is later found ahead of {@code lsn} has lost changes. */
+  private void storeStartLsn(Subscription subscription, long lsn) {
+    new SubscriptionState(subscription.oid())
+        .updateProgress(context.transaction, _ -> new Progress(lsn, lsn, 0, 0, 0, false));
   }
 
   private void changePublications(
@@ -179,6 +188,9 @@ final class SubscriptionDdl {
                     old.source().publications(),
                     statement.change(),
                     statement.publications())));
+    // Other publications can have another last transaction before the applied position.
+    new SubscriptionState(old.oid())
+        .updateProgress(context.transaction, Progress::withoutSendTimestamp);
     if (options.getBoolean("refresh", true)) {
       refresh(changed, options);
     } else {
@@ -242,11 +254,17 @@ final class SubscriptionDdl {
             .map(name -> resolver.resolvePlainTable(name).oid())
             .collect(Collectors.toSet());
     SubscriptionState state = new SubscriptionState(subscription.oid());
-    for (int oldOid : state.readTables(context.transaction, context.getCatalog()).keySet()) {
-      if (!newOids.remove(oldOid)) {
-        state.removeTable(context.transaction, oldOid);
-      }
-    }
+    state
+        .readTables(context.transaction, context.getCatalog())
+        .forEach((oldOid, table) -> {
+          if (!newOids.remove(oldOid)) {
+            state.removeTable(context.transaction, oldOid);
+            if (table.phase() == Phase.INITIAL) {
+              // If the table returned, its copy would lack the changes in between.
+              getHost().stopWorker(subscription.oid());
+            }
+          }
+        });
     newOids.forEach(oid -> state.writeTable(context.transaction, oid, initial));
   }
 

@@ -11,11 +11,15 @@ public interface SubscriptionHost {
 
   /**
    * Returns the tables of the publications of {@code subscription}, and warns of publications that
-   * do not exist. Like the next two, it blocks until it ends or the statement is interrupted.
+   * do not exist. Like the next three, it blocks until it ends or the statement is interrupted.
    */
   List<QualifiedName> listPublishedTables(ExecutionContext context, Subscription subscription);
 
-  void createSlot(ExecutionContext context, Subscription subscription);
+  /** Returns the LSN from which the new slot has every commit. */
+  long createSlot(ExecutionContext context, Subscription subscription);
+
+  /** Returns the same for an existing slot, or 0 if there is none. */
+  long readSlotLsn(ExecutionContext context, Subscription subscription);
 
   void dropSlot(ExecutionContext context, Subscription subscription);
 

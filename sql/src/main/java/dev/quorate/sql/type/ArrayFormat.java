@@ -54,7 +54,7 @@ record ArrayFormat(DataType elementType) implements TypeFormat {
       throw new SqlException(SqlState.INVALID_BINARY_REPRESENTATION, "invalid array header");
     }
     ArrayValue.checkDimensionCount(dimensionCount);
-    if (elementOid != elementType.getDeclaredOid()) {
+    if (BinaryInput.isOtherType(elementOid, elementType)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "binary data has array element type "

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the binary format of a value that contains others. */
 final class BinaryInput {
+  /** PostgreSQL's {@code FirstGenbkiObjectId}. */
+  private static final int FIRST_UNSTABLE_OID = 10_000;
+
   private BinaryInput() {}
 
   /** Is the inverse of {@link BinaryOutput#writeValue}. */
@@ -27,5 +30,13 @@ final class BinaryInput {
           SqlState.INVALID_BINARY_REPRESENTATION, "insufficient data left in message");
     }
     return (int) byteCount;
+  }
+
+  /** As in PostgreSQL, only built-in types have the same OID in every database. */
+  static boolean isOtherType(int oid, DataType expectedType) {
+    int expectedOid = expectedType.getDeclaredOid();
+    return oid != expectedOid
+        && Integer.compareUnsigned(oid, FIRST_UNSTABLE_OID) < 0
+        && Integer.compareUnsigned(expectedOid, FIRST_UNSTABLE_OID) < 0;
   }
 }

@@ -121,10 +121,7 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int ne
     for (int index = 0; index < count; index++) {
       DataType fieldType = fields.get(index).type();
       int oid = input.getInt();
-      // As in PostgreSQL, only built-in types have the same OID in every database.
-      if (oid != fieldType.getDeclaredOid()
-          && Types.findByOid(oid) != null
-          && Types.findByOid(fieldType.getDeclaredOid()) != null) {
+      if (BinaryInput.isOtherType(oid, fieldType)) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             "binary data has type %d instead of expected %d in record column %d"

@@ -524,15 +524,13 @@ public final class SqlEngine {
    * changes. If it throws, the transaction must be rolled back.
    */
   public void finishTransaction(SessionState session, Transaction transaction, NoticeSink notices) {
+    transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     ExecutionContext context = createContext(session, transaction);
     context.setClientSink(notices);
-    transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     DeferredTriggers.fireAll(context);
-    // A trigger may have changed the schema.
-    context = createContext(session, transaction);
     DeferredChecks.checkAll(context);
     if (hasCommitActions(session) && transaction.hasEffects()) {
-      TemporaryDdl.runCommitActions(context, catalogStore);
+      context.runInNewFrame(current -> TemporaryDdl.runCommitActions(current, catalogStore));
     }
     catalogStore.prepareCommit(transaction);
   }

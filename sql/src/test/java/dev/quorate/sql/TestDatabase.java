@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogCheck;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.sql.type.DateTimes;
@@ -19,6 +20,7 @@ public final class TestDatabase implements AutoCloseable {
   private final EmbeddedDatabase storage;
   private final Path directory;
   private final List<Extension> extensions = new ArrayList<>();
+  private final CatalogCheck catalogCheck;
   private SqlEngine engine;
   private SqlEngine idleEngine;
   private Runnable sideTransactionListener = () -> {};
@@ -39,6 +41,7 @@ public final class TestDatabase implements AutoCloseable {
     if (version != ClusterVersion.V1) {
       raiseClusterVersion(version);
     }
+    catalogCheck = new CatalogCheck(storage);
   }
 
   public void raiseClusterVersion() {
@@ -112,6 +115,7 @@ public final class TestDatabase implements AutoCloseable {
   /** Ends the term and drops every cache, as a failover to another node does. */
   public void failOver() {
     storage.restartTerm();
+    catalogCheck.restartFollower();
     engine = createEngine();
   }
 
@@ -130,7 +134,11 @@ public final class TestDatabase implements AutoCloseable {
 
   @Override
   public void close() {
-    storage.close();
+    try {
+      catalogCheck.assertEqualsStoredCatalog(storage, engine);
+    } finally {
+      storage.close();
+    }
   }
 
   private SqlEngine createEngine() {

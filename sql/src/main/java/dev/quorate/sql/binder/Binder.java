@@ -500,6 +500,11 @@ public final class Binder {
     statement.removesParents |= removesParents;
   }
 
+  /** Returns the views that the statement's writes name or pass through. */
+  public int[] listWrittenViewOids() {
+    return statement.writtenViewOids.stream().mapToInt(Integer::intValue).toArray();
+  }
+
   public boolean removesParents() {
     return statement.removesParents;
   }

@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,6 +85,10 @@ final class StatementState {
   boolean definesView;
   boolean locksRows;
   boolean removesParents;
+
+  /** The views that a write names or passes through, each before those that it reads. */
+  final Set<Integer> writtenViewOids = new LinkedHashSet<>();
+
   final EffectCollector effects = new EffectCollector();
 
   /** Whether parameters are bound as constants with the values of the running execution. */

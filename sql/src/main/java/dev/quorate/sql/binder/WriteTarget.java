@@ -70,14 +70,18 @@ public final class WriteTarget {
   public static WriteTarget bind(
       Scope scope, FromItem.Relation item, Relation relation, Event event) {
     Catalog catalog = scope.resolver.getCatalog();
-    return new WriteTarget(
-        scope.statement,
+    ViewStack stack =
         new ViewStack(
             scope.statement,
             new Level(relation, scope.resolver),
             event,
-            view -> ViewStack.hasInsteadTrigger(catalog, view, event)),
-        item);
+            view -> ViewStack.hasInsteadTrigger(catalog, view, event));
+    for (Level level : stack.levels) {
+      if (level.relation() instanceof ViewDefinition view) {
+        scope.statement.writtenViewOids.add(view.oid());
+      }
+    }
+    return new WriteTarget(scope.statement, stack, item);
   }
 
   public static boolean hasInsteadTrigger(Catalog catalog, Relation view, Event event) {

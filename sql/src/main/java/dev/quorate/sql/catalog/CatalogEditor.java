@@ -50,18 +50,22 @@ public final class CatalogEditor {
   /** {@link #permanent} with the temporary objects. */
   private Catalog catalog;
 
+  /** The transaction's last edit that {@link #published} has. */
+  private int editNumber;
+
   private boolean hasPermanentChanges;
   private boolean hasTemporaryChanges;
 
   CatalogEditor(
-      CatalogStore store,
+      CatalogLocks locks,
       Transaction transaction,
       TemporaryObjectOwner session,
       Catalog catalog,
       String stamp,
       boolean holdsSchemaLock) {
     this.stamp = stamp;
-    locks = new CatalogLocks(store, transaction, stamp);
+    this.locks = locks;
+    editNumber = holdsSchemaLock ? UncommittedCatalog.findEditNumber(transaction) : 0;
     this.transaction = transaction;
     this.session = session;
     this.catalog = catalog;
@@ -266,7 +270,9 @@ public final class CatalogEditor {
       CatalogReads.markChanges(transaction, published, permanent, changedOids, commentedOids);
       CatalogHistory.annotate(transaction, permanent, changedOids);
       changedOids.addAll(commentedOids);
-      UncommittedCatalog.addEdit(transaction, published, permanent, stamp, changedOids);
+      editNumber =
+          UncommittedCatalog.addEdit(
+              transaction, editNumber, published, permanent, stamp, changedOids, locks.getHeld());
       changedOids.clear();
       commentedOids.clear();
 

@@ -64,6 +64,9 @@ public final class CatalogStore {
           .build();
   private volatile @Nullable Versioned newest;
 
+  /** Only the holder of the lock for the commit of a schema change replaces it. */
+  private volatile CommittedLocks newestLocks = new CommittedLocks(NO_STAMP, new ChangeFootprint());
+
   public CatalogStore(List<Relation> systemRelations) {
     initialCatalog = Catalog.createInitial(systemRelations);
     Catalog empty = initialCatalog;
@@ -110,6 +113,10 @@ public final class CatalogStore {
    * commit from here to its end, so it must wait for nothing else.
    */
   public void prepareCommit(Transaction transaction) {
+    if (transaction.findSchemaEdits() != null) {
+      // The caller's frame hides the edits of the statements that it has nested.
+      transaction.exposeWrites();
+    }
     UncommittedCatalog uncommitted = UncommittedCatalog.find(transaction);
     if (uncommitted == null) {
       return;
@@ -121,6 +128,7 @@ public final class CatalogStore {
     String stamp = CatalogChangeLog.append(transaction, merged.stamp(), replacedByOid.keySet());
     transaction.put(STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
     transaction.markSchemaChanged();
+    newestLocks = newestLocks.append(stamp, uncommitted.collectLocks());
     Catalog base = Objects.requireNonNullElse(findCached(merged.stamp()), emptyCatalog);
     recentCatalogs.addIfAbsent(stamp, merged.catalog(), base);
   }
@@ -154,13 +162,14 @@ public final class CatalogStore {
    * transaction must call {@link #prepareCommit}.
    */
   public CatalogEditor startEditing(Transaction transaction, TemporaryObjectOwner session) {
+    CommittedLocks lastCommit = newestLocks;
     transaction.lockSchemaShared();
     Stamped current = loadCatalog(transaction);
     Catalog catalog = current.catalog();
     String stamp = current.stamp();
     CatalogEditor editor =
         new CatalogEditor(
-            this,
+            new CatalogLocks(this, transaction, stamp, lastCommit),
             transaction,
             session,
             addOverlay(catalog.inDatabase(session.getDatabaseOid()), session.getTemporaryObjects()),
@@ -176,7 +185,12 @@ public final class CatalogStore {
   public CatalogEditor startEditingTemporaryObjects(
       Transaction transaction, TemporaryObjectOwner session) {
     return new CatalogEditor(
-        this, transaction, session, getCatalog(transaction, session), NO_STAMP, false);
+        new CatalogLocks(this, transaction, NO_STAMP, newestLocks),
+        transaction,
+        session,
+        getCatalog(transaction, session),
+        NO_STAMP,
+        false);
   }
 
   private Catalog addOverlay(Catalog permanent, TemporaryObjects objects) {

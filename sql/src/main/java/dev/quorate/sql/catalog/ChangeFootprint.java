@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.quorate.sql.catalog.CatalogMaps.NameKey;
 import dev.quorate.sql.catalog.RecordDigests.Digest;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.transaction.LockMode;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -86,6 +87,11 @@ final class ChangeFootprint {
     return isStronger;
   }
 
+  ChangeFootprint addAll(ChangeFootprint other) {
+    other.modesByKey.forEach(this::addLock);
+    return this;
+  }
+
   boolean conflictsWith(ChangeFootprint other) {
     return other.modesByKey.entrySet().stream()
         .anyMatch(lock -> areConflicting(modesByKey.get(lock.getKey()), lock.getValue()));
@@ -105,6 +111,15 @@ final class ChangeFootprint {
 
   /** All kinds share a scope's names, since a relation's row type takes its name. */
   ChangeFootprint addName(int scopeOid, String name) {
+    return addName(scopeOid, name, LockMode.EXCLUSIVE);
+  }
+
+  /** A quoted body resolves a call when it runs, so a new overload can change its result. */
+  private void addOverloads(RoutineDefinition routine, LockMode mode) {
+    addName(routine.schemaOid(), routine.name() + "(", mode);
+  }
+
+  private ChangeFootprint addName(int scopeOid, String name, LockMode mode) {
     byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
     addLock(
         ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + Integer.BYTES + bytes.length)
@@ -112,7 +127,7 @@ final class ChangeFootprint {
             .putInt(scopeOid)
             .put(bytes)
             .flip(),
-        LockMode.EXCLUSIVE);
+        mode);
     return this;
   }
 
@@ -144,6 +159,9 @@ final class ChangeFootprint {
                     : name.schemaOid(),
                 name.name()));
 
+    if (object instanceof RoutineDefinition routine && !oldNames.equals(newNames)) {
+      addOverloads(routine, LockMode.EXCLUSIVE);
+    }
     JsonNode oldTree = CatalogCodec.toTree(old);
     JsonNode newTree = CatalogCodec.toTree(object);
     Set<String> changedFields = new HashSet<>();
@@ -171,6 +189,10 @@ final class ChangeFootprint {
         addObject(table.partition().parentOid(), LockMode.EXCLUSIVE);
       }
     }
+    if (affectsDependents) {
+      addPartitionTrees(before, old);
+      addPartitionTrees(after, object);
+    }
     if (object != null) {
       References references = new References();
       changedFields.forEach(
@@ -186,6 +208,34 @@ final class ChangeFootprint {
       Set<Integer> visitedOids = new HashSet<>();
       references.resolve(after, object).forEach(used -> addUse(after, used, visitedOids));
     }
+  }
+
+  /**
+   * What a partition may be depends on the definitions of all its ancestors, and the reverse.
+   * Changes of different partitions stay compatible.
+   */
+  private void addPartitionTrees(Catalog catalog, @Nullable CatalogObject version) {
+    CatalogObject changed =
+        version instanceof Trigger trigger
+            ? catalog.find(Table.class, trigger.relationOid())
+            : version;
+    if (!(changed instanceof Table table)) {
+      return;
+    }
+    for (Table member : catalog.listAncestry(table)) {
+      if (member.isPartitioned()) {
+        addSubtree(member, member.oid() == table.oid() ? LockMode.EXCLUSIVE : LockMode.KEY_SHARE);
+      }
+    }
+  }
+
+  private void addSubtree(Table root, LockMode mode) {
+    addLock(
+        ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + 1)
+            .put(KeySpace.CATALOG.getPrefix(root.oid()))
+            .put((byte) 0)
+            .flip(),
+        mode);
   }
 
   private static boolean affectsDependents(
@@ -226,10 +276,33 @@ final class ChangeFootprint {
     } else if (used != null) {
       addObject(oid, LockMode.KEY_SHARE);
       used.listUsedTypes().forEach(type -> addUse(catalog, type.getDeclaredOid(), visitedOids));
+      if (used instanceof RoutineDefinition routine) {
+        addRoutineUses(catalog, routine).forEach(other -> addUse(catalog, other, visitedOids));
+      }
     } else if (oid >= Catalog.FIRST_USER_OID) {
       Optional.ofNullable(catalog.findType(oid))
           .ifPresent(type -> addUse(catalog, type.stripArray().getDeclaredOid(), visitedOids));
     }
+  }
+
+  /**
+   * A call relies on the types of the signature. The result of an immutable routine can be stored,
+   * so a call of one also relies on all that its code names. Returns the OIDs of both.
+   */
+  private Set<Integer> addRoutineUses(Catalog catalog, RoutineDefinition routine) {
+    References references = new References();
+    references.oids.add(routine.resultTypeOid());
+    routine.parameters().forEach(parameter -> references.oids.add(parameter.typeOid()));
+    if (routine.attributes().volatility() == Volatility.IMMUTABLE) {
+      for (RoutineDefinition reached :
+          RoutineCalls.findReachable(catalog, routine.getStoredQualifier())) {
+        references.addNode(CatalogCodec.toTree(reached));
+        if (reached.oid() != routine.oid()) {
+          addOverloads(reached, LockMode.KEY_SHARE);
+        }
+      }
+    }
+    return references.resolve(catalog, routine);
   }
 
   /** The numbers and words of JSON, each of which may be an OID or a name. */

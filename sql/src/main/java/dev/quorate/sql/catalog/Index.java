@@ -61,6 +61,16 @@ public record Index(
     return predicate == null && keys.stream().allMatch(key -> key.expression() == null);
   }
 
+  /**
+   * Returns whether a key or the predicate calls a user's function. An entry is deleted by
+   * computing it again, and such a function can change its result, so an entry then only locates a
+   * candidate.
+   */
+  public boolean callsRoutine() {
+    return !coversPlainColumns()
+        && getExpressions().stream().anyMatch(RoutineDefinition::mayBeCalledBy);
+  }
+
   public String getMethodName() {
     return method == null ? IndexMethod.BTREE : method.name();
   }

@@ -41,6 +41,15 @@ public final class RoutineCalls {
     return routines;
   }
 
+  /** Returns whether {@code storedText} calls a routine that {@code catalog} lacks. */
+  static boolean callsDroppedRoutine(Catalog catalog, String storedText) {
+    return STORED_CALL
+        .matcher(storedText)
+        .results()
+        .anyMatch(call ->
+            catalog.find(RoutineDefinition.class, (int) Long.parseLong(call.group(1))) == null);
+  }
+
   private static List<RoutineDefinition> listCallees(Catalog catalog, RoutineDefinition caller) {
     String text =
         (caller.body().source() + caller.attributes().settings()).toLowerCase(Locale.ROOT);

@@ -106,7 +106,8 @@ public final class TemporaryObjects {
       }
       records.add(
           relation instanceof Table table
-              ? DefaultReferences.encodeTable(table, catalog)
+              ? DefaultReferences.encodeTable(
+                  TemporaryDependents.removeRowTypeColumns(table, excludedOids), catalog)
               : CatalogCodec.encode(relation));
       for (int oid : listOids(relation)) {
         if (!catalog.getComments(oid).isEmpty()) {
@@ -166,7 +167,9 @@ public final class TemporaryObjects {
     for (Relation relation : catalog.listTemporaryRelations()) {
       if (relation instanceof Table original) {
         byte[] record = Objects.requireNonNull(recordsByTableOid.get(original.oid()));
-        Table table = DefaultReferences.removeDroppedDefaults(original, record, catalog);
+        Table table =
+            TemporaryDependents.removeDroppedCalls(
+                DefaultReferences.removeDroppedDefaults(original, record, catalog), catalog);
         catalog = table.equals(original) ? catalog : catalog.withObject(table.oid(), table);
       }
     }

@@ -7,6 +7,7 @@ import dev.quorate.transaction.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,11 @@ final class UncommittedCatalog {
   /** {@code previousNumber} is 0 for a first edit. Undone edits stay, so they form a tree. */
   private record Edit(int previousNumber, Map<Integer, Optional<StoredRecord>> replacedByOid) {}
 
+  /** The base of an editor whose catalog lacks an edit of its transaction. */
+  private static final int UNKNOWN_EDIT = -1;
+
   private final byte[] numberKey;
+  private final Set<ChangeFootprint> footprints = new HashSet<>();
   private final List<Edit> edits = new ArrayList<>();
 
   /** The catalog that was last used, at {@link #stamp} and {@link #editNumber}. */
@@ -58,14 +63,18 @@ final class UncommittedCatalog {
   /**
    * Records that the transaction has written the records of {@code changedOids}.
    *
-   * @param catalog the committed catalog of {@code stamp} with all the transaction's edits
+   * @param catalog the committed catalog of {@code stamp} with the edits that the editor knows
+   * @param baseNumber the last of those edits before this one, or {@link #UNKNOWN_EDIT}
+   * @return the editor's next {@code baseNumber}
    */
-  static void addEdit(
+  static int addEdit(
       Transaction transaction,
+      int baseNumber,
       Catalog before,
       Catalog catalog,
       String stamp,
-      Set<Integer> changedOids) {
+      Set<Integer> changedOids,
+      ChangeFootprint footprint) {
     Map<Integer, Optional<StoredRecord>> replacedByOid = new HashMap<>();
     // An index or a system relation can have a comment, but has no record.
     changedOids.forEach(oid ->
@@ -81,15 +90,39 @@ final class UncommittedCatalog {
         transaction.findSchemaEdits() instanceof UncommittedCatalog existing
             ? existing
             : new UncommittedCatalog(catalog, stamp);
-    uncommitted.edits.add(new Edit(uncommitted.readEditNumber(transaction), replacedByOid));
-    uncommitted.catalog = catalog.inDatabase(DatabaseDefinition.DEFAULT_OID);
-    uncommitted.stamp = stamp;
-    uncommitted.editNumber = uncommitted.edits.size();
+    // The statement's frame hides the edits of the statements that it has nested.
+    transaction.exposeWrites();
+    int previousNumber = uncommitted.readEditNumber(transaction);
+    uncommitted.edits.add(new Edit(previousNumber, replacedByOid));
+    int number = uncommitted.edits.size();
+    // Otherwise the editor lacks another editor's records, and load() reads the stored ones.
+    boolean isComplete = previousNumber == baseNumber;
+    if (isComplete) {
+      uncommitted.catalog = catalog.inDatabase(DatabaseDefinition.DEFAULT_OID);
+      uncommitted.stamp = stamp;
+      uncommitted.editNumber = number;
+    }
     transaction.put(
         uncommitted.numberKey,
-        ByteBuffer.allocate(Integer.BYTES).putInt(uncommitted.editNumber).array(),
+        ByteBuffer.allocate(Integer.BYTES).putInt(number).array(),
         ColumnMasks.ALL);
+    uncommitted.footprints.add(footprint);
     transaction.markSchemaEdited(uncommitted);
+    return isComplete ? number : UNKNOWN_EDIT;
+  }
+
+  /** Returns the number of the last edit that the running statement sees, or 0. */
+  static int findEditNumber(Transaction transaction) {
+    return transaction.findSchemaEdits() instanceof UncommittedCatalog uncommitted
+        ? uncommitted.readEditNumber(transaction)
+        : 0;
+  }
+
+  /** Returns the locks of all statements that have made an edit. */
+  ChangeFootprint collectLocks() {
+    ChangeFootprint union = new ChangeFootprint();
+    footprints.forEach(union::addAll);
+    return union;
   }
 
   /** Returns the catalog that the running statement sees, and its committed stamp. */

@@ -55,8 +55,11 @@ final class ColumnTypeChange {
   /**
    * Applies all type changes of a statement at once. Each USING expression reads a row of {@code
    * original}, the table before the statement, and constraints apply only to the converted row.
+   *
+   * @return the check of the constraints, which the caller must run
    */
-  static void apply(DdlContext context, Table original, List<AlterAction.SetColumnType> actions) {
+  static Runnable apply(
+      DdlContext context, Table original, List<AlterAction.SetColumnType> actions) {
     Table table = context.getTable(original.oid());
     Map<Integer, Change> changesByPosition = new LinkedHashMap<>();
     for (AlterAction.SetColumnType action : actions) {
@@ -84,15 +87,17 @@ final class ColumnTypeChange {
         }
       }
     }
-    for (Change change : changes) {
-      recheckConstraints(
-          context,
-          context.getTable(table.oid()),
-          change.position(),
-          change.hasNewValues(),
-          widensInteger(table.columns().get(change.position()).type(), change.column().type()));
-    }
-    changes.forEach(change -> resetConstraintModes(context, table, change.position()));
+    return () -> {
+      for (Change change : changes) {
+        recheckConstraints(
+            context,
+            context.getTable(table.oid()),
+            change.position(),
+            change.hasNewValues(),
+            widensInteger(table.columns().get(change.position()).type(), change.column().type()));
+      }
+      changes.forEach(change -> resetConstraintModes(context, table, change.position()));
+    };
   }
 
   /**

@@ -194,7 +194,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
       case DdlStatement.AlterDefaultPrivileges alter -> Grants.alterDefaults(context, alter);
       case DdlStatement.GrantRole grant -> RoleDdl.grant(context, grant);
     }
-    IndexDdl.rebuildIndexesOfChangedRoutines(context);
+    RoutineIndexes.rebuildForRoutines(context);
     RowTypeChanges.checkUsers(context);
     requireUnusedTables(context, execution);
     TriggerDdl.reconcileTables(context);
@@ -208,6 +208,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     }
     IndexDdl.rebuildWholeRowIndexes(context);
     RowTypeChanges.rebuildIndexes(context);
+    RoutineIndexes.rebuildForTypes(context);
     context.editor.publish();
     if (isLimitedBySize()) {
       context.editor.checkGrowth();

@@ -4,14 +4,11 @@ import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SortKey;
 import dev.quorate.sql.binder.ColumnNames;
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.IndexMethod;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.RoutineCalls;
-import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
@@ -25,8 +22,6 @@ import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Defines and builds indexes. */
@@ -108,37 +103,6 @@ final class IndexDdl {
                 .anyMatch(
                     text -> RowReferences.usesWholeRow(table, Parser.parseExpression(text)))) {
           context.lockTable(oid, TableLockMode.EXCLUSIVE);
-          StorageBuilder.rebuildIndex(context, index);
-        }
-      }
-    }
-  }
-
-  /**
-   * Rebuilds the indexes that call a routine whose code the statement changed. An entry is deleted
-   * by computing its key again, so one from the old code would stay for ever.
-   */
-  static void rebuildIndexesOfChangedRoutines(DdlContext context) {
-    Catalog catalog = context.getCatalog();
-    Set<Integer> changedOids =
-        context.editor.getEditedOids().stream()
-            .filter(oid ->
-                catalog.find(CatalogObject.class, oid) instanceof RoutineDefinition routine
-                    && !routine.hasSameCode(
-                        context.editor.getOriginal().find(RoutineDefinition.class, oid)))
-            .collect(Collectors.toSet());
-    if (changedOids.isEmpty()) {
-      return;
-    }
-    // The build must call the new code.
-    context.editor.publish();
-    for (Table table : catalog.list(Table.class)) {
-      for (Index index : table.indexes()) {
-        if (!table.isPartitioned()
-            && index.getExpressions().stream()
-                .flatMap(text -> RoutineCalls.findReachable(catalog, text).stream())
-                .anyMatch(routine -> changedOids.contains(routine.oid()))) {
-          context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
           StorageBuilder.rebuildIndex(context, index);
         }
       }

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.TableLockMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -203,9 +204,12 @@ final class PartitionAlteration {
    */
   static void changeColumnTypes(
       DdlContext context, Table original, List<AlterAction.SetColumnType> actions) {
+    List<Runnable> checks = new ArrayList<>();
     for (Table table : context.editor.getOriginal().listSubtree(original).reversed()) {
       context.lockTable(table.oid(), TableLockMode.SHARE_UPDATE_EXCLUSIVE);
-      ColumnTypeChange.apply(context, table, actions);
+      checks.add(ColumnTypeChange.apply(context, table, actions));
     }
+    // A foreign key can have partitions of this table on both sides.
+    checks.forEach(Runnable::run);
   }
 }

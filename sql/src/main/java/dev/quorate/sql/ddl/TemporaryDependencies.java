@@ -4,8 +4,10 @@ import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.EnumType;
+import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.SchemaObject;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.catalog.TemporaryStorage.Use;
 import dev.quorate.sql.error.SqlException;
@@ -36,6 +38,12 @@ final class TemporaryDependencies {
     for (Relation relation : catalog.listTemporaryRelations()) {
       List<String> texts = StoredExpressions.listTexts(relation);
       Catalog.listUserTypes(relation).forEach(type -> claimType(relation, type, usesByOid));
+      if (relation instanceof Table table) {
+        for (Index index : table.indexes()) {
+          RoutineIndexes.listUsedOids(catalog, table, index)
+              .forEach(oid -> usesByOid.put(toStoredUseId(oid), Use.COLUMN_TYPE));
+        }
+      }
       for (String text : texts) {
         for (int oid :
             NameTranslator.findNamedOids(
@@ -79,6 +87,25 @@ final class TemporaryDependencies {
         EnumSet.allOf(Use.class),
         SqlState.OBJECT_IN_USE,
         "alter");
+  }
+
+  /** Refuses a change of the routine or type {@code oid} that another session's index relies on. */
+  static void checkIndexUses(DdlContext context, int oid) {
+    CatalogObject old = context.editor.getOriginal().getPermanent().find(CatalogObject.class, oid);
+    if (old != null) {
+      checkUses(
+          context,
+          old,
+          toStoredUseId(oid),
+          EnumSet.allOf(Use.class),
+          SqlState.OBJECT_IN_USE,
+          "alter");
+    }
+  }
+
+  /** Returns the ID that claims stored results of {@code oid}. A row type's is its array's OID. */
+  private static int toStoredUseId(int oid) {
+    return oid ^ Relation.ARRAY_OID_BIT;
   }
 
   private static int getSchemaOid(CatalogObject object) {

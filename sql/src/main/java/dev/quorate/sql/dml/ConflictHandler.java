@@ -153,7 +153,7 @@ record ConflictHandler(
       if (entry == null || !entry.isUnique()) {
         continue;
       }
-      UntrustedIndex untrusted = arbiter.getUntrusted();
+      UntrustedIndex untrusted = arbiter.getDuplicateFinder();
       if (untrusted != null) {
         byte[] locator = untrusted.findDuplicate(context, entry.key(), NO_LOCATOR);
         if (locator != null) {

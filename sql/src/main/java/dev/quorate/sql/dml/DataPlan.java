@@ -18,6 +18,7 @@ import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.NeedsCoordinatorException;
+import dev.quorate.transaction.TableLockMode;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class DataPlan implements StatementPlan {
   private final boolean returnsRows;
   private final boolean removesParents;
   private final boolean locksRows;
+  private final int[] writtenViewOids;
 
   /** Local execution finds locking clauses in a statement's text, and would defer these locks. */
   private final boolean locksOnlyInViews;
@@ -42,6 +44,7 @@ public final class DataPlan implements StatementPlan {
     locksRows = binder.locksRows();
     locksOnlyInViews = locksRows && Trees.findAll(statement, Query.Locking.class).isEmpty();
     removesParents = binder.removesParents();
+    writtenViewOids = binder.listWrittenViewOids();
     returnsRows = statement instanceof Query || outputs.length > 0;
     command =
         switch (statement) {
@@ -80,6 +83,11 @@ public final class DataPlan implements StatementPlan {
       context.requireWritable("SELECT FOR UPDATE");
       declareRowLocks(context);
     }
+    // Their definitions chose the tables, each of which its own operator locks.
+    for (int viewOid : writtenViewOids) {
+      context.requireWritable(command.split(" ", 2)[0]);
+      context.getTransaction().lockTable(viewOid, TableLockMode.WRITE);
+    }
     context.setRepeatsParentChecks(removesParents);
     Object[] frame = new Object[plan.frameSize()];
     Object[] row = returnsRows ? new Object[outputs.length] : null;
@@ -100,7 +108,10 @@ public final class DataPlan implements StatementPlan {
    * Returns the target if this is an INSERT of a query's rows that needs no work for each write.
    */
   public @Nullable Table findBulkLoadTarget() {
-    return plan.root() instanceof Insert insert && insert.allowsBulkLoad() && !locksRows
+    return plan.root() instanceof Insert insert
+            && insert.allowsBulkLoad()
+            && !locksRows
+            && writtenViewOids.length == 0
         ? insert.table()
         : null;
   }

@@ -151,7 +151,10 @@ public final class DeferredChecks implements SessionState.Resource {
   static boolean tryDefer(
       ExecutionContext context, Table table, Constraint constraint, List<PendingCheck> checks) {
     SessionState session = context.getSession();
-    if (!session.isInTransactionBlock() || !isDeferred(session, table, constraint)) {
+    // Otherwise nothing runs between the end of the statement and the commit.
+    boolean hasLaterWrites =
+        session.isInTransactionBlock() || DeferredTriggers.hasPendingEvents(session);
+    if (!hasLaterWrites || !isDeferred(session, table, constraint)) {
       return false;
     }
     context.getSecurity().requireUnrestricted("defer a constraint check");
@@ -192,6 +195,13 @@ public final class DeferredChecks implements SessionState.Resource {
   }
 
   private void check(ExecutionContext context, boolean includesDeferred) {
+    if (!checksByConstraint.isEmpty()) {
+      // A constraint that an older catalog lacks would count as dropped.
+      context.runInNewFrame(current -> checkInFrame(current, includesDeferred));
+    }
+  }
+
+  private void checkInFrame(ExecutionContext context, boolean includesDeferred) {
     new LinkedHashMap<>(checksByConstraint)
         .forEach((id, checks) -> {
           Table table = context.getCatalog().find(Table.class, id.tableOid());

@@ -66,12 +66,14 @@ public final class DeferredTriggers implements SessionState.Resource {
       deferred.events =
           previous.stream().filter(isDue.negate()).collect(Collectors.toCollection(ArrayList::new));
       session.addUndoAction(() -> deferred.events = previous);
-      for (RowTriggers.RowEvent event : due) {
-        // The event of a trigger that has been dropped since is void.
-        if (context.getCatalog().find(Trigger.class, event.trigger().trigger.oid()) != null) {
-          event.fire(context);
+      context.runInNewFrame(current -> {
+        for (RowTriggers.RowEvent event : due) {
+          // The event of a trigger that has been dropped since is void.
+          if (current.getCatalog().find(Trigger.class, event.trigger().trigger.oid()) != null) {
+            event.fire(current);
+          }
         }
-      }
+      });
     }
   }
 

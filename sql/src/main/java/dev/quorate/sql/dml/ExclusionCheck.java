@@ -127,7 +127,7 @@ final class ExclusionCheck {
         }
         byte[] rowKey = layout.toRowKey(entries.getValue());
         Object[] other = readNewestRow(transaction, rowKey);
-        if (other == null) {
+        if (other == null || (index.callsRoutine() && !writer.coversRow(context, other))) {
           continue;
         }
         Object[] otherValues = writer.computeValues(context, other);

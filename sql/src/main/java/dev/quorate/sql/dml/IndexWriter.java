@@ -55,7 +55,10 @@ public final class IndexWriter {
   /** Null if the index is {@link IndexState#TRUSTED}. */
   private final @Nullable UntrustedIndex untrusted;
 
-  /** Null unless the index is untrusted or invalid, in which case its entries may be stale. */
+  /**
+   * Null unless the index is untrusted, invalid or calls a routine, in which case its entries may
+   * be stale.
+   */
   private final @Nullable UntrustedIndex duplicateFinder;
 
   private final boolean hasOtherTimeZoneRules;
@@ -81,7 +84,9 @@ public final class IndexWriter {
     IndexState state = expressions.getCatalog().getIndexState(index);
     untrusted = state == IndexState.TRUSTED ? null : new UntrustedIndex(this, table, state);
     duplicateFinder =
-        untrusted != null || index.valid() ? untrusted : new UntrustedIndex(this, table, state);
+        untrusted != null || (index.valid() && !index.callsRoutine())
+            ? untrusted
+            : new UntrustedIndex(this, table, state);
     exclusion = index.isExclusion() ? new ExclusionCheck(expressions, this) : null;
   }
 
@@ -94,6 +99,10 @@ public final class IndexWriter {
    */
   public void checkBuiltExclusion(ExecutionContext context, Object[] row) {
     Objects.requireNonNull(exclusion).checkBuiltRow(context, row);
+  }
+
+  @Nullable UntrustedIndex getDuplicateFinder() {
+    return duplicateFinder;
   }
 
   @Nullable UntrustedIndex getUntrusted() {
@@ -454,8 +463,8 @@ public final class IndexWriter {
   }
 
   private void deleteEntry(Transaction transaction, Entry entry, byte[] locator) {
-    // While a unique index is being built or untrusted, the entry may be that of a duplicate row.
-    if ((index.valid() && untrusted == null)
+    // Where entries can be stale, this one may be that of a duplicate row.
+    if (duplicateFinder == null
         || !entry.isUnique()
         || Arrays.equals(
             locator, transaction.getForUpdate(entry.key(), LockMode.EXCLUSIVE, ColumnMasks.NONE))) {

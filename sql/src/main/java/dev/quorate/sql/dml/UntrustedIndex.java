@@ -22,9 +22,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces uniqueness in an index that is invalid or not {@link IndexState#TRUSTED}. An entry there
- * proves nothing until its row has been read, and a row may have no entry. See
- * journal/stale-indexes.md.
+ * Enforces uniqueness in an index that is invalid, calls a routine or is not {@link
+ * IndexState#TRUSTED}. An entry there proves nothing until its row has been read, and a row may
+ * have no entry. See journal/stale-indexes.md.
  *
  * <p>Writers of this release give every row that they change a correct entry. So the rows without
  * one only become fewer during a term, and any snapshot of the term has all of them. One scan in

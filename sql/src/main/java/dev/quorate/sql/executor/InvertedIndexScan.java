@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +150,7 @@ public record InvertedIndexScan(
     public boolean next() {
       while (true) {
         while (rows != null && rows.next()) {
-          if (token == probe.tokens().getFirst() || !hasEarlierToken()) {
+          if (isLeastToken()) {
             return true;
           }
         }
@@ -162,7 +163,13 @@ public record InvertedIndexScan(
       }
     }
 
-    private boolean hasEarlierToken() {
+    private boolean isLeastToken() {
+      boolean mayBeStale =
+          probe.tokens().size() > 1
+              && Objects.requireNonNull(scan.indexScan.secondaryIndex()).mayBeStale();
+      if (token == probe.tokens().getFirst() && !mayBeStale) {
+        return true;
+      }
       Condition condition = probe.condition();
       NavigableSet<Long> own = new TreeSet<>();
       condition
@@ -171,7 +178,8 @@ public record InvertedIndexScan(
               condition.key().evaluate(frame, context),
               condition.strategy() == Strategy.HAS_ANY_KEY,
               own);
-      return own.headSet(token, false).stream().anyMatch(probe.tokens()::contains);
+      return own.headSet(token, false).stream().noneMatch(probe.tokens()::contains)
+          && (!mayBeStale || own.contains(token));
     }
 
     @Override

@@ -41,11 +41,16 @@ public record TableScan(
    * How index entries become rows.
    *
    * @param isCovering whether entries hold every column that is read, so no row is fetched
+   * @param mayBeStale whether a row can have entries of its earlier versions
    * @param keySlots for a covering index, the slot of each index column, or {@link Slot#NO_INDEX}
    * @param primaryKeySlots the same for the primary key's columns; empty if none is read
    */
   public record SecondaryIndex(
-      KeyCodec codec, boolean isCovering, int[] keySlots, int[] primaryKeySlots) {}
+      KeyCodec codec,
+      boolean isCovering,
+      boolean mayBeStale,
+      int[] keySlots,
+      int[] primaryKeySlots) {}
 
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -76,6 +81,15 @@ public record TableScan(
     counters.increment(RelationCounter.SCANS);
     List<KeyBounds.Span> spans = KeyBounds.computeSpans(bounds, frame, context);
     return isReverse ? spans.reversed() : spans;
+  }
+
+  /** A row has at most one entry for each value of all keys. */
+  private boolean mayRepeatRows(List<KeyBounds.Span> spans) {
+    SecondaryIndex index = secondaryIndex;
+    return index != null
+        && index.mayBeStale
+        && (spans.size() > 1
+            || bounds.stream().anyMatch(range -> range.prefix().length < index.keySlots.length));
   }
 
   private long getSpanMask() {
@@ -135,6 +149,7 @@ public record TableScan(
     private final KeyReader transaction;
     private final long spanMask;
     private final boolean recordsRanges;
+    private final @Nullable SeenRows seenRows;
     private int nextSpanIndex;
     private long uncountedRowCount;
     private @Nullable KeyCursor keys;
@@ -154,6 +169,7 @@ public record TableScan(
       this.context = context;
       this.transaction = context.getReader();
       this.spanMask = scan.getSpanMask();
+      this.seenRows = scan.mayRepeatRows(spans) ? new SeenRows(context.getWorkspace()) : null;
     }
 
     @Override
@@ -165,7 +181,7 @@ public record TableScan(
             return true;
           }
         }
-        close();
+        closeSpan();
         if (nextSpanIndex == spans.size()) {
           return false;
         }
@@ -202,7 +218,7 @@ public record TableScan(
       return true;
     }
 
-    /** Returns false if the entry locates no row. */
+    /** Returns false if the entry locates no row, or one that an earlier entry has located. */
     private boolean loadEntry(byte[] key, byte[] value) {
       SecondaryIndex index = scan.secondaryIndex;
       if (index == null) {
@@ -218,6 +234,9 @@ public record TableScan(
         byte[] row = readValue(rowKey, reader.columnMask());
         if (row == null) {
           // Locking an earlier row advanced the snapshot past this entry's deletion.
+          return false;
+        }
+        if (seenRows != null && !seenRows.add(value)) {
           return false;
         }
         reader.loadRow(rowKey, row, frame);
@@ -247,6 +266,13 @@ public record TableScan(
 
     @Override
     public void close() {
+      closeSpan();
+      if (seenRows != null) {
+        seenRows.release();
+      }
+    }
+
+    private void closeSpan() {
       if (uncountedRowCount > 0) {
         scan.counters.add(RelationCounter.READ_ROWS, uncountedRowCount);
         if (scan.secondaryIndex != null && scan.secondaryIndex.isCovering) {

@@ -70,17 +70,18 @@ final class AccessPath {
     this.ranges = ranges;
     this.request = request;
     this.conjuncts = conjuncts;
-    this.residual = new ArrayList<>(request.conjuncts());
+    List<Scalar> unmatched = new ArrayList<>(request.conjuncts());
     // Without validation, a lock can advance the snapshot under an open index cursor. The row that
     // an entry locates may then be newer than the entry, so it must be tested in full.
     if (isValidated || index.isTable()) {
       if (ranges.size() == 1) {
-        residual.removeAll(ranges.getFirst().usedConjuncts);
+        unmatched.removeAll(ranges.getFirst().usedConjuncts);
       }
-      residual.removeAll(index.predicate());
+      unmatched.removeAll(index.predicate());
     }
+    this.residual = index.mayHaveStaleEntries() ? request.conjuncts() : unmatched;
     this.readSlots = SlotSets.unite(request.requiredSlots(), Scalars.getSlots(residual));
-    this.isCovering = !index.isTable() && isCoveredByKeys();
+    this.isCovering = !index.isTable() && !index.mayHaveStaleEntries() && isCoveredByKeys();
     this.direction = findDirection();
     double entryCount = 0;
     double cost = 0;
@@ -92,7 +93,7 @@ final class AccessPath {
     double secondaryCost = isCovering ? Costs.EXPRESSION : Costs.POINT_READ;
     this.totalCost =
         cost + entryCount * (Costs.SCANNED_ROW + (index.isTable() ? 0 : secondaryCost));
-    this.rowCount = entryCount * selectivity.applyAsDouble(residual);
+    this.rowCount = entryCount * selectivity.applyAsDouble(unmatched);
   }
 
   /**
@@ -132,7 +133,7 @@ final class AccessPath {
             planner.measureFilter(filter),
             immutable.isEmpty() || !index.isTable() ? null : Junction.and(immutable),
             isValidated,
-            planner.getCustomOptions() == null || isSingleRow()
+            planner.getCustomOptions() == null || isSingleRow() || index.mayHaveStaleEntries()
                 ? Slot.NO_INDEX
                 : planner.slots.allocate(Types.VOID, "partition").index(),
             description));
@@ -184,6 +185,7 @@ final class AccessPath {
     return new TableScan.SecondaryIndex(
         index.codec(),
         isCovering,
+        index.mayHaveStaleEntries(),
         findDecodedSlots(index.keys()),
         readsPrimaryKey ? primaryKeySlots : new int[0]);
   }

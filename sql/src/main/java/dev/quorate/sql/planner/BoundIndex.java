@@ -96,6 +96,11 @@ record BoundIndex(
     return definition != null && definition.isInverted();
   }
 
+  /** See {@link Index#callsRoutine}. */
+  boolean mayHaveStaleEntries() {
+    return definition != null && definition.callsRoutine();
+  }
+
   boolean isUnique() {
     return definition != null && definition.isUnique();
   }

@@ -66,7 +66,8 @@ final class InvertedPath {
             fullScan.reader(),
             planner.context.getCounters(table.getTable(), index.definition()),
             List.of(),
-            new TableScan.SecondaryIndex(index.codec(), false, new int[0], new int[0]),
+            new TableScan.SecondaryIndex(
+                index.codec(), false, index.mayHaveStaleEntries(), new int[0], new int[0]),
             false,
             filter,
             null,

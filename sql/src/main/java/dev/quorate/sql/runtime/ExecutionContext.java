@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -119,6 +120,17 @@ public final class ExecutionContext implements QueryContext {
   /** Returns a context of the same statement over {@code newCatalog}, which DDL has derived. */
   public ExecutionContext withCatalog(Catalog newCatalog) {
     return withTransaction(transaction, newCatalog);
+  }
+
+  /**
+   * Runs {@code step} in a frame that has the rows and the catalog that nested statements have
+   * left. This context's frame hides both.
+   */
+  public void runInNewFrame(Consumer<ExecutionContext> step) {
+    transaction.runNestedStatement(() -> {
+      step.accept(withCatalog(environment.statements().readCatalog(this)));
+      return null;
+    });
   }
 
   /** Returns a context for a side transaction of the same statement. */

@@ -13,6 +13,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pruning, and partitions that change beside other transactions. */
 class PartitionTest extends DatabaseTest {
+  @Test
+  void bothSidesOfAKeyToTheSameTableChangeTheirType() {
+    session.execute(
+        """
+        CREATE TABLE chain (day int, id int, last_day int, last_id int, PRIMARY KEY (day, id),
+          FOREIGN KEY (last_day, last_id) REFERENCES chain) PARTITION BY LIST (day);
+        CREATE TABLE chain_1 PARTITION OF chain FOR VALUES IN (1);
+        CREATE TABLE chain_2 PARTITION OF chain FOR VALUES IN (2);
+        INSERT INTO chain VALUES (1, 1, 2, 2), (2, 2, 1, 1);
+        ALTER TABLE chain ALTER id TYPE numeric USING id + 10, ALTER last_id TYPE numeric USING last_id + 10
+        """);
+
+    assertThat(session.query("TABLE chain")).containsExactly("1|11|2|12", "2|12|1|11");
+    assertThat(session.getSqlState("ALTER TABLE chain ALTER id TYPE numeric USING id + 1"))
+        .isEqualTo("23503");
+  }
+
   @BeforeEach
   void createTables() {
     session.execute(

@@ -541,7 +541,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
       CompletableFuture<?> barrier = getReplyBarrier();
       return end(false, Objects.requireNonNullElse(barrier, COMPLETED));
     }
-    schema.checkCommittable();
+    try {
+      schema.checkCommittable();
+    } catch (IllegalStateException e) {
+      return failCommit(e);
+    }
     return spiller == null ? appendCommit() : startSpilledCommit(spiller, spillLogger);
   }
 
@@ -593,6 +597,12 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
           writes.encodeCommitRecord(coordinator.commitClock.readMicros()),
           memory.getUsedBytes());
     } catch (TransactionException e) {
+      return failCommit(e);
+    } catch (RuntimeException | StackOverflowError e) {
+      if (commit.isLinked()) {
+        // The commit record may be in the log, so the writes must not be undone.
+        throw e;
+      }
       return failCommit(e);
     }
     forgetDroppedSequences();

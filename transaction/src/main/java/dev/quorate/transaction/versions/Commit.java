@@ -75,7 +75,7 @@ public final class Commit {
   }
 
   /** Returns whether the commit has its position in the history. */
-  boolean isLinked() {
+  public boolean isLinked() {
     return sequence != UNASSIGNED;
   }
 

@@ -16,4 +16,4 @@ it.
 
 **Cost.** None.
 
-**Test.** `OperatorSecurityIT.commandsCallNoOverloadOfAUser`.
+**Test.** `OperatorSecurityIT.commandsIgnoreTheOverloadsAndDefaultsOfUsers`.

@@ -8,7 +8,10 @@ Status: fixed
 
 **Cause.** `DeferredChecks` computed the keys of an index as the role that commits.
 
-**Fix.** It computes the expressions of an index as the table's owner, in a restricted operation, whoever wrote the row and whoever commits.
+**Fix.** It computes the expressions of an index as the table's owner, in a restricted operation, if the role that commits can act as that owner.
+
+**Failed attempts.** The first fix did so for every role. Any role with `INSERT` could then run the owner's function as the owner, under a
+search path of its own choice. `CodeRoleTest.ownersCodeIgnoresTheSearchPathOfAnotherRole` has that case.
 
 **Cost.** The error of such a check has no DETAIL under `FORCE ROW LEVEL SECURITY`.
 

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a connection from its first byte to AuthenticationOk, then hands it to a session. */
@@ -197,21 +199,27 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
       throw new ProtocolException(
           ProtocolException.INVALID_AUTHORIZATION, "no user name specified in startup packet");
     }
+    continueAfterLookup(
+        context,
+        listener.getAuthentication(user, parameters),
+        authentication -> startAuthentication(context, user, authentication));
+  }
+
+  private <T> void continueAfterLookup(
+      ChannelHandlerContext context, CompletableFuture<T> lookup, Consumer<T> continuation) {
     state = State.LOOKING_UP_USER;
-    listener
-        .getAuthentication(user, parameters)
-        .whenCompleteAsync(
-            (authentication, error) -> {
-              if (context.isRemoved() || state != State.LOOKING_UP_USER) {
-                return;
-              }
-              if (error == null) {
-                startAuthentication(context, user, authentication);
-              } else {
-                refuseConnection(context, error.getCause() == null ? error : error.getCause());
-              }
-            },
-            context.executor());
+    lookup.whenCompleteAsync(
+        (result, error) -> {
+          if (context.isRemoved() || state != State.LOOKING_UP_USER) {
+            return;
+          }
+          if (error == null) {
+            continuation.accept(result);
+          } else {
+            refuseConnection(context, error.getCause() == null ? error : error.getCause());
+          }
+        },
+        context.executor());
   }
 
   private void startAuthentication(
@@ -242,7 +250,10 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     if (state == State.CLIENT_FINAL) {
       writeAuthentication(
           context, AUTHENTICATION_SASL_FINAL, exchange.handleClientFinal(body.toString(UTF_8)));
-      startSession(context);
+      continueAfterLookup(
+          context,
+          listener.confirmAuthentication(parameters.getOrDefault("user", "")),
+          _ -> startSession(context));
       return;
     }
     int length = body.readableBytes();

@@ -22,6 +22,14 @@ public interface HandshakeListener {
   CompletableFuture<Authentication> getAuthentication(String user, Map<String, String> parameters);
 
   /**
+   * Follows a password exchange, whose duration the client chooses. Fails with a {@link
+   * ProtocolException} if the user's credentials have changed meanwhile.
+   */
+  default CompletableFuture<?> confirmAuthentication(String user) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
    * Returns the handler that replaces the handshake after AuthenticationOk. It sends the
    * ParameterStatus, BackendKeyData and ReadyForQuery messages.
    *

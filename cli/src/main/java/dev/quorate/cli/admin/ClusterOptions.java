@@ -58,7 +58,8 @@ class ClusterOptions extends ConnectionOptions {
             "-1",
             // The defaults of a role or the database are meant for applications' statements.
             "options",
-            "-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0");
+            "-c statement_timeout=0 -c lock_timeout=0 -c idle_in_transaction_session_timeout=0"
+                + " -c role=none -c default_transaction_read_only=off");
     return new AdminConnection(connect("postgresql", host, driverProperties));
   }
 }

@@ -86,11 +86,12 @@ class OperatorSecurityIT {
   }
 
   @Test
-  void commandsCallNoOverloadOfAUser() throws Exception {
+  void commandsIgnoreTheOverloadsAndDefaultsOfUsers() throws Exception {
     try (Connection connection =
             DriverManager.getConnection(cluster.getJdbcUrl(1), "quorate", PASSWORD);
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE TABLE shipment (id int PRIMARY KEY)");
+      statement.execute("CREATE TABLE shipment (id int PRIMARY KEY); CREATE ROLE app");
+      statement.execute("ALTER DATABASE quorate SET role = app");
       for (String signature :
           List.of(
               "quote_ident(name)", "quorate_read_backup(varchar)", "quorate_verify_table(int8)")) {

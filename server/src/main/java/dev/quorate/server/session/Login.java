@@ -96,6 +96,36 @@ final class Login implements HandshakeListener {
     } catch (SqlException refusal) {
       return CompletableFuture.failedFuture(toRefusal(refusal));
     }
+    return refreshCatalog()
+        .thenApply(found -> {
+          Role role = found.findRole(user);
+          ScramVerifier verifier = role == null ? null : findVerifier(role);
+          boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
+          return new Authentication(
+              needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
+        });
+  }
+
+  /** The session's privileges then come from a catalog that is no older than the exchange's end. */
+  @Override
+  public CompletableFuture<?> confirmAuthentication(String user) {
+    Role authenticated = Objects.requireNonNull(catalog, "catalog").findRole(user);
+    return refreshCatalog()
+        .thenAccept(found -> {
+          Role role = found.findRole(user);
+          if (authenticated == null
+              || role == null
+              || role.oid() != authenticated.oid()
+              || !Objects.equals(role.passwordVerifier(), authenticated.passwordVerifier())) {
+            throw toRefusal(
+                new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "role \"" + user + "\" was dropped or got another password during the login"));
+          }
+        });
+  }
+
+  private CompletableFuture<Catalog> refreshCatalog() {
     long startNanos = System.nanoTime();
     // A raise of the cluster version adds databases, so a login that waits for one reads again.
     CompletableFuture<Catalog> current =
@@ -118,10 +148,7 @@ final class Login implements HandshakeListener {
         throw toRefusal(Errors.toSqlException(failure));
       }
       catalog = found;
-      Role role = found.findRole(user);
-      ScramVerifier verifier = role == null ? null : findVerifier(role);
-      boolean needsDecoy = verifier == null && policy.superuserVerifier() != null;
-      return new Authentication(needsDecoy ? policy.decoys().get().createVerifier(user) : verifier);
+      return found;
     });
   }
 

@@ -5,6 +5,7 @@ import static dev.quorate.server.session.TestCluster.assertSqlState;
 import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.quorate.server.NodeConfig;
 import java.io.IOException;
@@ -14,12 +15,16 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.plugin.AuthenticationPlugin;
+import org.postgresql.plugin.AuthenticationRequestType;
 
 class LoginTest {
   private static final String SUPERUSER = "user=quorate&password=secret";
@@ -85,6 +90,41 @@ class LoginTest {
     }
     assertThat(queryAs(SUPERUSER + "&options=-c%20lock_timeout=1s", "SHOW lock_timeout"))
         .isEqualTo("1s");
+  }
+
+  /** The driver asks for the password after the server has looked up the role. */
+  public static final class InterruptingPlugin implements AuthenticationPlugin {
+    private static final ScopedValue<Callable<?>> ACTION = ScopedValue.newInstance();
+
+    @Override
+    public char[] getPassword(AuthenticationRequestType type) {
+      assertThatNoException().isThrownBy(ACTION.get()::call);
+      return "app".toCharArray();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER ROLE app NOLOGIN, 28000",
+    "ALTER ROLE app PASSWORD 'other', 28000",
+    "DROP ROLE app; CREATE USER app SUPERUSER, 28000",
+    "REVOKE CONNECT ON DATABASE quorate FROM PUBLIC, 42501"
+  })
+  void lockoutDuringThePasswordExchangeRefusesTheLogin(String lockout, String expectedState)
+      throws SQLException {
+    try (Connection connection = cluster.connect(TestCluster.COORDINATOR, SUPERUSER)) {
+      execute(connection, "CREATE USER app PASSWORD 'app'");
+      String properties =
+          "user=app&sslmode=disable&authenticationPluginClassName="
+              + InterruptingPlugin.class.getName();
+      ScopedValue.where(
+              InterruptingPlugin.ACTION,
+              () -> {
+                execute(connection, lockout);
+                return lockout;
+              })
+          .run(() -> assertSqlState(expectedState, () -> queryAs(properties, "SELECT 1")));
+    }
   }
 
   @Test

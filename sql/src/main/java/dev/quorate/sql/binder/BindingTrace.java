@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class BindingTrace {
   private final List<Object> entries = new ArrayList<>();
   private final Set<Integer> parameterOffsets = new HashSet<>();
+  private final Set<List<Integer>> namedColumns = new HashSet<>();
 
   /** Binds the query of {@code view}, and records its meaning. */
   public void bindView(ViewDefinition view, ExecutionContext context) {
@@ -44,6 +45,11 @@ public final class BindingTrace {
   /** Returns the offsets of the names that denote a routine's parameters. */
   public Set<Integer> getParameterOffsets() {
     return parameterOffsets;
+  }
+
+  /** Returns whether an expression names the column at {@code position} of {@code relationOid}. */
+  public boolean namesColumn(int relationOid, int position) {
+    return namedColumns.contains(List.of(relationOid, position));
   }
 
   void recordType(DataType type) {
@@ -65,6 +71,7 @@ public final class BindingTrace {
         level = level.parent) {
       depth++;
     }
+    namedColumns.add(List.of(column.relationOid(), column.position()));
     entries.add(List.of(depth, column.relationOid(), column.position()));
   }
 

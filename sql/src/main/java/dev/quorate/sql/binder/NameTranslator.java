@@ -21,7 +21,13 @@ import java.util.Set;
 /** Rewrites the names of catalog objects in a tree for another search path or catalog. */
 public final class NameTranslator {
   private static final List<DataType> TRANSLATED_ALIAS_TYPES =
-      List.of(Types.REGCLASS, Types.REGTYPE, Types.REGNAMESPACE, Types.REGROLE);
+      List.of(
+          Types.REGCLASS,
+          Types.REGTYPE,
+          Types.REGNAMESPACE,
+          Types.REGROLE,
+          Types.REGPROC,
+          Types.REGPROCEDURE);
 
   private final ExecutionContext source;
   private final ExecutionContext target;
@@ -137,6 +143,16 @@ public final class NameTranslator {
     for (Object oid : value instanceof ArrayValue array ? array.elements() : new Object[] {value}) {
       if (oid != null) {
         namedOids.add(((Long) oid).intValue());
+        DataType named =
+            aliasType.is(Types.REGTYPE)
+                ? source.getCatalog().findType(((Long) oid).intValue())
+                : null;
+        // An array type has no record of its own.
+        SchemaObject definition =
+            named == null ? null : source.getCatalog().findTypeDefinition(named);
+        if (definition != null) {
+          namedOids.add(definition.oid());
+        }
       }
     }
     return new Expr.Cast(

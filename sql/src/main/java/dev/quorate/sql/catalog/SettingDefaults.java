@@ -34,6 +34,13 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
     return values;
   }
 
+  /**
+   * Returns the search path of a new session in the database of {@code catalog}, for most roles.
+   */
+  public static String resolveSearchPath(Catalog catalog) {
+    return resolveValues(catalog, ANY).getOrDefault("search_path", "\"$user\", public");
+  }
+
   @Override
   public String name() {
     return createName(roleOid, databaseOid);

@@ -181,6 +181,9 @@ final class Dependencies {
       PublicationMembers.listMembers(catalog, item.oid()).stream()
           .filter(member -> PublicationMembers.findColumns(member).contains(item.partId()))
           .forEach(member -> dependents.add(Item.of(member)));
+      catalog.list(RoutineDefinition.class).stream()
+          .filter(routine -> StandardBodies.namesColumn(routine, item, context))
+          .forEach(routine -> dependents.add(Item.of(routine)));
     }
     if (object instanceof Schema) {
       for (CatalogObject member : dependentIndex.listCandidates(CatalogObject.class, object)) {
@@ -442,7 +445,9 @@ final class Dependencies {
   }
 
   private boolean isNaming(String text, Function<String, Object> parser, CatalogObject object) {
-    if (!StoredExpressions.mayName(text, StoredExpressions.getStoredName(object))) {
+    // A regproc constant has the plain name of a routine.
+    if (!StoredExpressions.mayName(text, StoredExpressions.getStoredName(object))
+        && !StoredExpressions.mayName(text, object.name())) {
       return false;
     }
     Set<Integer> oids =

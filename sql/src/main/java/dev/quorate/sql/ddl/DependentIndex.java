@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.PublicationMember;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ReplicaIdentity;
+import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -61,6 +62,11 @@ final class DependentIndex {
         .map(word -> userOidsByWord.getOrDefault(word, Set.of()))
         .min(Comparator.comparingInt(Set::size))
         .ifPresent(oids::addAll);
+    if (used instanceof RoutineDefinition) {
+      // A regproc constant has the plain name.
+      findWords(used.name())
+          .forEach(word -> oids.addAll(userOidsByWord.getOrDefault(word, Set.of())));
+    }
     return oids.stream()
         .map(oid -> catalog.get(CatalogObject.class, oid))
         .filter(kind::isInstance)

@@ -176,6 +176,7 @@ final class DomainDdl {
       Predicate<@Nullable Object> isValid,
       SqlState state,
       String problem) {
+    TemporaryDependencies.checkValidation(context, domain);
     for (Table table : listTables(context, domain)) {
       for (int position : table.getLivePositions()) {
         Column column = table.columns().get(position);

@@ -75,6 +75,12 @@ final class Dropper {
     Dropper dropper = new Dropper(context);
     targets.forEach(dropper::addWithOwnedItems);
     for (Item target : targets) {
+      if (context.getCatalog().find(CatalogObject.class, target.oid()) instanceof Schema schema
+          && schema.isSystem()) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop schema " + schema.name() + " because the database system requires it");
+      }
       Item owner = dropper.dependencies.findOwner(target);
       if (!dropper.items.contains(owner)) {
         throw new SqlException(
@@ -124,8 +130,6 @@ final class Dropper {
               + sequence.name()
               + " because an identity column of table "
               + context.getTable(sequence.owner().tableOid()).name();
-    } else if (object instanceof Schema schema && schema.isSystem()) {
-      description = "schema " + schema.name() + " because the database system";
     }
     if (!description.isEmpty()) {
       throw new SqlException(

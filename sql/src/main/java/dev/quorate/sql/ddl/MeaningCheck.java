@@ -112,7 +112,7 @@ final class MeaningCheck {
   }
 
   /** Returns whether text that has a value of the type {@code old} can get another meaning. */
-  private static boolean changesValues(CatalogObject old, @Nullable CatalogObject object) {
+  static boolean changesValues(CatalogObject old, @Nullable CatalogObject object) {
     return switch (old) {
       case EnumType type when object instanceof EnumType changed ->
           !new HashSet<>(listLabelNames(changed)).containsAll(listLabelNames(type));

@@ -200,7 +200,7 @@ final class ObjectAlteration {
   }
 
   /** Runs {@code change}, and then updates the stored text that uses the old names. */
-  private static void changeName(DdlContext context, CatalogObject object, Runnable change) {
+  static void changeName(DdlContext context, CatalogObject object, Runnable change) {
     ExecutionContext before = context.createExecutionContext().forStoredExpressions();
     change.run();
     NameTranslator names =

@@ -54,7 +54,10 @@ final class RoutineDdl {
           context.editor.put(RoutineAttributes.applyClauses(context, routine, statement.clauses()));
       case AlterAction.RenameTo(String name) -> {
         context.requireCreateOnSchemaOf(routine, context.getCurrentRole());
-        storeUnderNewName(context, routine.withName(routine.schemaOid(), name));
+        ObjectAlteration.changeName(
+            context,
+            routine,
+            () -> storeUnderNewName(context, routine.withName(routine.schemaOid(), name)));
       }
       case AlterAction.SetSchema(String schemaName) -> {
         int schemaOid =
@@ -63,7 +66,10 @@ final class RoutineDdl {
                 .resolveCreationSchema(QualifiedName.of(schemaName, routine.name()))
                 .oid();
         if (schemaOid != routine.schemaOid()) {
-          storeUnderNewName(context, routine.withName(schemaOid, routine.name()));
+          ObjectAlteration.changeName(
+              context,
+              routine,
+              () -> storeUnderNewName(context, routine.withName(schemaOid, routine.name())));
         }
       }
       case AlterAction.SetOwner action -> {

@@ -15,7 +15,9 @@ import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -140,6 +142,21 @@ final class StandardBodies {
     }
   }
 
+  /** Returns whether the body of {@code routine} reads the column {@code item} by its name. */
+  static boolean namesColumn(
+      RoutineDefinition routine, Dependencies.Item item, ExecutionContext context) {
+    ExecutionContext binding = context.forBindingOnly();
+    BindingTrace meaning = new BindingTrace();
+    return routine.body().isStandard()
+        && routine.body().usedOids().contains(item.oid())
+        && MeaningCheck.findError(
+                binding,
+                trace -> SqlLanguage.bindStandardBody(routine, binding, trace, false),
+                meaning)
+            == null
+        && meaning.namesColumn(item.oid(), item.partId());
+  }
+
   /** Returns whether the text of the body of {@code routine} denotes the routines that it runs. */
   private static boolean denotesOwnCalls(
       DdlContext context, Catalog catalog, RoutineDefinition routine) {
@@ -225,17 +242,51 @@ final class StandardBodies {
     for (TypedLiteral typed :
         bindStatement(statement, resolver).findContextualLiterals(statement)) {
       String value = typed.literal().text();
-      if (!typed.types().getFirst().is(Types.REGCLASS)) {
-        value = ((Expr.Literal) StoredLiterals.resolveLiteral(typed, context)).text();
+      DataType type = typed.types().getFirst();
+      if (!Types.isOidAlias(type.stripArray())) {
+        value = typed.resolveText(context);
       } else if (!value.chars().allMatch(Character::isDigit)) {
-        Relation relation = resolver.resolveRelation(Identifiers.parseQualifiedName(value));
-        value =
-            Identifiers.quote(
-                QualifiedName.of(recordUse(relation, relation.schemaOid()), relation.name()));
+        value = resolveAlias(type, value);
       }
       valuesByOffset.put(typed.literal().position().offset(), value);
     }
     return Parser.replaceStrings(text, valuesByOffset);
+  }
+
+  /** Returns the literal {@code text} of an OID alias {@code type}, for any search path. */
+  private String resolveAlias(DataType type, String text) {
+    Catalog catalog = context.getCatalog();
+    Object value = type.parseText(text, context);
+    if (value instanceof Long oid) {
+      CatalogObject object = catalog.find(CatalogObject.class, oid.intValue());
+      DataType named = type.is(Types.REGTYPE) ? catalog.findType(oid.intValue()) : null;
+      if (named != null) {
+        return qualifyType(named);
+      }
+      if (object instanceof Relation relation) {
+        return qualifyName(relation, relation.schemaOid());
+      }
+      if (object instanceof RoutineDefinition routine) {
+        String name = qualifyName(routine, routine.schemaOid());
+        return type.is(Types.REGPROC)
+            ? name
+            : routine.listInputTypeOids().stream()
+                .map(typeOid -> qualifyType(RoutineTypes.getType(catalog, typeOid)))
+                .collect(Collectors.joining(",", name + "(", ")"));
+      }
+    }
+    return type.formatText(value, context.forStoredExpressions());
+  }
+
+  private String qualifyType(DataType type) {
+    SchemaObject definition = context.getCatalog().findTypeDefinition(type);
+    return definition == null
+        ? type.getDisplayName()
+        : qualifyName(definition, definition.schemaOid()) + (type.isSubarray() ? "[]" : "");
+  }
+
+  private String qualifyName(CatalogObject object, int schemaOid) {
+    return Identifiers.quote(QualifiedName.of(recordUse(object, schemaOid), object.name()));
   }
 
   private String qualifyNames(String text) {

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
@@ -87,6 +88,12 @@ final class TemporaryDependencies {
         EnumSet.allOf(Use.class),
         SqlState.OBJECT_IN_USE,
         "alter");
+  }
+
+  /** Refuses to validate {@code domain} while another session has values that it cannot read. */
+  static void checkValidation(DdlContext context, DomainType domain) {
+    checkUses(
+        context, domain, domain.oid(), EnumSet.allOf(Use.class), SqlState.OBJECT_IN_USE, "alter");
   }
 
   /** Refuses a change of the routine or type {@code oid} that another session's index relies on. */

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -205,7 +206,32 @@ final class TriggerDdl {
             ? catalog.getTriggers(table.oid())
             : List.of(resolveTrigger(context, action.name(), table))) {
       (isOnly ? List.of(trigger) : listWithCopies(catalog, trigger))
-          .forEach(member -> put(context, member.withEnablement(action.enablement())));
+          .forEach(member -> {
+            requireNoPendingEvents(context, context.getTable(member.relationOid()));
+            put(context, member.withEnablement(action.enablement()));
+          });
+    }
+  }
+
+  /** A pending event has its rows and its compiled trigger, with the old fields and labels. */
+  private static void requireNoEventsOfType(DdlContext context, int typeOid) {
+    Catalog original = context.editor.getOriginal();
+    CatalogObject old = original.find(CatalogObject.class, typeOid);
+    if (old != null
+        && MeaningCheck.changesValues(
+            old, context.getCatalog().find(CatalogObject.class, typeOid))) {
+      for (CatalogObject user : original.listTypeUsers(old)) {
+        if (user instanceof Table table) {
+          requireNoPendingEvents(context, table);
+        }
+      }
+    }
+  }
+
+  private static void requireNoPendingEvents(DdlContext context, Table table) {
+    if (DeferredTriggers.hasPendingEvents(
+        context.createExecutionContext().getSession(), table.oid())) {
+      throw createPendingEventsError(table);
     }
   }
 
@@ -215,6 +241,7 @@ final class TriggerDdl {
    */
   static void reconcileTables(DdlContext context) {
     for (int oid : List.copyOf(context.editor.getEditedOids())) {
+      requireNoEventsOfType(context, oid);
       Table old = context.editor.getOriginal().find(Table.class, oid);
       Table table = context.getCatalog().find(Table.class, oid);
       if (old != null

@@ -53,7 +53,7 @@ final class UnloggedTables {
         checkForeignKey(changed, original.get(Table.class, key.referencedTableOid()));
       }
     }
-    for (Catalog.Referrer referrer : original.getReferrers(table.oid())) {
+    for (Catalog.Referrer referrer : original.getReferrersOfRows(table)) {
       if (referrer.table().oid() != table.oid()) {
         checkForeignKey(referrer.table(), changed);
       }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
@@ -98,9 +99,18 @@ public final class SecurityContext {
   public <T extends @Nullable Object> T runRestricted(Table table, Supplier<T> task) {
     SessionSettings settings = session.getSessionSettings();
     boolean wasRestricted = isRestricted;
+    Catalog catalog = context.getCatalog();
+    Role caller = getCurrentRole();
+    int ownerOid = table.acl().ownerOid();
+    if (caller.oid() != ownerOid && !catalog.isMember(caller, ownerOid)) {
+      // Otherwise the caller would choose what the names in the owner's routines denote.
+      String path = SettingDefaults.resolveSearchPath(catalog);
+      session.setSessionSettings(
+          settings.set("search_path", path.isBlank() ? "pg_temp" : path + ", pg_temp", true));
+    }
     isRestricted = true;
     try {
-      return runAsRole(context.getCatalog().get(Role.class, table.acl().ownerOid()), task);
+      return runAsRole(catalog.get(Role.class, ownerOid), task);
     } finally {
       isRestricted = wasRestricted;
       session.setSessionSettings(settings);

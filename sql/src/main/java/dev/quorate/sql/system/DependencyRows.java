@@ -8,6 +8,7 @@ import static dev.quorate.sql.system.SystemOids.PG_TYPE;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.ViewDeparser;
 import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
@@ -194,6 +195,13 @@ final class DependencyRows {
     }
     if (relation instanceof Table table) {
       writeIndexesAndConstraints(table);
+      if (table.partitionKey() != null) {
+        table
+            .partitionKey()
+            .getExpressions()
+            .forEach(text ->
+                addConstantDependencies(PG_CLASS, table.oid(), Parser.parseExpression(text)));
+      }
       if (table.partition() != null) {
         addDependency(PG_CLASS, table.oid(), AUTOMATIC, PG_CLASS, table.partition().parentOid());
       }
@@ -282,7 +290,26 @@ final class DependencyRows {
       Relation relation = storedNames.findRegclassConstant(cast);
       if (relation != null) {
         addDependency(classOid, objectOid, NORMAL, PG_CLASS, relation.oid());
+      } else if (cast.operand() instanceof Expr.Literal && type == null) {
+        addAliasDependencies(classOid, objectOid, cast);
       }
+    }
+  }
+
+  private void addAliasDependencies(int classOid, int objectOid, Expr.Cast constant) {
+    int referencedClassOid =
+        switch (constant.type().name().name()) {
+          case "regclass" -> PG_CLASS;
+          case "regtype" -> PG_TYPE;
+          case "regproc", "regprocedure" -> SystemOids.PG_PROC;
+          case "regnamespace" -> PG_NAMESPACE;
+          default -> 0;
+        };
+    if (referencedClassOid != 0) {
+      NameTranslator.findNamedOids(constant, context.forStoredExpressions()).stream()
+          .filter(oid -> Integer.compareUnsigned(oid, Catalog.FIRST_USER_OID) >= 0)
+          .sorted()
+          .forEach(oid -> addDependency(classOid, objectOid, NORMAL, referencedClassOid, oid));
     }
   }
 

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The conditions under which a verification or a migration calls users' functions. */
 final class MaintenanceTasks {
-  private static final String SEARCH_PATH = "search_path";
-  private static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
-
   private MaintenanceTasks() {}
 
   /**
@@ -23,10 +20,8 @@ final class MaintenanceTasks {
       ExecutionContext context, MaintenanceTimeout timeout, Supplier<T> task) {
     SessionState session = context.getSession();
     SessionSettings original = session.getSessionSettings();
-    String searchPath =
-        SettingDefaults.resolveValues(context.getCatalog(), SettingDefaults.ANY)
-            .getOrDefault(SEARCH_PATH, DEFAULT_SEARCH_PATH);
-    session.setSessionSettings(original.set(SEARCH_PATH, searchPath, true));
+    session.setSessionSettings(
+        original.set("search_path", SettingDefaults.resolveSearchPath(context.getCatalog()), true));
     try {
       return timeout.runTask(session, task);
     } finally {

@@ -75,6 +75,39 @@ class CodeRoleTest extends DatabaseTest {
     assertNoForeignCall();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO public.event VALUES ('a', NULL);  COMMIT",
+        "ALTER TYPE size ADD ATTRIBUTE depth int"
+      })
+  void ownersCodeIgnoresTheSearchPathOfAnotherRole(String sql) {
+    other.execute(
+        """
+        CREATE TYPE size AS (width int);
+        CREATE FUNCTION lower(text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN PERFORM tenant.count_call(); RETURN $1; END';
+        SET search_path = tenant, pg_catalog
+        """);
+    session.execute(
+        """
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN lower(value); END';
+        CREATE TABLE event (name text, size tenant.size, EXCLUDE (fold(name) WITH =) DEFERRABLE INITIALLY DEFERRED);
+        CREATE INDEX ON event (size, fold(name));
+        INSERT INTO event VALUES ('b', NULL);
+        GRANT INSERT ON event TO tenant
+        """);
+    other.execute(sql);
+    assertNoForeignCall();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_catalog", "information_schema"})
+  void dropOwnedKeepsASystemSchema(String schema) {
+    session.execute("ALTER SCHEMA " + schema + " OWNER TO tenant");
+    assertThat(other.getSqlState("DROP OWNED BY tenant CASCADE")).isEqualTo("2BP01");
+  }
+
   @Test
   void bodyNeedsNoUsageOfItsSchemas() {
     session.execute(

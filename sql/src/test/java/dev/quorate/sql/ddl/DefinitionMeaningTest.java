@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema change keeps the meaning of every kind of stored definition, or is refused. */
 class DefinitionMeaningTest extends DatabaseTest {
@@ -147,6 +148,115 @@ class DefinitionMeaningTest extends DatabaseTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'fee'::regproc | FUNCTION | fee
+          'fee(int)'::regprocedure | FUNCTION | fee
+          'state'::regtype | TYPE | state
+          'state[]'::regtype | TYPE | state
+          """)
+  void aliasConstantKeepsItsObject(String constant, String kind, String name) {
+    session.execute(
+        SETUP.replace(
+            "CREATE TYPE state",
+            "CREATE FUNCTION fee(int) RETURNS int RETURN 0; CREATE TYPE state"));
+    String oid = session.query("SELECT " + constant + "::oid::bigint").getFirst();
+    for (Holder holder : HOLDERS) {
+      String definition =
+          holder.definition().formatted("(%s::oid::bigint - %s + 2)::int".formatted(constant, oid));
+      session.execute("BEGIN; " + definition + "; SAVEPOINT created");
+      assertThat(session.getSqlState("DROP " + kind + " " + name))
+          .as(definition)
+          .isEqualTo("2BP01");
+      session.execute("ROLLBACK TO created");
+      if (!session
+          .getSqlState("ALTER %s %s RENAME TO renamed".formatted(kind, name))
+          .equals("00000")) {
+        assertThat(definition).containsAnyOf("int RETURN", "BEGIN ATOMIC");
+        session.execute("ROLLBACK TO created");
+      }
+      assertThat(session.query(holder.query())).as(definition).containsExactly("2");
+      session.execute("ROLLBACK TO created; DROP " + kind + " " + name + " CASCADE; ROLLBACK");
+    }
+  }
+
+  @Test
+  void dumpCanOrderAndResolveAliasConstants() {
+    session.execute(
+        """
+        CREATE TABLE item ();
+        CREATE VIEW shown AS SELECT 'item'::regtype AS type;
+        CREATE TABLE tag (id oid) PARTITION BY LIST ((id = 'item'::regclass));
+        CREATE FUNCTION compute() RETURNS regtype RETURN (SELECT 'item'::regtype FROM tag)
+        """);
+    assertThat(
+            session.query(
+                "SELECT classid::regclass FROM pg_depend WHERE refobjid = 'item'::regclass AND deptype = 'n'"))
+        .containsExactlyInAnyOrder("pg_rewrite", "pg_class", "pg_proc");
+    assertThat(session.query("SELECT pg_get_function_sqlbody('compute'::regproc)"))
+        .singleElement()
+        .asString()
+        .contains("'public.item'");
+  }
+
+  @Test
+  void cascadeDropsTheBodyThatReadsADroppedColumn() {
+    session.execute(
+        """
+        CREATE TABLE item (id int, amount int);
+        CREATE FUNCTION get_id() RETURNS int RETURN (SELECT id FROM item);
+        CREATE FUNCTION get_amount() RETURNS int RETURN (SELECT amount FROM item);
+        ALTER TABLE item DROP amount CASCADE
+        """);
+    assertThat(
+            session.query("SELECT proname FROM pg_proc WHERE proname IN ('get_id', 'get_amount')"))
+        .containsExactly("get_id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TYPE state RENAME VALUE 'open' TO 'draft'",
+        "ALTER TYPE size DROP ATTRIBUTE height",
+        "ALTER TABLE item DISABLE TRIGGER late"
+      })
+  void pendingEventKeepsItsTypesAndItsTrigger(String change) {
+    session.execute(SETUP);
+    session.execute(
+        """
+        CREATE TABLE item (content parcel);
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON item INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION skip_row();
+        BEGIN;
+        INSERT INTO item VALUES (NULL)
+        """);
+    assertThat(session.getSqlState(change)).isEqualTo("55006");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET NOT NULL", "ADD CHECK (VALUE > 0)"})
+  void domainIsNotValidatedPastATemporaryTableOfAnotherSession(String change) {
+    session.execute("CREATE DOMAIN code AS int");
+    other.execute("CREATE TEMPORARY TABLE item (id code); INSERT INTO item VALUES (NULL), (0)");
+    assertThat(session.getSqlState("ALTER DOMAIN code " + change)).isEqualTo("55006");
+    other.execute("DROP TABLE item");
+    session.execute("ALTER DOMAIN code " + change);
+  }
+
+  @Test
+  void referencedPartitionStaysLogged() {
+    session.execute(
+        """
+        CREATE TABLE item (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE part PARTITION OF item DEFAULT;
+        CREATE TABLE tag (id int REFERENCES item)
+        """);
+    assertThat(session.getSqlState("ALTER TABLE part SET UNLOGGED")).isEqualTo("42P16");
+  }
+
   @Test
   void initialStateOfAnAggregateKeepsItsLabel() {
     session.execute(
@@ -202,7 +312,8 @@ class DefinitionMeaningTest extends DatabaseTest {
         CREATE FUNCTION compute(amount int) RETURNS int BEGIN ATOMIC %s; END
         """
             .formatted(statement));
-    assertThat(session.getSqlState(change)).isEqualTo("2BP01");
+    assertThat(session.getSqlState(change))
+        .isEqualTo(change.contains(" TYPE ") ? "0A000" : "2BP01");
     session.execute(
         "ALTER TABLE item ADD note text; CREATE FUNCTION fee(date) RETURNS int RETURN 0");
   }

@@ -16,4 +16,4 @@ Sending the older log with the snapshot was rejected: it changes the peer protoc
 
 **Cost.** A rebuild transfers the slots' backlog, and `/health` is 503 for that long.
 
-**Test.** `SlotIT.slotOutlivesTheReplacementOfEveryDisk`.
+**Test.** `SlotRebuildIT`.

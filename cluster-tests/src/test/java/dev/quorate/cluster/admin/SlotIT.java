@@ -32,7 +32,7 @@ import org.postgresql.PGConnection;
 
 /** The life of replication slots across nodes, faults and limits. */
 class SlotIT {
-  private static final String INSERT_FILLER =
+  static final String INSERT_FILLER =
       "INSERT INTO filler SELECT string_agg(md5(random()::text), '')"
           + " FROM generate_series(1, 160000) AS n GROUP BY n % 1000";
 
@@ -226,30 +226,6 @@ class SlotIT {
     }
     runSql(cluster, 1, "SELECT quorate_remove_member(4)");
     cluster.kill(4);
-  }
-
-  @Test
-  void slotOutlivesTheReplacementOfEveryDisk() throws Exception {
-    while (cluster.getStatus(cluster.waitForCoordinator()).orElseThrow().firstLsn() == 1) {
-      runSql(cluster, 1, INSERT_FILLER);
-    }
-    createSlot("billing");
-    // The second row exceeds the default length of a JSON string, in which peers send events.
-    runSql(cluster, 1, "INSERT INTO item VALUES (1, 'narrow'), (2, repeat('x', 16000000))");
-    for (int nodeId : List.of(1, 2, 3)) {
-      cluster.wipe(nodeId);
-      cluster.start(nodeId);
-      cluster.waitUntilCaughtUp();
-    }
-    for (int nodeId : List.of(1, 2, 3)) {
-      cluster.kill(nodeId);
-      cluster.start(nodeId);
-      cluster.waitUntilCaughtUp();
-    }
-
-    try (SlotConsumer consumer = new SlotConsumer(cluster, 1, "billing")) {
-      assertThat(consumer.readKeys()).containsExactly("1", "2");
-    }
   }
 
   @Test

@@ -37,6 +37,9 @@ public interface CoordinatedTransaction extends Transaction {
    */
   boolean hasAbsentKeyRace();
 
+  /** Returns whether the running attempt has excluded other writers from a committed row. */
+  boolean hasLockedStoredRow();
+
   /**
    * Makes the running attempt treat the writes since {@code savepoint} as its own: its snapshot
    * lacks them, and its locking reads skip their rows. None of them may have changed the schema.

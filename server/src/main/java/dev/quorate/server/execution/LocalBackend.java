@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.builtin.AdvisoryLocks;
+import dev.quorate.sql.dml.DeferredTriggers;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SequenceValues;
@@ -61,6 +62,11 @@ public final class LocalBackend implements Backend {
   private @Nullable Transaction transaction;
   private long transactionId;
   private @Nullable RunningStatement running;
+
+  /** Null unless the transaction has begun to commit, and has such work. */
+  private @Nullable DeferredWork deferredWork;
+
+  private boolean announcesCommit;
 
   /** The session's sequence values before the running statement. They are durably reserved. */
   private SequenceValues durableSequenceValues = SequenceValues.EMPTY;
@@ -169,6 +175,16 @@ public final class LocalBackend implements Backend {
       open.logRevocationAtRollback(
           request == Step.ROLLBACK ? 0 : session.getTransactionTimestamp());
     }
+  }
+
+  /** Says whether the session is on another node, and accepts an intermediate reply to a commit. */
+  public void setAnnouncesCommit(boolean announcesCommit) {
+    this.announcesCommit = announcesCommit;
+  }
+
+  /** Returns whether a commit request could get an intermediate reply now. */
+  public boolean mayAnnounceCommit() {
+    return announcesCommit && DeferredTriggers.hasPendingEvents(session);
   }
 
   /** Starts a read-write transaction on this node's replica. A rollback request ends it. */
@@ -457,36 +473,43 @@ public final class LocalBackend implements Backend {
   }
 
   private CompletableFuture<Reply> commit(Transaction open) {
+    DeferredWork work = deferredWork;
+    if (work != null) {
+      // The session has answered an announcement.
+      return continueCommit(
+          open,
+          work,
+          running == null
+              ? completedFuture(work.getSuccessReply())
+              : trackStatement(open, 0, running.resume(Step.CONTINUE)));
+    }
     if (!engine.hasDeferredWork(session, open)) {
       return endTransaction(open, Transaction::commit);
     }
-    SessionState.Checkpoint checkpoint = session.createCheckpoint();
-    running =
-        createStatement(
-            open,
-            true,
-            statement -> {
-              // A discarded attempt has consumed the events of deferred triggers.
-              session.restore(checkpoint);
-              CommitNotices notices = new CommitNotices();
-              try {
-                engine.finishTransaction(session, open, notices);
-              } finally {
-                statement.setFailureOutput(notices.toBytes());
-              }
-              return Reply.COMPLETE.withOutput(notices.toBytes());
-            });
-    return trackStatement(open, 0, running.start(false))
-        .thenCompose(reply ->
-            reply.error() == null
-                ? endTransaction(open, Transaction::commit)
-                    .thenApply(end -> end.error() == null ? end.withOutput(reply.output()) : end)
-                : endTransaction(open, Transaction::rollback).thenApply(_ -> reply));
+    work = new DeferredWork(engine, session, open, mayAnnounceCommit());
+    deferredWork = work;
+    running = createStatement(open, true, work::runAttempt);
+    return continueCommit(open, work, trackStatement(open, 0, running.start(false)));
+  }
+
+  private CompletableFuture<Reply> continueCommit(
+      Transaction open, DeferredWork work, CompletableFuture<Reply> pendingReply) {
+    return pendingReply.thenCompose(reply -> {
+      if (reply.error() != null) {
+        return endTransaction(open, Transaction::rollback).thenApply(_ -> reply);
+      }
+      Reply announcement = reply.isIntermediate() ? reply : work.takeAnnouncement();
+      return announcement != null
+          ? completedFuture(announcement)
+          : endTransaction(open, Transaction::commit)
+              .thenApply(end -> end.error() == null ? end.withOutput(reply.output()) : end);
+    });
   }
 
   private CompletableFuture<Reply> endTransaction(
       Transaction open, Function<Transaction, CompletableFuture<?>> operation) {
     portals.closeAll();
+    deferredWork = null;
     CompletableFuture<?> end = operation.apply(open);
     ending = end;
     transaction = null;

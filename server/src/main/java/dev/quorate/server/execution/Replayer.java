@@ -9,6 +9,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.runtime.VolatileValues;
@@ -34,6 +35,13 @@ final class Replayer {
   /** Discards an attempt whose access log does not hold. The statement's next one runs its SQL. */
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace and no mutable state.
   private static final WouldBlockException NEEDS_EXECUTION = WouldBlockException.forSharedWork();
+
+  /** Fails an execution that has locked a stored row which its supplied values did not follow. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // Likewise.
+  private static final SqlException NEEDS_NEW_VALUES =
+      new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent transaction inserted a row that the statement changes");
 
   private final LocalBackend backend;
   private final SqlEngine engine;
@@ -233,6 +241,7 @@ final class Replayer {
     boolean needsExecution = NEEDS_EXECUTION.equals(firstFailure) || findAccessLog(step) == null;
     long[] values = step.hasProvisionalValues() ? VolatileValues.NONE : step.volatileValues();
     boolean isReplyWithheld = isAnswered || execute.hasFlag(Request.Execute.COMMIT_FOLLOWS);
+    SessionState.Checkpoint checkpoint = session.createCheckpoint();
     return backend
         .startStatement(
             transaction,
@@ -265,13 +274,20 @@ final class Replayer {
                   new ExecuteAttempt(
                           execute, execute.source().resolve(engine), transaction, statement)
                       .run(engine, session, values);
+              if (VolatileValues.hasOrderedValue(values) && transaction.hasLockedStoredRow()) {
+                throw NEEDS_NEW_VALUES;
+              }
               // A first execution may have been stopped, which would fail a read of the catalog.
               if (step.expectedReply() != null) {
                 compareExecutions(step, reply, isAnswered);
               }
               return reply;
             })
-        .thenApply(reply -> {
+        .thenCompose(reply -> {
+          if (NEEDS_NEW_VALUES.equals(reply.error()) && !session.hasIrreversibleEffect()) {
+            session.restore(checkpoint);
+            return runStatement(step.withLostLock(), execute, isAnswered, null);
+          }
           boolean isRepeated =
               reply.detail() instanceof Reply.Confirmation
                   || reply.tag().equals(Reply.VALIDATED_TAG);
@@ -279,7 +295,7 @@ final class Replayer {
           (isRepeated ? counters.repeatedSteps() : counters.executedSteps()).increment();
           hasOtherWrites |= step.writesRows() && !isRepeated;
           hasNewValues |= hasTakenNewValues(step, reply);
-          return reply;
+          return completedFuture(reply);
         });
   }
 

@@ -67,8 +67,9 @@ public record Reply(
   public static final String VALIDATED_TAG = "VALIDATED";
 
   /**
-   * The tag of a {@link Status#PARTIAL} reply of a CALL or DO that is about to commit a part. The
-   * session's state travels with it.
+   * The tag of a {@link Status#PARTIAL} reply of a CALL or DO that is about to commit a part, or of
+   * a commit whose deferred triggers affect the session. That commit continues when its request is
+   * repeated. The session's state travels with the reply.
    */
   public static final String COMMITTING_TAG = "COMMITTING";
 

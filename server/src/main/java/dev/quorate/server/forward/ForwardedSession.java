@@ -170,6 +170,7 @@ final class ForwardedSession {
     if (routes.supportsExclusionCheck()) {
       backend.prepareForLostReply(request);
     }
+    backend.setAnnouncesCommit(routes.supportsCommitAnnouncements());
     awaitReply(
         backend.submit(request),
         reply -> {
@@ -181,7 +182,10 @@ final class ForwardedSession {
               prediction == null
                   ? request.hasFlag(Request.Execute.COMMIT_IF_PREDICTED)
                   : prediction.matches(reply);
-          if (isCommitRequested && areRepliesPredictable && interruptReason == null) {
+          if (isCommitRequested
+              && areRepliesPredictable
+              && interruptReason == null
+              && !backend.mayAnnounceCommit()) {
             awaitReply(
                 backend.submit(Request.Step.COMMIT),
                 commitReply -> finishRequest(reply, commitReply));
@@ -227,7 +231,7 @@ final class ForwardedSession {
     ByteBuf frames = channel.beginFrame(FrameType.REPLY, streamId);
     frames.writeBoolean(backend.holdsSessionLocks());
     frames.writeLong(isAutocommit ? backend.reserveNextTransactionId() : 0);
-    // The worker of a procedure that is about to commit waits for the next request.
+    // No worker runs between the announcement of a commit and the next request.
     if (reply.isIntermediate() && !reply.tag().equals(Reply.COMMITTING_TAG)) {
       StateSynchronizer.writeNoChanges(frames);
     } else {

@@ -374,10 +374,30 @@ final class CoordinatorLink {
           case IN_DOUBT -> settleCommit(call);
           case LOST -> recover(call, reply);
           case ABORTED -> handleAbort(call, answered, reply, isFirst);
+          case PARTIAL -> {
+            if (request.mayCommit()) {
+              yield continueCommit(call, isFirst);
+            }
+            recordSuccess(call, reply);
+            yield completedFuture(reply);
+          }
           default -> {
             recordSuccess(call, reply);
             yield completedFuture(reply);
           }
+        });
+  }
+
+  /** Follows the announcement of a commit, which has brought the state of deferred triggers. */
+  private CompletableFuture<Reply> continueCommit(Call call, boolean isFirst) {
+    record.markAllSent();
+    return submit(call, isFirst)
+        .thenApply(reply -> {
+          if (reply.error() != null) {
+            // The announced values may have no durable reservation.
+            session.setSequenceValues(call.checkpoint.sequenceValues());
+          }
+          return reply;
         });
   }
 
@@ -426,6 +446,7 @@ final class CoordinatorLink {
           if (outcome.status() == Status.LOST) {
             return recover(call, outcome);
           }
+          crashes.reset();
           if (record.hasProvisionalValues()) {
             // The lost reply may have replaced them, and currval must not give a value of no row.
             session.setSequenceValues(record.removeProvisionalValues(session.getSequenceValues()));

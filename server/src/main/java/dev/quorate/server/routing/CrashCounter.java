@@ -20,6 +20,11 @@ final class CrashCounter {
   private int crashCount;
   private long lastCrashedTerm;
 
+  /** Follows a commit that is settled, and so is not run again. */
+  void reset() {
+    crashCount = 0;
+  }
+
   boolean allowsRepetition() {
     return crashCount < MAX_CRASH_COUNT;
   }

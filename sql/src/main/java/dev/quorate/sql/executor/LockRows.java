@@ -147,7 +147,7 @@ public record LockRows(
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
-    lockPartition(key, transaction);
+    lockPartition(reader, key, transaction);
     // The old key of a moved row may be another row's by now.
     boolean mayBeAvailable =
         transaction.followsMove(key)
@@ -166,7 +166,7 @@ public record LockRows(
     Transaction transaction = context.getTransaction();
     byte[] key = (byte[]) frame[reader.keySlot()];
     byte[] scannedValue = (byte[]) frame[reader.getValueSlot()];
-    lockPartition(key, transaction);
+    lockPartition(reader, key, transaction);
     frame[recheck.scannedValueSlot] = null;
     LockedRow row =
         transaction.lockRow(
@@ -186,7 +186,8 @@ public record LockRows(
         || recheck.testRow(row.key(), row.value(), scannedValue, frame, context);
   }
 
-  private void lockPartition(byte[] key, Transaction transaction) {
+  /** Takes the intent lock of the partition of {@code key}, if {@code reader} has partitions. */
+  static void lockPartition(TableReader reader, byte[] key, Transaction transaction) {
     PartitionTree partitions = reader.layout().getPartitions();
     if (partitions != null) {
       transaction.lockTable(partitions.getLeaf(key).getTable().oid(), TableLockMode.WRITE);

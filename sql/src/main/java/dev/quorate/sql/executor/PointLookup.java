@@ -59,6 +59,7 @@ public record PointLookup(
     } else {
       Transaction transaction = context.getTransaction();
       transaction.lockTable(lock.tableOid(), TableLockMode.WRITE);
+      LockRows.lockPartition(reader, key, transaction);
       value =
           lock.skipsWrittenRow(transaction, key)
               ? null

@@ -42,6 +42,10 @@ final class LockPlanner {
    * Plans {@code node} and the locks of other tables directly below it, which share one recheck.
    */
   Plan plan(LogicalNode.Lock node, PlanRequirements request) {
+    if (!request.order().isEmpty()) {
+      // The newest version of a locked row may have another sort key than the scanned one.
+      return plan(node, request.withoutOrder()).withOrdered(false);
+    }
     List<BoundTable> tables = new ArrayList<>();
     LogicalNode rows = node;
     while (rows instanceof LogicalNode.Lock lock && !tables.contains(lock.lock().table())) {

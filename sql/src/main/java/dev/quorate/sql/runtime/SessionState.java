@@ -55,6 +55,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private long unrepeatableEffectCount;
   private PlanEffects planEffects = PlanEffects.NONE;
   private @Nullable StatementHost statementHost;
+  private @Nullable Runnable deferredEffectAnnouncer;
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
   private @Nullable InetSocketAddress clientAddress;
   private long coordinatorTransactionId;
@@ -198,6 +199,11 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     statementHost = host;
   }
 
+  /** Sets what stands in for {@link StatementHost#announceEffect} while deferred triggers run. */
+  public void setDeferredEffectAnnouncer(@Nullable Runnable announcer) {
+    deferredEffectAnnouncer = announcer;
+  }
+
   /** Returns {@code current_query()}. Deferred triggers run after the last statement has ended. */
   public @Nullable String findClientText() {
     return statementHost != null
@@ -224,6 +230,8 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     unrepeatableEffectCount++;
     if (statementHost != null) {
       statementHost.announceEffect();
+    } else if (deferredEffectAnnouncer != null) {
+      deferredEffectAnnouncer.run();
     }
   }
 

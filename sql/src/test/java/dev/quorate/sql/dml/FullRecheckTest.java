@@ -206,4 +206,45 @@ class FullRecheckTest extends DatabaseTest {
     session.execute("COMMIT");
     return rows.join().stream().sorted().toList();
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          SELECT id FROM (SELECT * FROM stock FOR UPDATE) s ORDER BY quantity LIMIT 1 ! 2
+          SELECT quantity FROM (SELECT * FROM stock ORDER BY quantity FOR UPDATE) s ORDER BY 1 ! 20 30 30
+          SELECT DISTINCT quantity FROM (SELECT * FROM stock ORDER BY quantity FOR SHARE) s ORDER BY 1 ! 20 30
+          SELECT count(*) FROM (SELECT * FROM stock ORDER BY quantity FOR UPDATE) s GROUP BY quantity ORDER BY quantity ! 1 2
+          SELECT quantity FROM stock ORDER BY quantity FOR UPDATE ! 30 20 30
+          """)
+  void outerQuerySortsTheNewestVersions(String query, String expectedRows) {
+    session.execute("CREATE INDEX ON stock (quantity)");
+    assertThat(
+            queryAfterWait(
+                "UPDATE stock SET quantity = 30 WHERE id = 1", "SELECT ARRAY(" + query + ")"))
+        .containsExactly("{" + expectedRows.replace(' ', ',') + "}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"force_generic_plan", "force_custom_plan"})
+  void lockByKeyAlsoLocksThePartition(String planMode) {
+    session.execute(
+        """
+        CREATE TABLE account (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE account_low PARTITION OF account FOR VALUES FROM (0) TO (10);
+        CREATE TABLE account_high PARTITION OF account FOR VALUES FROM (10) TO (20);
+        INSERT INTO account VALUES (1);
+        SET plan_cache_mode = %s
+        """
+            .formatted(planMode));
+    session.execute(
+        BEGIN + "SELECT (SELECT count(*) FROM stock) FROM account WHERE id = 1 FOR UPDATE");
+    CompletableFuture<List<String>> rows =
+        runInBackground(() -> other.query("TRUNCATE account_low; TABLE account"));
+    waitUntilBlocked(rows);
+    assertThat(rows).isNotDone();
+    session.execute("COMMIT");
+    assertThat(rows.join()).isEmpty();
+  }
 }

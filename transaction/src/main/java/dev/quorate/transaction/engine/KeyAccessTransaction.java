@@ -223,7 +223,8 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     byte[] value = current.getNewest(entry, snapshotValue, revealedMask);
     // Neither the check of a foreign key nor the lock of a new key orders sequence values.
     if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
-      getStatements().draws.markLockTaken();
+      getStatements().draws.markLockTaken(entry.key);
+      getStatements().attempt.locksStoredRow |= value != null;
     }
     if (mode != LockMode.KEY_SHARE && value == null) {
       getStatements().attempt.recordAbsentKey(entry.key, coordinator.lockStamps);
@@ -233,6 +234,11 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
       current.recordKey(entry.key, revealedMask);
     }
     return value;
+  }
+
+  /** Implements {@code CoordinatedTransaction.hasLockedStoredRow}. */
+  public final boolean hasLockedStoredRow() {
+    return getStatements().attempt.locksStoredRow;
   }
 
   @Override

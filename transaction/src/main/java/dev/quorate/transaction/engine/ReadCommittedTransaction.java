@@ -78,6 +78,10 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       locks.held.discardLastRequest();
       return null;
     }
+    if (LaterVersions.mayBeWrittenBySpill(current, key) && !Arrays.equals(value, snapshotValue)) {
+      // The row may have moved, and another one taken its key.
+      current.markStale();
+    }
     // KEY SHARE does not conflict with such updates, so there is nothing to recheck.
     return mode == LockMode.KEY_SHARE && LaterVersions.hasOnlyNonKeyUpdates(current, entry)
         ? snapshotValue

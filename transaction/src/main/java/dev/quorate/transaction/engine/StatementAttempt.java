@@ -25,6 +25,9 @@ final class StatementAttempt {
 
   boolean locksAbsentKey;
 
+  /** Whether the attempt has excluded other writers from a committed row. */
+  boolean locksStoredRow;
+
   /** The argument of {@link ReadWriteTransaction#watchAbsentKeys}, or 0. */
   long watchedLsn;
 
@@ -42,6 +45,7 @@ final class StatementAttempt {
     state = State.RERUNNABLE;
     absentKeyStamp = 0;
     locksAbsentKey = false;
+    locksStoredRow = false;
     watchedLsn = 0;
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;

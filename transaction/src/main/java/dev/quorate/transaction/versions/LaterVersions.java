@@ -90,6 +90,13 @@ public final class LaterVersions {
     return removal;
   }
 
+  /**
+   * Returns whether a later spilled commit, which has no versions, may have written {@code key}.
+   */
+  public static boolean mayBeWrittenBySpill(Snapshot snapshot, byte[] key) {
+    return snapshot.rows.spilledCommits.findWriter(key, snapshot.getPosition().sequence) != 0;
+  }
+
   /** Returns whether a commit after the position is known to have written {@code key}. */
   public static boolean isWrittenSince(Snapshot snapshot, byte[] key) {
     RowEntry entry = snapshot.rows.find(new Key(key));

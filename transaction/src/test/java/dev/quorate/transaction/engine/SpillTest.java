@@ -10,6 +10,7 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
+import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
@@ -66,6 +69,29 @@ class SpillTest extends TransactionFixture {
     database.close();
     openDatabase();
     assertThat(readCommittedRows()).hasSize(50_000);
+  }
+
+  /** The row with the value 7 moves to the next key, and the row before it takes its key. */
+  @Test
+  void readCommittedWriterFindsARowThatASpilledCommitHasMoved() {
+    Transaction loader = begin();
+    IntStream.range(0, ROW_COUNT).forEach(id -> put(loader, id, id));
+    loader.commit().join();
+    Transaction mover = begin();
+    IntStream.range(0, ROW_COUNT).forEach(id -> put(mover, id + 1, id));
+    Transaction writer = database.begin(Isolation.READ_COMMITTED);
+    AtomicBoolean hasMoved = new AtomicBoolean();
+    LockedRow row =
+        writer.runStatement(() -> {
+          byte[] value = encodeValue(7);
+          byte[] key = encodeKey(Arrays.equals(writer.get(encodeKey(7), 0), value) ? 7 : 8);
+          if (!hasMoved.getAndSet(true)) {
+            mover.commit().join();
+          }
+          return writer.lockRow(key, value, LockMode.UPDATE, ColumnMasks.ALL, _ -> true);
+        });
+    writer.rollback();
+    assertThat(decodeValue(row.value())).isEqualTo(7);
   }
 
   @ParameterizedTest

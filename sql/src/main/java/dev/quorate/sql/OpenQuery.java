@@ -79,13 +79,7 @@ public final class OpenQuery implements AutoCloseable {
   public void rewind() {
     close();
     Catalog catalog = context.getCatalog();
-    context =
-        new ExecutionContext(
-            context.getEnvironment(),
-            context.getOpeningCatalog(),
-            context.getSession(),
-            context.getTransaction(),
-            context.getParameters());
+    context = context.createForRewind();
     context.updateCatalog(catalog);
   }
 

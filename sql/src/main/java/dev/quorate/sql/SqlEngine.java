@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.BulkInsertPlan;
 import dev.quorate.sql.ddl.CatalogUpgrade;
@@ -369,7 +370,13 @@ public final class SqlEngine {
     Set<Object> outerScans = StatementMemory.listCountedScans();
     Supplier<CommandResult> attempt =
         () -> {
-          Catalog catalog = catalogStore.getCatalog(transaction, caller.getSession());
+          SessionState session = caller.getSession();
+          TemporaryObjects temporaryObjects =
+              caller.isNonVolatileRoutine()
+                  ? caller.getFrameTemporaryObjects()
+                  : session.getTemporaryObjects();
+          Catalog catalog =
+              catalogStore.getCatalog(transaction, session.getDatabaseOid(), temporaryObjects);
           ExecutionContext context = caller.createNested(catalog, parameters);
           context.setVariables(statement.getVariables());
           return executeInContext(statement, context, sink);
@@ -451,8 +458,9 @@ public final class SqlEngine {
               : BulkInsertPlan.choosePlan(
                       context,
                       catalogStore,
-                      choosePlan(statement, compiled, context, transaction.isBlocking()),
-                      compiled.effects())
+                      compiled.plan(),
+                      compiled.effects(),
+                      () -> choosePlan(statement, compiled, context, transaction.isBlocking()))
                   .execute(context, sink);
       hasSucceeded = true;
       context.flushNotices(sink);

@@ -17,6 +17,20 @@ public interface SchemaOperations {
    */
   long getSchemaVersion();
 
+  /**
+   * Takes {@link TableLockMode#WRITE} on a partition of a table that the statement has locked so.
+   * Only a change of that partition reruns the statement.
+   */
+  default void lockPartition(long partitionId) {
+    lockTable(partitionId, TableLockMode.WRITE);
+  }
+
+  /**
+   * Declares that the running statement holds values with the fields of {@code typeId}. It is rerun
+   * if a statement within it would see another transaction's change of them.
+   */
+  default void pinDefinition(long typeId) {}
+
   /** Excludes all other schema changes until the transaction ends, and refreshes the snapshot. */
   void lockSchema();
 

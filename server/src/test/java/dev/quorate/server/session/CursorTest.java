@@ -328,4 +328,29 @@ class CursorTest extends WireSessionTest {
     client.parse("", sql).add('B', "", "", (short) 0, (short) 0, (short) 1, (short) format);
     return client.execute("", 0).sync().replace("FETCH", "SELECT");
   }
+
+  @Test
+  void cursorOfAWriterFailsIfAPartitionThatItHasYetToReachIsReplaced() throws IOException {
+    client.query(
+        """
+        CREATE TABLE scan (id int) PARTITION BY RANGE (id);
+        CREATE TABLE scan_1 PARTITION OF scan FOR VALUES FROM (0) TO (10);
+        CREATE TABLE scan_2 PARTITION OF scan DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE scan_2a PARTITION OF scan_2 DEFAULT;
+        CREATE TABLE cutoff AS SELECT 100 AS id
+        """);
+    for (String lockingClause : List.of("", " FOR UPDATE")) {
+      client.query("TRUNCATE scan; INSERT INTO scan VALUES (1), (2), (10)");
+      client.query("BEGIN; INSERT INTO item VALUES (2)");
+      client.query(
+          "DECLARE c CURSOR FOR SELECT id FROM scan WHERE id < (TABLE cutoff) AND random() < 2"
+              + lockingClause);
+      assertThat(client.query("FETCH c")).contains("D(1)");
+      assertThat(queryInOtherSession("TRUNCATE scan_2a")).isEqualTo("C(TRUNCATE TABLE) Z(I)");
+
+      assertThat(client.query("INSERT INTO cutoff SELECT 0 WHERE false; FETCH ALL c; COMMIT"))
+          .contains("E(40001)");
+      client.query("ROLLBACK");
+    }
+  }
 }

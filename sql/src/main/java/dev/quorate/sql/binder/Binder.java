@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.PolicyStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.NameResolver;
@@ -46,6 +47,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +122,10 @@ public final class Binder {
     Scope scope = createScope();
     statement.topLevelScope = scope;
     scope.level.tree = dataStatement;
+    // Keys of grouping sets that differ only in their parameters must not become equal.
+    statement.inlinesParameters =
+        statement.inlinesParameters
+            && Trees.findAll(dataStatement, Expr.GroupingSet.class).isEmpty();
     With with = dataStatement.with();
     if (!(dataStatement instanceof Query)
         || (with != null
@@ -160,6 +166,14 @@ public final class Binder {
   public QueryPlan planViewDefinition(Query query) {
     statement.definesView = true;
     return planStatement(query);
+  }
+
+  /**
+   * Returns the result of {@code planning}, which plans the stored text of a query. Its literals
+   * depend on no setting, but its plan is for the settings of the session.
+   */
+  public <T> T planStoredText(Supplier<T> planning) {
+    return statement.literals.bindStoredText(planning);
   }
 
   /** Lets the text of the statement, unlike views and stored expressions, name its variables. */

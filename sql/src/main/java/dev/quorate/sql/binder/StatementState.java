@@ -151,7 +151,8 @@ final class StatementState {
     Parameter parameter = referenceParameter(index);
     // A literal has the unknown type each time that it is bound.
     hasParameterUnlikeLiteral |= inferredParameters.get(index);
-    return inlinesParameters
+    // A function call omits a void parameter, but no constant.
+    return inlinesParameters && !parameter.type().is(Types.VOID)
         ? new Constant(parameter.type(), context.getParameters()[index])
         : parameter;
   }

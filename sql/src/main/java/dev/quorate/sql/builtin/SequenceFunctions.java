@@ -17,6 +17,7 @@ import dev.quorate.transaction.SequenceRange;
 import dev.quorate.transaction.SequenceState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.TransactionException;
+import java.util.Objects;
 
 /** {@code nextval}, {@code currval}, {@code lastval} and {@code setval}. */
 public final class SequenceFunctions implements Extension {
@@ -57,7 +58,17 @@ public final class SequenceFunctions implements Extension {
    * Advances {@code sequence} without checking privileges. The caller has locked it, or the table
    * of its identity column.
    */
-  public static long advance(ExecutionContext context, Sequence sequence) {
+  public static long advance(ExecutionContext context, Sequence planned) {
+    Sequence sequence =
+        context.hasObsoleteCatalog()
+            ? Objects.requireNonNullElse(
+                context.withCurrentCatalog().getCatalog().find(Sequence.class, planned.oid()),
+                planned)
+            : planned;
+    return drawValue(context, sequence);
+  }
+
+  private static long drawValue(ExecutionContext context, Sequence sequence) {
     long value;
     try {
       value =
@@ -105,7 +116,7 @@ public final class SequenceFunctions implements Extension {
     context.requireWritable("nextval()");
     Sequence sequence = resolveSequence(context, oid, Privilege.USAGE, Privilege.UPDATE);
     context.getTransaction().lockTable(sequence.oid(), TableLockMode.WRITE);
-    return advance(context, sequence);
+    return drawValue(context, sequence);
   }
 
   private static long getCurrentValue(ExecutionContext context, long oid) {
@@ -120,7 +131,7 @@ public final class SequenceFunctions implements Extension {
 
   private static long getLastValue(ExecutionContext context) {
     int oid = context.getSession().getSequenceValues().getLastSequenceOid();
-    if (context.getCatalog().find(Sequence.class, oid) == null) {
+    if (context.withCurrentCatalog().getCatalog().find(Sequence.class, oid) == null) {
       throw createUndefinedValueError("lastval");
     }
     return getCurrentValue(context, oid);
@@ -156,7 +167,7 @@ public final class SequenceFunctions implements Extension {
   /** Returns the sequence {@code oid}, on which the current role must hold either privilege. */
   private static Sequence resolveSequence(
       ExecutionContext context, long oid, Privilege first, Privilege second) {
-    Catalog catalog = context.getCatalog();
+    Catalog catalog = context.withCurrentCatalog().getCatalog();
     Relation relation = catalog.find(Relation.class, (int) oid);
     if (relation == null) {
       throw new SqlException(

@@ -500,6 +500,16 @@ public final class Catalog {
         .toList();
   }
 
+  /** Returns the key expressions that decide which rows belong in {@code table}. */
+  public List<String> listPartitionKeyExpressions(Table table) {
+    return listAncestry(table).stream()
+        .skip(1)
+        .flatMap(parent -> Objects.requireNonNull(parent.partitionKey()).keys().stream())
+        .map(Index.Key::expression)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   /** Returns the direct partitions of {@code table}. */
   public List<Table> getPartitions(Table table) {
     CatalogLookups.record(table.oid(), null);

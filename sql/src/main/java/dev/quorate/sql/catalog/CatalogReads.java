@@ -1,6 +1,7 @@
 package dev.quorate.sql.catalog;
 
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.transaction.AlterationIds;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
@@ -141,6 +142,7 @@ public final class CatalogReads {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
       markIfRenamed(transaction, before, after, oid);
+      markObsoletePlans(transaction, oldObject, newObject);
       if ((oldObject == null ? newObject : oldObject) instanceof Trigger trigger) {
         transaction.markAltered(trigger.relationOid());
         markRows(transaction, after, before, after.find(Relation.class, trigger.relationOid()));
@@ -187,6 +189,22 @@ public final class CatalogReads {
             .list(CatalogObject.class)
             .forEach(member -> markIfRenamed(transaction, before, after, member.oid()));
       }
+    }
+  }
+
+  private static void markObsoletePlans(
+      Transaction transaction, @Nullable CatalogObject before, @Nullable CatalogObject after) {
+    if (before instanceof Table old && after instanceof Table table) {
+      if (!old.acl().equals(table.acl())) {
+        transaction.markAltered(AlterationIds.PRIVILEGES);
+      }
+      if (!old.withAcl(table.acl())
+          .withEstimatedRowCount(table.estimatedRowCount())
+          .equals(table)) {
+        transaction.markAltered(AlterationIds.getDefinitionId(table.oid()));
+      }
+    } else if (before instanceof Role || (before != null && after != null)) {
+      transaction.markAltered(AlterationIds.PRIVILEGES);
     }
   }
 

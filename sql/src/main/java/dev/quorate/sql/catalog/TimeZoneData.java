@@ -74,8 +74,8 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
   }
 
   /**
-   * Returns the tables of {@code catalog} with a generated column or a check for which this data
-   * differs from {@code other}.
+   * Returns the tables of {@code catalog} with a generated column, a check or a partition key for
+   * which this data differs from {@code other}.
    */
   public List<Table> listDifferingTables(Catalog catalog, TimeZoneData other) {
     return catalog.list(Table.class).stream()
@@ -89,14 +89,20 @@ public record TimeZoneData(String version, Map<String, Long> checksumsByZoneId)
         && index.getExpressions().stream().anyMatch(text -> differsFor(catalog, text, other));
   }
 
-  /** Returns whether {@code other} can change a generated column or a check of {@code table}. */
+  /**
+   * Returns whether {@code other} can change a generated column, a check or the partition
+   * constraint of {@code table}.
+   */
   boolean differsFor(Catalog catalog, Table table, TimeZoneData other) {
     return Stream.concat(
-            table.columns().stream()
-                .filter(column -> column.generation() == Column.Generation.STORED)
-                .map(Column::expression),
-            table.getConstraints(Constraint.Check.class).stream().map(Constraint.Check::expression))
-        .anyMatch(text -> text != null && differsFor(catalog, text, other));
+                table.columns().stream()
+                    .filter(column -> column.generation() == Column.Generation.STORED)
+                    .map(Column::expression),
+                table.getConstraints(Constraint.Check.class).stream()
+                    .map(Constraint.Check::expression))
+            .anyMatch(text -> text != null && differsFor(catalog, text, other))
+        || catalog.listPartitionKeyExpressions(table).stream()
+            .anyMatch(text -> differsFor(catalog, text, other));
   }
 
   boolean differsFor(Catalog catalog, String expression, TimeZoneData other) {

@@ -115,6 +115,7 @@ public final class CopyFromPlan implements StatementPlan {
     table.getLivePositions().stream()
         .filter(position -> !copied.contains(position))
         .forEach(position -> defaults[position] = expressions.compileDefault(position));
+    columns.forEach(column -> expressions.addInputEffects(column.type()));
     callsVolatileRoutine =
         expressions.getEffects().contains(Effect.WRITES_ROWS)
             || (condition != null && Scalars.callsUserRoutine(condition));
@@ -276,7 +277,7 @@ public final class CopyFromPlan implements StatementPlan {
               && !callsVolatileRoutine
               && BulkLoad.isTableEmpty(context.getTransaction(), table);
       if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
-        bulkLoad = new BulkLoad(context, store, table);
+        bulkLoad = BulkLoad.start(context, store, table);
       }
     }
 

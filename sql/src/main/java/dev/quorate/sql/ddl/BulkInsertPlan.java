@@ -10,23 +10,32 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.transaction.Transaction;
+import java.util.function.Supplier;
 
 /**
  * Runs a long INSERT ... SELECT as a {@link BulkLoad}, if its transaction has created, truncated or
  * altered the target, and that is empty. Other writers of the table then wait for it anyway.
  */
-public record BulkInsertPlan(CatalogStore store, DataPlan insert, Table table)
+public record BulkInsertPlan(CatalogStore store, Supplier<StatementPlan> planner, Table table)
     implements StatementPlan {
   /** With these, other code could use the table while it lacks the rows so far. */
   private static final PlanEffects EXCLUDED_EFFECTS =
       PlanEffects.of(Effect.RUNS_UNANALYZED_CODE, Effect.WRITES_UNCOUNTED_ROWS);
 
-  /** Returns {@code plan}, which has {@code effects}, or a bulk load with the same result. */
+  /**
+   * Returns the plan of {@code planner}, or a bulk load with the same result.
+   *
+   * @param plan the generic plan of the same statement, which has {@code effects}
+   */
   public static StatementPlan choosePlan(
-      ExecutionContext context, CatalogStore store, StatementPlan plan, PlanEffects effects) {
+      ExecutionContext context,
+      CatalogStore store,
+      StatementPlan plan,
+      PlanEffects effects,
+      Supplier<StatementPlan> planner) {
     Transaction transaction = context.getTransaction();
     if (!(transaction.isBlocking() && plan instanceof DataPlan insert)) {
-      return plan;
+      return planner.get();
     }
     Table table = insert.findBulkLoadTarget();
     return table != null
@@ -35,14 +44,16 @@ public record BulkInsertPlan(CatalogStore store, DataPlan insert, Table table)
             && !context.isNested()
             && !effects.containsAny(EXCLUDED_EFFECTS)
             && BulkLoad.isTableEmpty(transaction, table)
-        ? new BulkInsertPlan(store, insert, table)
-        : plan;
+        ? new BulkInsertPlan(store, planner, table)
+        : planner.get();
   }
 
   @Override
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
     context.requireWritable("INSERT");
-    BulkLoad load = new BulkLoad(context, store, table);
+    BulkLoad load = BulkLoad.start(context, store, table);
+    // Planning can take long, and from here on no unrelated schema change reruns the statement.
+    DataPlan insert = (DataPlan) planner.get();
     CommandResult result = insert.prepareInsertedRows(context, row -> load.addRow(row, null, 0));
     load.finish((error, _) -> error);
     context.runEndActions();

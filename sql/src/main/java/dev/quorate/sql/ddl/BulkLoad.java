@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Counters;
 import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -35,6 +36,27 @@ public final class BulkLoad {
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
     TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0));
     ddl.discardStorage(table);
+  }
+
+  /**
+   * Starts a load ahead of its statement's first row. A load moves the transaction to the newest
+   * schema, so the statement is rerun unless it was planned there.
+   */
+  public static BulkLoad start(ExecutionContext context, CatalogStore store, Table planned) {
+    Transaction transaction = context.getTransaction();
+    BulkLoad load = new BulkLoad(context, store, planned);
+    if (!load.ddl
+        .editor
+        .getOriginal()
+        .getPermanent()
+        .getVersionKey()
+        .equals(context.getCatalog().getPermanent().getVersionKey())) {
+      transaction.requestRerun();
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent transaction changed the schema");
+    }
+    return load;
   }
 
   public static boolean isTableEmpty(Transaction transaction, Table table) {

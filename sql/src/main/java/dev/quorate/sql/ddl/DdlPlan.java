@@ -196,7 +196,7 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     }
     RoutineIndexes.rebuildForRoutines(context);
     RowTypeChanges.checkUsers(context);
-    requireUnusedTables(context, execution);
+
     TriggerDdl.reconcileTables(context);
     PublicationDdl.checkTables(context);
     DefinitionCheck.checkChanges(context);
@@ -209,30 +209,16 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     IndexDdl.rebuildWholeRowIndexes(context);
     RowTypeChanges.rebuildIndexes(context);
     RoutineIndexes.rebuildForTypes(context);
+    execution
+        .getSession()
+        .getActiveStatements()
+        .requireUnusedTables(
+            context.editor.getOriginal(), context.getCatalog(), context.editor.getEditedOids());
     context.editor.publish();
     if (isLimitedBySize()) {
       context.editor.checkGrowth();
     }
     return result;
-  }
-
-  /** Throws 55006 if the statement has changed a table of a statement that it is nested in. */
-  private static void requireUnusedTables(DdlContext context, ExecutionContext execution) {
-    Catalog original = context.editor.getOriginal();
-    Set<Integer> usedOids = execution.getSession().getActiveStatements().findUsedTables(original);
-    for (int oid : context.editor.getEditedOids()) {
-      Table old = original.find(Table.class, oid);
-      Table table = context.getCatalog().find(Table.class, oid);
-      if (old != null
-          && usedOids.contains(oid)
-          && !(table != null && table.withAcl(old.acl()).equals(old))) {
-        throw new SqlException(
-            SqlState.OBJECT_IN_USE,
-            "cannot change \""
-                + old.name()
-                + "\" because it is being used by active queries in this session");
-      }
-    }
   }
 
   /** A full catalog must not keep anyone from freeing storage or withdrawing access. */

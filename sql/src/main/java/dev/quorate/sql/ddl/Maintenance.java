@@ -38,7 +38,10 @@ public final class Maintenance {
       ExecutionContext context, CatalogStore store, List<UtilityStatement.AnalyzedTable> tables) {
     context.requireBlocking();
     List<QualifiedName> names = checkColumns(context, tables);
-    if (resolveOwnedTables(context, names).isEmpty()) {
+    // A second editor would lack the unpublished work of the first, and row counts are only hints.
+    if (resolveOwnedTables(context, names).isEmpty()
+        || context.getSession().getActiveStatements().isChangingSchema()
+        || context.isInRestrictedOperation()) {
       return CommandResult.of("ANALYZE");
     }
     CatalogEditor editor =

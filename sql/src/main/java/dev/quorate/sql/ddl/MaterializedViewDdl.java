@@ -120,11 +120,10 @@ final class MaterializedViewDdl {
           ExecutionContext execution = context.createExecutionContext();
           ViewDefinition query = Objects.requireNonNull(context.getCatalog().findQuery(table));
           NameResolver resolver = execution.createResolver().forView(query);
-          Binder binder =
-              DmlPlanner.createBinder(execution.forStoredExpressions(), resolver, List.of());
+          Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
           binder.enableCustomPlans();
           Query tree = Parser.parseQuery(query.query());
-          DataPlan plan = new DataPlan(binder, tree);
+          DataPlan plan = binder.planStoredText(() -> new DataPlan(binder, tree));
           CatalogReads.record(context.transaction, resolver.getReadIds());
           return QueryLoad.fillStorage(context, execution, tree, binder, plan, output);
         });

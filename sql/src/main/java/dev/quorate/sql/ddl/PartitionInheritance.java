@@ -61,6 +61,15 @@ final class PartitionInheritance {
       }
     }
     for (Constraint.Check check : parent.getConstraints(Constraint.Check.class)) {
+      if (table.findConstraint(check.name()) instanceof Constraint.Check own
+          && own.expression().equals(check.expression())
+          && !isSameCheck(check, own)) {
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "constraint \"%s\" conflicts with %s constraint on child table \"%s\""
+                .formatted(
+                    check.name(), own.noInherit() ? "non-inherited" : "NOT VALID", table.name()));
+      }
       if (!isSameCheck(check, table.findConstraint(check.name()))) {
         throw createMismatchError(
             table,
@@ -76,6 +85,7 @@ final class PartitionInheritance {
   private static boolean isSameCheck(Constraint.Check check, @Nullable Constraint other) {
     return other instanceof Constraint.Check own
         && own.expression().equals(check.expression())
+        && !own.noInherit()
         && (own.validated() || !check.validated());
   }
 

@@ -151,10 +151,48 @@ final class ExclusionCheck {
     if (exists && conflict != null) {
       return conflict;
     }
+    if (!exists && hasDisjointRanges) {
+      checkNextRow(context, values, hasOtherWriters);
+    }
     if (hasOtherWriters && Arrays.compareUnsigned(from, to) < 0) {
       transaction.recordConstraintScan(from, to);
     }
     return null;
+  }
+
+  /**
+   * Checks the row whose range follows that of a deleted row with {@code values}. Its own check may
+   * have ended at that row, which then was still unchecked.
+   */
+  private void checkNextRow(ExecutionContext context, Object[] values, boolean hasOtherWriters) {
+    Transaction transaction = context.getTransaction();
+    Object[] next = null;
+    try (KeyCursor entries =
+        transaction.scanWithoutValidation(
+            codec.encode(values, equalityCount), codec.encode(values), true)) {
+      while (next == null && entries.next()) {
+        next = readIndexedRow(context, entries);
+      }
+    }
+    if (next == null) {
+      return;
+    }
+    Object[] nextValues = writer.computeValues(context, next);
+    Conflict conflict =
+        canConflict(nextValues) ? findConflict(context, nextValues, true, hasOtherWriters) : null;
+    if (conflict != null) {
+      throw createViolation(context, "conflicting key value violates", next, conflict);
+    }
+  }
+
+  /** Returns the row of the current entry, or null if a later commit has removed the entry. */
+  private Object @Nullable [] readIndexedRow(ExecutionContext context, KeyCursor entries) {
+    Object[] row = readNewestRow(context.getTransaction(), layout.toRowKey(entries.getValue()));
+    if (row == null) {
+      return null;
+    }
+    byte[] key = codec.encode(writer.computeValues(context, row));
+    return Arrays.mismatch(key, entries.getKey()) == key.length ? row : null;
   }
 
   /**

@@ -22,6 +22,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
+import dev.quorate.sql.runtime.ActiveStatements;
 import dev.quorate.sql.runtime.EndAction;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
@@ -39,9 +40,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +160,12 @@ final class ForeignKeyEnforcer {
   /** Maps the referenced table to its partition whose rows {@link #checkReferencedRow} gets. */
   private final ColumnMap writtenColumns;
 
+  /** Null unless this is a result of {@link #getCurrent}, which compiles its actions there. */
+  private @Nullable Catalog boundCatalog;
+
+  /** The last result of {@link #getCurrent}. */
+  private volatile @Nullable ForeignKeyEnforcer successor;
+
   ForeignKeyEnforcer(Catalog catalog, Table child, Constraint.ForeignKey constraint) {
     this(catalog, child, constraint, ColumnMap.IDENTITY);
   }
@@ -165,6 +174,39 @@ final class ForeignKeyEnforcer {
       Catalog catalog, Table child, Constraint.ForeignKey constraint, ColumnMap writtenColumns) {
     this.writtenColumns = writtenColumns;
     mapping = new ForeignKeyMapping(catalog, child, constraint);
+  }
+
+  static ForeignKeyEnforcer forReferencedTable(
+      Catalog catalog, Table table, Catalog.Referrer referrer) {
+    Constraint.ForeignKey key = referrer.foreignKey();
+    return new ForeignKeyEnforcer(
+        catalog, referrer.table(), key, mapReferencedColumns(catalog, table, key));
+  }
+
+  /** Maps the table that {@code key} references to {@code table}, which has some of its rows. */
+  static ColumnMap mapReferencedColumns(Catalog catalog, Table table, Constraint.ForeignKey key) {
+    return key.referencedTableOid() == table.oid()
+        ? ColumnMap.IDENTITY
+        : ColumnMap.of(catalog.get(Table.class, key.referencedTableOid()), table);
+  }
+
+  private ExecutionContext getCompilationContext(ExecutionContext context) {
+    return boundCatalog == null ? context : context.withCatalog(boundCatalog);
+  }
+
+  /** Returns an enforcer that also has the partitions that the statement's routines have added. */
+  private ForeignKeyEnforcer getCurrent(ExecutionContext context) {
+    if (!context.hasObsoleteCatalog()) {
+      return this;
+    }
+    Catalog catalog = context.withCurrentCatalog().getCatalog();
+    ForeignKeyEnforcer current = catalog.equals(boundCatalog) ? this : successor;
+    if (current == null || !catalog.equals(current.boundCatalog)) {
+      current = new ForeignKeyEnforcer(catalog, mapping.child, mapping.constraint, writtenColumns);
+      current.boundCatalog = catalog;
+      successor = current;
+    }
+    return current;
   }
 
   private Removal decodeRemoval(byte[][] fields) {
@@ -331,7 +373,7 @@ final class ForeignKeyEnforcer {
   }
 
   private void applyActions(ExecutionContext context, ChildFinders finders, Removal removal) {
-    checkOwnerPrivilege(context.getCatalog(), removal.newParentRow());
+    checkOwnerPrivilege(context.withCurrentCatalog().getCatalog(), removal.newParentRow());
     Action action = getAction(removal.newParentRow());
     LockMode mode =
         action == Action.CASCADE && removal.newParentRow() == null
@@ -340,7 +382,9 @@ final class ForeignKeyEnforcer {
     StatementTriggers triggers =
         action == Action.RESTRICT
             ? null
-            : getChildTriggers(context, removal.newParentRow() == null && action == Action.CASCADE);
+            : getCurrent(context)
+                .getChildTriggers(
+                    context, removal.newParentRow() == null && action == Action.CASCADE);
     if (triggers != null && !triggers.isEmpty()) {
       context
           .getSecurity()
@@ -366,10 +410,11 @@ final class ForeignKeyEnforcer {
     }
   }
 
-  private StatementTriggers getChildTriggers(ExecutionContext context, boolean deletesChild) {
+  private StatementTriggers getChildTriggers(ExecutionContext execution, boolean deletesChild) {
     return childTriggers.computeIfAbsent(
         deletesChild,
         _ -> {
+          ExecutionContext context = getCompilationContext(execution);
           Table table = mapping.findDeclaringTable(context.getCatalog());
           BitSet columns = new BitSet();
           mapping
@@ -394,7 +439,7 @@ final class ForeignKeyEnforcer {
     Object[] newParentRow = removal.newParentRow();
     Action action = getAction(newParentRow);
     if (action == Action.CASCADE && newParentRow == null) {
-      RowDeleter deleter = getChildDeleter(context);
+      RowDeleter deleter = getCurrent(context).getChildDeleter(context);
       if (deleter.delete(context, childKey, childValue)) {
         finders.recordWrite(mapping.child, childKey, childValue, null);
       }
@@ -407,13 +452,16 @@ final class ForeignKeyEnforcer {
         action == Action.CASCADE && newParentRow != null
             ? castToChild(context, newParentRow)
             : new Object[0];
+    ForeignKeyEnforcer current = getCurrent(context);
     RowUpdater updater =
-        childUpdaters.computeIfAbsent(
-            newParentRow == null, isDeletion -> createChildUpdater(context, action, isDeletion));
+        current.childUpdaters.computeIfAbsent(
+            newParentRow == null,
+            isDeletion -> current.createChildUpdater(context, action, isDeletion));
     // A cascade keeps a child with its parent, but a default or another key can name one that is
     // removed next.
     context.setRepeatsParentChecks(action == Action.SET_DEFAULT || updater.checksSeveralParents());
-    StoredRow result = updater.update(context, childKey, childValue, frame);
+    StoredRow result =
+        current.updateChild(context, () -> updater.update(context, childKey, childValue, frame));
     if (result == null || updater.hasBeforeTriggers()) {
       // The triggers may have written other children.
       finders.clearCaches();
@@ -434,6 +482,25 @@ final class ForeignKeyEnforcer {
         throw mapping.createStillReferencedError(context, removal.reference());
       }
       addCheck(context, removal.reference(), new PendingCheck(removal.reference().values(), false));
+    }
+  }
+
+  /**
+   * Runs {@code update}, whose triggers must not add a partition to which it could move the row.
+   */
+  private @Nullable StoredRow updateChild(
+      ExecutionContext context, Supplier<@Nullable StoredRow> update) {
+    if (mapping.child.partition() == null) {
+      return update.get();
+    }
+    ActiveStatements statements = context.getSession().getActiveStatements();
+    statements.enter(
+        Set.of(mapping.findDeclaringTable(getCompilationContext(context).getCatalog()).oid()),
+        true);
+    try {
+      return update.get();
+    } finally {
+      statements.leave();
     }
   }
 
@@ -458,7 +525,15 @@ final class ForeignKeyEnforcer {
 
   /** Returns whether the parent has {@code reference}, which no one can then remove. */
   private boolean lockParent(ExecutionContext context, Reference reference) {
-    Transaction transaction = context.getTransaction();
+    if (mapping.parent.isPartitioned() && context.hasObsoleteCatalog()) {
+      ForeignKeyEnforcer current = getCurrent(context);
+      return current.lockParent(
+          context.getTransaction(), current.mapping.fromValues(reference.values()));
+    }
+    return lockParent(context.getTransaction(), reference);
+  }
+
+  private boolean lockParent(Transaction transaction, Reference reference) {
     TableLayout layout = mapping.lockParentStorage(transaction, reference);
     if (mapping.referencesRowKey) {
       return lockKey(transaction, reference.key()) != null;
@@ -479,10 +554,15 @@ final class ForeignKeyEnforcer {
     return transaction.lockIfPresent(key, LockMode.KEY_SHARE);
   }
 
-  private RowDeleter getChildDeleter(ExecutionContext context) {
+  private RowDeleter getChildDeleter(ExecutionContext execution) {
     RowDeleter deleter = childDeleter;
     if (deleter == null) {
-      deleter = TableWriter.forDelete(new TableExpressions(context, mapping.child));
+      ExecutionContext context = getCompilationContext(execution);
+      // The table that declares an inherited key has the transition tables.
+      deleter =
+          TableWriter.forDelete(
+              TableExpressions.forLeaf(
+                  context, mapping.child, mapping.findDeclaringTable(context.getCatalog())));
       childDeleter = deleter;
     }
     return deleter;
@@ -490,11 +570,13 @@ final class ForeignKeyEnforcer {
 
   /** For CASCADE, the updater's frame is the result of {@link #castToChild}. */
   private RowUpdater createChildUpdater(
-      ExecutionContext context, Action action, boolean isDeletion) {
+      ExecutionContext execution, Action action, boolean isDeletion) {
+    ExecutionContext context = getCompilationContext(execution);
     List<Integer> listedPositions = isDeletion ? mapping.constraint.onDeleteColumns() : null;
     // The table that declares an inherited key can move the row to another of its partitions.
     Table table = mapping.findDeclaringTable(context.getCatalog());
-    TableExpressions expressions = new TableExpressions(context, table);
+    TableExpressions expressions =
+        new TableExpressions(context, table).setLeafCatalog(boundCatalog);
     SortedMap<Integer, Scalar> assignments = new TreeMap<>();
     for (int index = 0; index < mapping.childPositions.length; index++) {
       if (listedPositions != null && !listedPositions.contains(mapping.childPositions[index])) {

@@ -273,7 +273,7 @@ public final class ForeignKeyMapping {
           .forEach(node -> CatalogReads.recordMissingPartition(transaction, node.getTable().oid()));
       return parentLayout;
     }
-    transaction.lockTable(leaf.getTable().oid(), TableLockMode.WRITE);
+    transaction.lockPartition(leaf.getTable().oid());
     return leaf.getLayout();
   }
 

@@ -5,7 +5,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
-import dev.quorate.transaction.TableLockMode;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -20,12 +19,14 @@ final class LeafPlans<T> {
   private final BiFunction<TableExpressions, PartitionTree, T> compiler;
 
   private final Table root;
+  private final @Nullable Catalog leafCatalog;
   private final WriteTarget.@Nullable Checks checks;
 
   LeafPlans(
       TableExpressions rootExpressions, BiFunction<TableExpressions, PartitionTree, T> compiler) {
     root = rootExpressions.getTable();
     checks = rootExpressions.getChecks();
+    leafCatalog = rootExpressions.getLeafCatalog();
     this.compiler = compiler;
   }
 
@@ -35,7 +36,12 @@ final class LeafPlans<T> {
       // Not computeIfAbsent: compiling can be abandoned, and must not block another event loop.
       plan =
           compiler.apply(
-              TableExpressions.forLeaf(context, leaf.getTable(), root).setChecks(checks), leaf);
+              TableExpressions.forLeaf(
+                      leafCatalog == null ? context : context.withCatalog(leafCatalog),
+                      leaf.getTable(),
+                      root)
+                  .setChecks(checks),
+              leaf);
       plansByLeaf.put(leaf, plan);
     }
     return plan;
@@ -44,7 +50,7 @@ final class LeafPlans<T> {
   /** Returns the leaf of {@code root} that has the row with {@code key}, locked for writing. */
   static PartitionTree lockLeaf(ExecutionContext context, PartitionTree root, byte[] key) {
     PartitionTree leaf = root.getLeaf(key);
-    context.getTransaction().lockTable(leaf.getTable().oid(), TableLockMode.WRITE);
+    context.getTransaction().lockPartition(leaf.getTable().oid());
     return leaf;
   }
 

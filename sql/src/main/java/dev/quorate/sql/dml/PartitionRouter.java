@@ -13,7 +13,6 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
-import dev.quorate.transaction.TableLockMode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -77,7 +76,7 @@ final class PartitionRouter {
         throw createNoPartitionError(context, node.getTable(), values);
       }
       node = child;
-      context.getTransaction().lockTable(node.getTable().oid(), TableLockMode.WRITE);
+      context.getTransaction().lockPartition(node.getTable().oid());
     }
     return node;
   }

@@ -166,16 +166,19 @@ final class PartitionedUpdater extends RowUpdater {
     if (!deleter.fireBeforeTriggers(context, key, value, null)) {
       return null;
     }
+    RowTriggers sourceTriggers = copyingUpdaters.getPlan(context, source).triggers;
     if (!PartitionedInserter.fireLeafTriggers(context, router, target, inserter, row)) {
       // As in PostgreSQL, the deletion stands.
       context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
+      if (sourceTriggers != null) {
+        sourceTriggers.captureMove(context, deleter.codec.decode(value), null);
+      }
       deleter.writeRow(context, new StoredRow(key, value, deleter.codec.decode(value)), null);
       return null;
     }
     Object[] targetRow = target.getColumns().toPartitionRow(row);
     inserter.prepare(context, targetRow);
     context.getTransaction().lockAndReread(key, value, LockMode.EXCLUSIVE, ColumnMasks.NONE);
-    RowTriggers sourceTriggers = copyingUpdaters.getPlan(context, source).triggers;
     if (sourceTriggers != null) {
       sourceTriggers.captureMove(
           context,
@@ -188,6 +191,6 @@ final class PartitionedUpdater extends RowUpdater {
         inserter,
         targetRow,
         source.getColumns().toPartitionRow(target.getColumns().toParentRow(targetRow)),
-        context.getCatalog().listAncestry(target.getTable()));
+        context.withCurrentCatalog().getCatalog().listAncestry(target.getTable()));
   }
 }

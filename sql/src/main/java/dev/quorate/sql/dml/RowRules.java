@@ -91,6 +91,7 @@ final class RowRules {
             : null;
     if (partitionConstraint != null) {
       readColumns.or(partitionConstraint.getColumns());
+      evaluatedExpressions.addAll(expressions.getCatalog().listPartitionKeyExpressions(table));
     }
     affected.sort(Comparator.comparing(Check::name));
     checks = affected.toArray(Check[]::new);

@@ -39,6 +39,7 @@ public final class TableExpressions {
   private Table target;
 
   private WriteTarget.@Nullable Checks checks;
+  private @Nullable Catalog leafCatalog;
 
   public TableExpressions(ExecutionContext context, Table table) {
     this(table, table.name(), context.forStoredExpressions());
@@ -57,6 +58,11 @@ public final class TableExpressions {
   public TableExpressions reportEffectsTo(Binder statementBinder) {
     statementBinder.getEffectCollector().addIndirect(this::getEffects);
     return this;
+  }
+
+  /** Adds the effects of the domain checks that the input of a value of {@code type} runs. */
+  public void addInputEffects(DataType type) {
+    var _ = binder.markDomainChecks(new Constant(type, null), type);
   }
 
   /** Returns the effects of the expressions compiled so far. None of them can read a view. */
@@ -115,6 +121,16 @@ public final class TableExpressions {
     TableExpressions expressions = new TableExpressions(context, leaf);
     expressions.target = target;
     return expressions;
+  }
+
+  /** Makes partitions be compiled in {@code catalog}, or in that of their execution for null. */
+  TableExpressions setLeafCatalog(@Nullable Catalog catalog) {
+    leafCatalog = catalog;
+    return this;
+  }
+
+  @Nullable Catalog getLeafCatalog() {
+    return leafCatalog;
   }
 
   /** Sets the checks of the writers that are created from now on. Foreign-key actions have none. */

@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,10 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   private final Counters<RelationCounter> counters;
   private final int columnCount;
   private final RowKeys keys;
+
+  /** Null for insertions. */
+  private final @Nullable AddedReferrers addedReferrers;
+
   final int[] changedPositions;
   private final long changedMask;
 
@@ -78,6 +83,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     changedPositions = changedColumns.stream().toArray();
     changedMask = ColumnMasks.of(changedColumns);
     Catalog catalog = expressions.getCatalog();
+    addedReferrers =
+        action == Publication.Action.INSERT ? null : new AddedReferrers(catalog, table);
     publisher = RowPublisher.create(catalog, table, action, changedColumns);
     movePublisher =
         table.partition() == null
@@ -310,7 +317,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     writeIndexEntries(context, before, null);
     target.writeIndexEntries(context, null, after);
     target.checkViews(context, after);
-    for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
+    for (ForeignKeyEnforcer foreignKey :
+        Stream.concat(Arrays.stream(footprint.incomingKeys()), listAddedKeys(context).stream())
+            .toList()) {
       boolean staysInTable =
           targetAncestry.stream().anyMatch(table -> table.oid() == foreignKey.mapping.parent.oid());
       foreignKey.checkReferencedRow(context, before.row(), staysInTable ? newRow : null);
@@ -331,6 +340,12 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
             row.value(), transaction.getForUpdate(row.key(), LockMode.UPDATE, ColumnMasks.NONE))) {
       throw LockRows.createTriggeredChangeError();
     }
+  }
+
+  private List<ForeignKeyEnforcer> listAddedKeys(ExecutionContext context) {
+    return addedReferrers != null && context.hasObsoleteCatalog()
+        ? addedReferrers.listEnforcers(context)
+        : List.of();
   }
 
   private void checkViews(ExecutionContext context, StoredRow row) {
@@ -410,6 +425,13 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     if (before != null) {
       for (ForeignKeyEnforcer foreignKey : footprint.incomingKeys()) {
         foreignKey.checkReferencedRow(context, before.row(), after == null ? null : after.row());
+      }
+      for (ForeignKeyEnforcer foreignKey : listAddedKeys(context)) {
+        // The footprint may lack the referenced columns.
+        foreignKey.checkReferencedRow(
+            context,
+            codec.decode(before.value()),
+            after == null ? null : codec.decode(after.value()));
       }
     }
     if (after != null) {

@@ -72,10 +72,7 @@ record WriteFootprint(
     if (operation != Operation.INSERT) {
       for (Catalog.Referrer referrer : catalog.getReferrersOfRows(table)) {
         Constraint.ForeignKey key = referrer.foreignKey();
-        ColumnMap columns =
-            key.referencedTableOid() == table.oid()
-                ? ColumnMap.IDENTITY
-                : ColumnMap.of(catalog.get(Table.class, key.referencedTableOid()), table);
+        ColumnMap columns = ForeignKeyEnforcer.mapReferencedColumns(catalog, table, key);
         // The partitions of a referencing table have its rows, and each has a copy of its key.
         if (!referrer.table().isPartitioned()
             && key.referencedColumns().stream()

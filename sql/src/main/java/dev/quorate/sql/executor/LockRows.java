@@ -190,7 +190,7 @@ public record LockRows(
   static void lockPartition(TableReader reader, byte[] key, Transaction transaction) {
     PartitionTree partitions = reader.layout().getPartitions();
     if (partitions != null) {
-      transaction.lockTable(partitions.getLeaf(key).getTable().oid(), TableLockMode.WRITE);
+      transaction.lockPartition(partitions.getLeaf(key).getTable().oid());
     }
   }
 

@@ -126,7 +126,22 @@ final class Compiler {
         slotCount,
         foundSlot,
         maxParameterCount,
-        resolver.getReadIds());
+        resolver.getReadIds(),
+        listRowTypeOids());
+  }
+
+  private int[] listRowTypeOids() {
+    return rowVariables.stream()
+        .flatMap(variable -> streamParts(variable.type()))
+        .filter(DataType::isComposite)
+        .mapToInt(DataType::getOid)
+        .distinct()
+        .toArray();
+  }
+
+  private static Stream<DataType> streamParts(DataType type) {
+    return Stream.concat(
+        Stream.of(type), type.listComponents().stream().flatMap(Compiler::streamParts));
   }
 
   private void parseOptions() {

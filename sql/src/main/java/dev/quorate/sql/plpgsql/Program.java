@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the variables of the routine's parameters, in order
  * @param rowVariables the variables whose values have fields
  * @param catalogReadIds the parts of the catalog that its declarations use
+ * @param rowTypeOids the row types within the types of its variables
  * @param maxParameterCount the most variables that one of its statements names
  */
 record Program(
@@ -26,12 +27,19 @@ record Program(
     int slotCount,
     int foundSlot,
     int maxParameterCount,
-    long[] catalogReadIds)
+    long[] catalogReadIds,
+    int[] rowTypeOids)
     implements CompiledRoutine {
   @Override
   public @Nullable Object invoke(RoutineCall call) {
     if (catalogReadIds.length > 0) {
       CatalogReads.record(call.context().getTransaction(), catalogReadIds);
+    }
+    // Rows are assigned by position, so the variables and the statements must agree on the fields.
+    if (!call.context().isNonVolatileRoutine()) {
+      for (int oid : rowTypeOids) {
+        call.context().getTransaction().pinDefinition(oid);
+      }
     }
     Activation activation = new Activation(this, call);
     try {

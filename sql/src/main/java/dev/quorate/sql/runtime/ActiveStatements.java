@@ -2,12 +2,14 @@ package dev.quorate.sql.runtime;
 
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
+import dev.quorate.sql.catalog.PartitionBound;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +32,8 @@ public final class ActiveStatements {
   /** The tables that a running schema change has locked, or null if there is none. */
   private @Nullable Set<Integer> alteredOids;
 
+  private int schemaChangeCount;
+
   public void enter(Set<Integer> tableOids, boolean writesRows) {
     writers.set(tableOidSets.size(), writesRows);
     tableOidSets.add(tableOids);
@@ -39,11 +43,74 @@ public final class ActiveStatements {
     tableOidSets.removeLast();
   }
 
+  /** Returns a number that changes at the end of each schema change, also of a failed one. */
+  public int getSchemaChangeCount() {
+    return schemaChangeCount;
+  }
+
+  /**
+   * Throws 55006 if the plan of a running statement would not fit {@code changed}, which differs
+   * from {@code original} in {@code editedOids}. It must follow every edit of a schema change.
+   */
+  public void requireUnusedTables(
+      Catalog original, Catalog changed, Collection<Integer> editedOids) {
+    Set<Integer> usedOids = findUsedTables(original);
+    for (int oid : editedOids) {
+      Table old = original.find(Table.class, oid);
+      Table table = changed.find(Table.class, oid);
+      if (old != null
+          && usedOids.contains(oid)
+          && !(table != null && table.withAcl(old.acl()).equals(old))) {
+        throw createInUseError(old);
+      }
+      if (table != null && table.partition() != null && (old == null || old.partition() == null)) {
+        Table parent = original.find(Table.class, table.partition().parentOid());
+        if (parent != null) {
+          requireUnusedPartitionMap(original, parent);
+        }
+      }
+    }
+  }
+
+  /**
+   * Refuses a new partition of {@code parent} if a statement scans or routes by the earlier ones,
+   * or writes to the default one. Foreign keys find a new partition by themselves.
+   */
+  private void requireUnusedPartitionMap(Catalog catalog, Table parent) {
+    for (int index = 0; index < tableOidSets.size(); index++) {
+      for (int oid : tableOidSets.get(index)) {
+        Table used = catalog.find(Table.class, oid);
+        if (used != null
+            && (catalog.listAncestry(parent).stream().anyMatch(table -> table.oid() == oid)
+                || (writers.get(index) && isInDefaultPartition(catalog, used, parent)))) {
+          throw createInUseError(parent);
+        }
+      }
+    }
+  }
+
+  private static boolean isInDefaultPartition(Catalog catalog, Table table, Table parent) {
+    return catalog.listAncestry(table).stream()
+        .map(Table::partition)
+        .anyMatch(partition ->
+            partition != null
+                && partition.parentOid() == parent.oid()
+                && partition.bound() instanceof PartitionBound.Default);
+  }
+
+  private static SqlException createInUseError(Table table) {
+    return new SqlException(
+        SqlState.OBJECT_IN_USE,
+        "cannot change \""
+            + table.name()
+            + "\" because it is being used by active queries in this session");
+  }
+
   /**
    * Returns the tables whose definitions the running statements have, with their partitions. A
    * writer also has the tables that its foreign keys check or change.
    */
-  public Set<Integer> findUsedTables(Catalog catalog) {
+  private Set<Integer> findUsedTables(Catalog catalog) {
     Set<Integer> usedOids = new HashSet<>();
     Set<Integer> writtenOids = new HashSet<>();
     Queue<Table> written = new ArrayDeque<>();
@@ -84,7 +151,12 @@ public final class ActiveStatements {
       return change.get();
     } finally {
       alteredOids = null;
+      schemaChangeCount++;
     }
+  }
+
+  public boolean isChangingSchema() {
+    return alteredOids != null;
   }
 
   /** Records that the running schema change may scan or rewrite the table {@code oid}. */

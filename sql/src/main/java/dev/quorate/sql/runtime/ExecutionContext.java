@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -62,6 +63,11 @@ public final class ExecutionContext implements QueryContext {
   /** The catalog at the opening of a resumed query; null until {@link #updateCatalog}. */
   private @Nullable Catalog openingCatalog;
 
+  /** The session's count of schema changes that {@link #catalog} reflects. */
+  private int schemaChangeCount;
+
+  private TemporaryObjects frameTemporaryObjects;
+
   private KeyReader reader;
   private Object @Nullable [] leaderFrame;
   private @Nullable Workspace workspace;
@@ -110,6 +116,8 @@ public final class ExecutionContext implements QueryContext {
     this.reader = transaction;
     this.parameters = parameters;
     initialSettings = session.getSettings();
+    schemaChangeCount = session.getActiveStatements().getSchemaChangeCount();
+    frameTemporaryObjects = session.getTemporaryObjects();
   }
 
   /** Returns {@code context}, which the engine passed to a function. */
@@ -128,7 +136,9 @@ public final class ExecutionContext implements QueryContext {
    */
   public void runInNewFrame(Consumer<ExecutionContext> step) {
     transaction.runNestedStatement(() -> {
-      step.accept(withCatalog(environment.statements().readCatalog(this)));
+      ExecutionContext current = withCatalog(environment.statements().readCatalog(this));
+      current.frameTemporaryObjects = session.getTemporaryObjects();
+      step.accept(current);
       return null;
     });
   }
@@ -163,6 +173,9 @@ public final class ExecutionContext implements QueryContext {
     derived.trigger = trigger;
     derived.bindingVersion = bindingVersion;
     derived.variables = variables;
+    if (newSession.equals(session)) {
+      derived.frameTemporaryObjects = frameTemporaryObjects;
+    }
     derived.isBindingOnly = isBindingOnly;
     return derived;
   }
@@ -178,6 +191,9 @@ public final class ExecutionContext implements QueryContext {
     nested.routineDepth = routineDepth;
     nested.triggerDepth = triggerDepth;
     nested.trigger = trigger;
+    if (isNonVolatileRoutine) {
+      nested.frameTemporaryObjects = frameTemporaryObjects;
+    }
     nested.isBindingOnly = isBindingOnly;
     return nested;
   }
@@ -214,6 +230,7 @@ public final class ExecutionContext implements QueryContext {
     routine.routineDepth++;
     routine.triggerDepth += event == null ? 0 : 1;
     routine.isRoutine = true;
+    routine.frameTemporaryObjects = frameTemporaryObjects;
     routine.transactionControl = transactionControl;
     // Otherwise each statement would search all its callers.
     Role assumedRole = findAssumedRole();
@@ -397,6 +414,30 @@ public final class ExecutionContext implements QueryContext {
     return catalog;
   }
 
+  /** Returns whether a routine that this statement has called has run a schema change. */
+  public boolean hasObsoleteCatalog() {
+    // A routine's body updates its own context, and a helper thread cannot read the catalog.
+    return schemaChangeCount != session.getActiveStatements().getSchemaChangeCount()
+        && !isRoutine
+        && leaderFrame == null
+        && transactionControl == null;
+  }
+
+  /**
+   * Returns a context whose catalog has the schema changes of the statement's routines, for what is
+   * looked up at run time. Plans are shared, so their parts must be compiled in this context.
+   */
+  public ExecutionContext withCurrentCatalog() {
+    return hasObsoleteCatalog() && !isForStoredExpressions()
+        ? withCatalog(environment.statements().readCatalog(this))
+        : this;
+  }
+
+  /** Returns the temporary definitions that fit the rows which this statement's frame sees. */
+  public TemporaryObjects getFrameTemporaryObjects() {
+    return frameTemporaryObjects;
+  }
+
   /**
    * Gives the functions of a resumed query the present catalog, in which a sequence may have other
    * storage and a role other privileges. Its plan keeps the definitions of its tables.
@@ -404,10 +445,19 @@ public final class ExecutionContext implements QueryContext {
   public void updateCatalog(Catalog newCatalog) {
     openingCatalog = getOpeningCatalog();
     catalog = newCatalog;
+    schemaChangeCount = session.getActiveStatements().getSchemaChangeCount();
     storedContext = null;
     Role assumedRole = security == null ? null : security.assumedRole;
     security = null;
     getSecurity().assumedRole = assumedRole;
+  }
+
+  /** Returns a context in which a resumed query starts again, as at its opening. */
+  public ExecutionContext createForRewind() {
+    ExecutionContext rewound =
+        new ExecutionContext(environment, getOpeningCatalog(), session, transaction, parameters);
+    rewound.frameTemporaryObjects = frameTemporaryObjects;
+    return rewound;
   }
 
   public Catalog getOpeningCatalog() {
@@ -519,7 +569,7 @@ public final class ExecutionContext implements QueryContext {
   }
 
   /** Returns whether this context or a caller is in {@link SecurityContext#runRestricted}. */
-  boolean isInRestrictedOperation() {
+  public boolean isInRestrictedOperation() {
     for (ExecutionContext context = this; context != null; context = context.caller) {
       if (context.security != null && context.security.isRestricted) {
         return true;
@@ -750,12 +800,12 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public long resolveObjectName(DataType aliasType, String name) {
-    return environment.objectNames().resolveName(this, aliasType, name);
+    return environment.objectNames().resolveName(withCurrentCatalog(), aliasType, name);
   }
 
   @Override
   public @Nullable String findObjectName(DataType aliasType, long oid) {
-    return environment.objectNames().findName(this, aliasType, oid);
+    return environment.objectNames().findName(withCurrentCatalog(), aliasType, oid);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,5 +77,19 @@ class BulkInsertTest extends DatabaseTest {
     assertThat(session.execute("INSERT INTO document " + rows.formatted(rowBytes)).tag)
         .isEqualTo("INSERT 0 3000");
     assertThat(session.query("SELECT count(DISTINCT id) FROM document")).containsExactly("3000");
+  }
+
+  @Test
+  void copyKeepsTheRowsThatADomainCheckInserts() {
+    session.execute(
+        """
+        CREATE FUNCTION add_row(int) RETURNS bool LANGUAGE plpgsql AS
+          'BEGIN IF $1 > 0 THEN INSERT INTO entry VALUES (-$1); END IF; RETURN true; END';
+        CREATE DOMAIN mirrored AS int CHECK (add_row(VALUE));
+        CREATE TABLE entry (id mirrored)
+        """);
+    session.copyIn("COPY entry FROM STDIN", "1\n2\n".getBytes(StandardCharsets.UTF_8));
+
+    assertThat(session.query("TABLE entry")).containsExactlyInAnyOrder("-2", "-1", "1", "2");
   }
 }

@@ -36,4 +36,39 @@ class NestedSchemaChangeTest extends DatabaseTest {
 
     assertThat(session.getSqlState(sql)).isEqualTo(expectedSqlState);
   }
+
+  private static final String RUN_FUNCTION =
+      "CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN 1; END'";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          55006 | INSERT INTO site VALUES ('(Oslo)', run('ALTER TYPE address ADD ATTRIBUTE zip text'))
+          55006 | INSERT INTO depot VALUES ('(Oslo)', run('ALTER TYPE address ADD ATTRIBUTE zip text'))
+          55006 | INSERT INTO scan VALUES (run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)'))
+          55006 | INSERT INTO scan VALUES (run('ALTER TABLE scan ATTACH PARTITION spare FOR VALUES IN (1)'))
+          55006 | INSERT INTO scan_default VALUES (run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)'))
+          55006 | SELECT run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') FROM scan
+          00000 | SELECT run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') FROM scan_default
+          00000 | INSERT INTO scan_0 VALUES (run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') - 1)
+          """)
+  void indirectChangeIsRefusedIfItsCallerWouldMissIt(String expectedSqlState, String sql) {
+    session.execute(
+        """
+        CREATE TYPE address AS (city text);
+        CREATE TABLE site (location address PRIMARY KEY, revision int);
+        CREATE TABLE depot (location address UNIQUE, revision int);
+        CREATE TABLE scan (day int) PARTITION BY LIST (day);
+        CREATE TABLE scan_0 PARTITION OF scan FOR VALUES IN (0);
+        CREATE TABLE scan_default PARTITION OF scan DEFAULT;
+        CREATE TABLE spare (day int);
+        INSERT INTO scan VALUES (9);
+        """
+            + RUN_FUNCTION);
+
+    assertThat(session.getSqlState(sql)).isEqualTo(expectedSqlState);
+  }
 }

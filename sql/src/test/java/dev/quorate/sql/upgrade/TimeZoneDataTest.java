@@ -322,4 +322,19 @@ class TimeZoneDataTest {
         "Tehran\":" + local.checksumsByZoneId().get("Asia/Tehran"),
         "Tehran\":1");
   }
+
+  @Test
+  void rowIsNotRoutedWithOtherRules() {
+    session.execute(
+        """
+        CREATE TABLE visit (happened timestamptz) PARTITION BY LIST (((happened AT TIME ZONE 'Asia/Tehran')::date));
+        CREATE TABLE visit_default PARTITION OF visit DEFAULT
+        """);
+    storeOtherRulesForTehran();
+    String insert = "INSERT INTO visit VALUES ('2024-01-02 00:00Z')";
+
+    assertThat(session.getSqlState(insert)).isEqualTo("40001");
+    database.migrate();
+    assertThat(session.getSqlState(insert)).isEqualTo("00000");
+  }
 }

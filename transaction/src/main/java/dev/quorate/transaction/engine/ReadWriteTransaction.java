@@ -278,13 +278,32 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   public StorageLoader createLoader() {
     hasBulkLoad = true;
     forbidRerun();
-    statements.getMovingSnapshot().keepPlanUnconditionally();
+
     return new BatchingLoader(coordinator, control, statements.getSnapshot(), writes.commit);
   }
 
   @Override
   public void lockTable(long tableId, TableLockMode mode) {
-    boolean isNewLock = schema.lockTable(statements.getMovingSnapshot(), tableId, mode);
+    finishLocking(tableId, mode, schema.lockTable(statements, tableId, mode));
+  }
+
+  @Override
+  public void lockPartition(long partitionId) {
+    finishLocking(
+        partitionId, TableLockMode.WRITE, schema.lockForWrite(statements, partitionId, false));
+    Snapshot current = statements.getSnapshot();
+    if (current.isFixed() && current.precedesAlteration(partitionId)) {
+      // A cursor cannot be planned again.
+      throw Snapshot.createSerializationFailure();
+    }
+  }
+
+  @Override
+  public void pinDefinition(long typeId) {
+    statements.getMovingSnapshot().pinDefinition(typeId);
+  }
+
+  private void finishLocking(long tableId, TableLockMode mode, boolean isNewLock) {
     if (mode == TableLockMode.WRITE) {
       statements.noteIntentLock(tableId, isNewLock);
     } else if (mode != TableLockMode.READ) {

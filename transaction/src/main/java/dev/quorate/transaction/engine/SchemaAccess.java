@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.AlterationIds;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.ReservedKeys;
@@ -12,9 +13,12 @@ import dev.quorate.transaction.versions.RowTable;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.WriteSet;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The table locks of one read-write transaction, and the schema version that it sees. */
 final class SchemaAccess {
@@ -40,6 +44,12 @@ final class SchemaAccess {
 
   private boolean holdsSchemaLock;
 
+  /**
+   * For a table that was redefined during the transaction and before its intent lock, the commit
+   * that a plan must follow. An enclosing statement can be older than the one that took the lock.
+   */
+  private @Nullable Map<Long, Long> minPlanSequencesByTable;
+
   SchemaAccess(RowTable rows, LockOwner locks, WriteSet writes) {
     this.rows = rows;
     this.locks = locks;
@@ -63,25 +73,16 @@ final class SchemaAccess {
     return isChanged() ? privateVersion : position.schemaVersion;
   }
 
-  /** Returns whether a lock was taken, in which case {@code snapshot} may have become stale. */
-  boolean lockTable(Snapshot snapshot, long tableId, TableLockMode mode) {
+  /** Returns whether a lock was taken, or the moving snapshot may have become stale. */
+  boolean lockTable(StatementRunner statements, long tableId, TableLockMode mode) {
+    Snapshot snapshot = statements.getMovingSnapshot();
     switch (mode) {
       case READ -> {
-        snapshot.recordTable(tableId);
+        statements.getSnapshot().recordTable(tableId);
         return false;
       }
       case WRITE -> {
-        hasUncheckedIntentLock |= locks.lockTableForWrite(tableId);
-        if (!hasUncheckedIntentLock) {
-          return false;
-        }
-        if (locks.pollTableWait()) {
-          // As in PostgreSQL, a statement sees the writes of the table lock's previous holder.
-          snapshot.advanceIfReadCommitted();
-        }
-        snapshot.advanceIfSchemaChanged();
-        hasUncheckedIntentLock = false;
-        snapshot.followSchemaChanges();
+        return lockForWrite(statements, tableId, !snapshot.keepsPlan());
       }
       case ACCESS_SHARE -> lockWeakly(snapshot, tableId, LockModes.ACCESS_SHARE);
       case ROW_SHARE -> lockWeakly(snapshot, tableId, LockModes.ROW_SHARE);
@@ -96,6 +97,43 @@ final class SchemaAccess {
       }
     }
     return true;
+  }
+
+  /**
+   * Takes the intent lock, and has the result of {@link #lockTable}. The attempt becomes stale if
+   * its plan precedes a redefinition of the table, whichever statement has taken the lock.
+   *
+   * @param needsNewestSchema whether any other schema change makes it stale too, if the lock is new
+   */
+  boolean lockForWrite(StatementRunner statements, long tableId, boolean needsNewestSchema) {
+    Snapshot snapshot = statements.getMovingSnapshot();
+    if (locks.lockTableForWrite(tableId)) {
+      hasUncheckedIntentLock = true;
+      if (snapshot.getNewestSchemaSequence() > statements.getFirstSequence()) {
+        if (minPlanSequencesByTable == null) {
+          minPlanSequencesByTable = new HashMap<>();
+        }
+        minPlanSequencesByTable.put(tableId, snapshot.findLastRedefinition(tableId));
+      }
+    }
+    boolean isNewLock = hasUncheckedIntentLock;
+    if (isNewLock) {
+      if (locks.pollTableWait()) {
+        // As in PostgreSQL, a statement sees the writes of the table lock's previous holder.
+        snapshot.advanceIfReadCommitted();
+      }
+      if (needsNewestSchema) {
+        snapshot.advanceIfSchemaChanged();
+      }
+      hasUncheckedIntentLock = false;
+      snapshot.followSchemaChanges();
+    }
+    if (minPlanSequencesByTable != null
+        && minPlanSequencesByTable.getOrDefault(tableId, 0L) > snapshot.getPlanSequence()) {
+      snapshot.markStale();
+      return true;
+    }
+    return isNewLock;
   }
 
   /**
@@ -163,6 +201,7 @@ final class SchemaAccess {
 
   private void lockStrongly(Snapshot snapshot, long tableId, int mode) {
     locks.lockTableStrongly(tableId, mode);
+    alteredTableIds.add(AlterationIds.getDefinitionId(tableId));
     snapshot.advance();
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.AlterationIds;
 import dev.quorate.transaction.HeapMonitor;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
@@ -55,6 +56,9 @@ final class StatementRunner {
 
   /** The innermost frame; the call stack has the others. It is null when {@link #snapshot} is. */
   private @Nullable StatementFrame frame;
+
+  /** The position of the first snapshot, which no plan of the transaction precedes. */
+  private long firstSequence;
 
   private int statementCount;
 
@@ -188,6 +192,7 @@ final class StatementRunner {
         isAdmitted = true;
       }
       snapshot = new Snapshot(coordinator.history, coordinator.rows, isolation, control);
+      firstSequence = snapshot.getPosition().sequence;
       frame = new StatementFrame(snapshot, snapshot, 0);
       replies.setDependency(snapshot.replies);
       snapshot.startAttempt(false, false);
@@ -293,6 +298,10 @@ final class StatementRunner {
     }
   }
 
+  long getFirstSequence() {
+    return firstSequence;
+  }
+
   private StatementFrame getFrame() {
     return Objects.requireNonNull(frame, "no statement is running");
   }
@@ -379,11 +388,15 @@ final class StatementRunner {
       @Override
       <T extends @Nullable Object> T runAtSnapshot(Supplier<T> continuation) {
         Snapshot moving = getMovingSnapshot();
-        if (isolation == Isolation.SERIALIZABLE && fixed.isLagging()) {
-          // Validation would soon lack the history. All reads so far hold at both positions.
+        if (isolation == Isolation.SERIALIZABLE
+            && fixed.isLagging()
+            && !fixed.precedesAlteration(AlterationIds.PRIVILEGES)) {
+          // Validation would soon lack the history. All reads so far hold at both positions, and
+          // the plan has the privileges for the later rows.
           checkNotStale();
+          Snapshot successor = moving.openSuccessor(fixed);
           fixed.close();
-          fixed = moving.openFixedCopy();
+          fixed = successor;
         }
         try {
           return runInFrame(

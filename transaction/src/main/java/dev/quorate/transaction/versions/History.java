@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,6 @@ public final class History {
 
   private static final int MIN_OLD_VIEW_LIMIT = 1_024;
 
-  private static final int ALTERATION_SLOT_COUNT = 16_384;
-
   /** A sixth of a second at 100,000 commits a second. */
   private static final int RECENT_COMMIT_COUNT = 16_384;
 
@@ -35,8 +32,7 @@ public final class History {
 
   private final Queue<ViewWaiter> viewWaiters = new ConcurrentLinkedQueue<>();
 
-  /** By table ID modulo the length, the sequence of the last commit that altered such a table. */
-  private final AtomicLongArray alterationSequences = new AtomicLongArray(ALTERATION_SLOT_COUNT);
+  final AlterationLog alterations = new AlterationLog();
 
   /** By sequence number modulo the length, the last commits that are not pruned. */
   private final AtomicReferenceArray<@Nullable Commit> recentCommits =
@@ -133,11 +129,7 @@ public final class History {
 
   /** Returns false if no commit after {@code sequence}, pruned or not, has altered the table. */
   boolean mayBeAlteredAfter(long sequence, long tableId) {
-    return alterationSequences.get(getAlterationSlot(tableId)) > sequence;
-  }
-
-  private static int getAlterationSlot(long tableId) {
-    return Math.floorMod(tableId, ALTERATION_SLOT_COUNT);
+    return alterations.findLastAlteration(tableId) > sequence;
   }
 
   /** Returns whether {@code view} holds back so much history that it risks being frozen. */
@@ -207,9 +199,7 @@ public final class History {
     }
     commit.sequence = previous.sequence + 1;
     if (!commit.alteredTableIds.isEmpty()) {
-      for (long tableId : commit.alteredTableIds) {
-        alterationSequences.set(getAlterationSlot(tableId), commit.sequence);
-      }
+      alterations.addCommit(commit.sequence, commit.alteredTableIds);
     }
     previous.next = commit;
     recentCommits.lazySet(getRecentIndex(commit.sequence), commit);

@@ -80,6 +80,11 @@ final class ReadSet {
     return true;
   }
 
+  /** Returns whether an object is recorded, and not only a name, whose ID is negative. */
+  boolean hasObject() {
+    return Arrays.stream(tableIds, 0, tableCount).anyMatch(id -> id >= 0);
+  }
+
   private boolean hasTable(long tableId) {
     for (int index = 0; index < tableCount; index++) {
       if (tableIds[index] == tableId) {

@@ -1,6 +1,7 @@
 package dev.quorate.transaction.versions;
 
 import dev.quorate.storage.rows.Keys;
+import dev.quorate.transaction.AlterationIds;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.TransactionException;
@@ -8,8 +9,10 @@ import dev.quorate.transaction.TransactionException.Reason;
 import dev.quorate.transaction.control.StatementControl;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,6 @@ public final class Snapshot {
   /** A SKIP LOCKED scan whose predicate is not final, and the position at which it began. */
   private record OpenScan(SkippingRead read, Commit start) {}
 
-  private static final long NO_KEPT_PLAN = -1;
   private static final int MAX_OPEN_SCAN_COUNT = 1_024;
   private static final int MAX_INLINE_OVERLAY_COUNT = 8_192;
 
@@ -62,11 +64,14 @@ public final class Snapshot {
   /** The schema for which the running attempt was planned. Catching up can move past it. */
   private long attemptSchemaVersion;
 
-  /**
-   * The commit at which the running attempt adopted its schema, if it is a schema change that
-   * outlasts unrelated ones. Otherwise it is {@link #NO_KEPT_PLAN}.
-   */
-  private long keptPlanSequence = NO_KEPT_PLAN;
+  /** The commit at which the running attempt took that schema. */
+  private long planSequence;
+
+  /** Whether the running attempt is a schema change, which outlasts unrelated ones. */
+  private boolean keepsPlan;
+
+  /** Whether the running attempt may have a privilege that was withdrawn before it began. */
+  private boolean hasObsoletePrivileges;
 
   /** No value that the running attempt has read is from before this commit. */
   private long oldestReadSequence;
@@ -75,6 +80,12 @@ public final class Snapshot {
   private boolean mayCatchUp = true;
 
   private boolean followsSchemaChanges;
+
+  /** See {@link #pinDefinition}. */
+  private @Nullable Set<Long> pinnedObjectIds;
+
+  /** That of the enclosing statement, if this is a nested one at READ COMMITTED. */
+  private @Nullable Snapshot enclosing;
 
   /** Whether this is a result of {@link #openFixedCopy}. */
   private boolean isFixed;
@@ -111,6 +122,16 @@ public final class Snapshot {
     copy.mayCatchUp = false;
     copy.followsMoves = followsMoves;
     copy.oldestReadSequence = oldestReadSequence;
+    copy.attemptSchemaVersion = attemptSchemaVersion;
+    copy.planSequence = planSequence;
+    return copy;
+  }
+
+  /** Is {@link #openFixedCopy} for the plan that has been reading {@code fixed}. */
+  public Snapshot openSuccessor(Snapshot fixed) {
+    Snapshot copy = openFixedCopy();
+    copy.attemptSchemaVersion = fixed.attemptSchemaVersion;
+    copy.planSequence = fixed.planSequence;
     return copy;
   }
 
@@ -178,17 +199,25 @@ public final class Snapshot {
       position = history.getLast();
       mayCatchUp = true;
     }
+    hasObsoletePrivileges = false;
     if (followsSchemaChanges && history.getLast().schemaVersion != position.schemaVersion) {
       catchUpIfValid();
     }
-    keptPlanSequence = NO_KEPT_PLAN;
+    keepsPlan = false;
     requireView(0);
     stale = false;
     followsMoves = false;
-    attemptSchemaVersion = position.schemaVersion;
+    startPlan();
+    hasObsoletePrivileges =
+        isolation == Isolation.SERIALIZABLE && precedesAlteration(AlterationIds.PRIVILEGES);
     if (!hasOpenCursor) {
       oldestReadSequence = position.sequence;
     }
+  }
+
+  private void startPlan() {
+    attemptSchemaVersion = position.schemaVersion;
+    planSequence = position.sequence;
   }
 
   /**
@@ -201,16 +230,18 @@ public final class Snapshot {
 
   private <T extends @Nullable Object> T runAtPosition(Function<Snapshot, T> statement) {
     long outerSchemaVersion = attemptSchemaVersion;
-    long outerPlanSequence = keptPlanSequence;
+    long outerPlanSequence = planSequence;
+    boolean outerKeepsPlan = keepsPlan;
     int outerScanCount = openScans.size();
     // The position may have passed a schema change, whose new storage only a later view has.
     requireView(0);
-    attemptSchemaVersion = position.schemaVersion;
-    keptPlanSequence = NO_KEPT_PLAN;
+    startPlan();
+    keepsPlan = false;
     try {
       return statement.apply(this);
     } finally {
-      keptPlanSequence = outerPlanSequence;
+      planSequence = outerPlanSequence;
+      keepsPlan = outerKeepsPlan;
       attemptSchemaVersion = outerSchemaVersion;
       finishSkippingScansFrom(outerScanCount);
     }
@@ -222,11 +253,39 @@ public final class Snapshot {
     Snapshot nested = new Snapshot(this, newest, newest.pinNewest());
     try {
       nested.startAttempt(false, true);
+      nested.enclosing = this;
+      nested.stale = nested.followsChangeOfPinnedDefinition();
       return statement.apply(nested);
     } finally {
       stale |= nested.stale;
       nested.close();
     }
+  }
+
+  /**
+   * Makes the running attempt stale if a statement that is nested in it would follow another
+   * transaction's change of {@code objectId}. At SERIALIZABLE, a recorded read does that.
+   */
+  public void pinDefinition(long objectId) {
+    if (isolation == Isolation.SERIALIZABLE) {
+      recordTable(objectId);
+      return;
+    }
+    if (pinnedObjectIds == null) {
+      pinnedObjectIds = new HashSet<>();
+    }
+    pinnedObjectIds.add(objectId);
+  }
+
+  private boolean followsChangeOfPinnedDefinition() {
+    for (Snapshot outer = enclosing; outer != null; outer = outer.enclosing) {
+      if (outer.pinnedObjectIds != null
+          && outer.attemptSchemaVersion != position.schemaVersion
+          && outer.pinnedObjectIds.stream().anyMatch(outer::precedesAlteration)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Ends the running attempt. Its reads stay recorded if its result or its error is reported. */
@@ -238,6 +297,8 @@ public final class Snapshot {
     openScans.clear();
     attemptReads.clear();
     pinned.closeLookup();
+    pinnedObjectIds = null;
+    hasObsoletePrivileges = false;
   }
 
   public long estimateReadBytes() {
@@ -330,12 +391,44 @@ public final class Snapshot {
     }
   }
 
+  /**
+   * Records that the plan reads {@code tableId}, which the position may have passed a change of.
+   */
   public void recordTable(long tableId) {
-    if (attemptReads.addTable(tableId)) {
-      stale |=
-          position.schemaVersion != attemptSchemaVersion
-              && (!keepsPlan() || history.mayBeAlteredAfter(keptPlanSequence, tableId));
+    boolean isNew = attemptReads.addTable(tableId);
+    // A nested statement with a later plan may have recorded the table first.
+    if (position.schemaVersion != attemptSchemaVersion
+        && ((isNew && !keepsPlan && !isFixed)
+            || history.mayBeAlteredAfter(planSequence, tableId))) {
+      if (isFixed) {
+        throw createSerializationFailure();
+      }
+      stale = true;
     }
+  }
+
+  /** Returns whether a commit may have altered {@code tableId} since the plan was made. */
+  public boolean precedesAlteration(long tableId) {
+    return history.getLast().schemaVersion != attemptSchemaVersion
+        && history.mayBeAlteredAfter(planSequence, tableId);
+  }
+
+  /** Returns a commit from which on every plan has the newest definition of {@code tableId}. */
+  public long findLastRedefinition(long tableId) {
+    long sequence =
+        Math.max(
+            history.alterations.findLastAlteration(tableId),
+            history.alterations.findLastAlteration(AlterationIds.getDefinitionId(tableId)));
+    // LOCK TABLE leaves marks too.
+    return Math.min(sequence, getNewestSchemaSequence());
+  }
+
+  public long getNewestSchemaSequence() {
+    return history.getLast().schemaSequence;
+  }
+
+  public long getPlanSequence() {
+    return planSequence;
   }
 
   public void advanceIfReadCommitted() {
@@ -488,7 +581,7 @@ public final class Snapshot {
   public void advance() {
     long oldSchemaVersion = position.schemaVersion;
     advancePastSchemaChanges();
-    stale |= position.schemaVersion != oldSchemaVersion && !keepsPlan();
+    stale |= position.schemaVersion != oldSchemaVersion && !keepsPlan;
   }
 
   /** Moves to the newest commit. A schema change conflicts only if it altered a table in use. */
@@ -504,8 +597,11 @@ public final class Snapshot {
     if (isFixed || !validateEarlierReads(target)) {
       return false;
     }
-    stale = stale || !attemptReads.holdsBetween(position, target, rows, history);
-
+    stale =
+        stale
+            || (hasObsoletePrivileges && attemptReads.hasObject())
+            || !attemptReads.holdsBetween(position, target, rows, history);
+    hasObsoletePrivileges = false;
     position = target;
     return true;
   }
@@ -516,24 +612,14 @@ public final class Snapshot {
    */
   public void adoptNewestSchema() {
     advancePastSchemaChanges();
-    keptPlanSequence = position.sequence;
+    keepsPlan = true;
     // The new schema can name storage that only a later view has.
     requireView(0);
-    attemptSchemaVersion = position.schemaVersion;
+    startPlan();
   }
 
   public boolean keepsPlan() {
-    return keptPlanSequence != NO_KEPT_PLAN;
-  }
-
-  /**
-   * Stops {@link #recordTable} from making a kept plan stale, for an attempt that has recorded the
-   * tables that it reads and cannot be rerun. Over hours, that check would have false positives.
-   */
-  public void keepPlanUnconditionally() {
-    if (keepsPlan()) {
-      keptPlanSequence = Long.MAX_VALUE;
-    }
+    return keepsPlan;
   }
 
   public void advanceIfSchemaIsNewer() {
@@ -555,7 +641,7 @@ public final class Snapshot {
   }
 
   private void catchUpIfValid() {
-    if (!mayCatchUp) {
+    if (!mayCatchUp || hasObsoletePrivileges) {
       return;
     }
     finishSkippingScans();

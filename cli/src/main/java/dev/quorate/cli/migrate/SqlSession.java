@@ -19,7 +19,7 @@ final class SqlSession implements AutoCloseable {
 
   private static final String SETTINGS =
       """
-      SET search_path = ''; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
+      SET search_path = ''; SET role = none; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
       SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off;
       SET default_transaction_read_only = off; SET synchronous_commit = on;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;

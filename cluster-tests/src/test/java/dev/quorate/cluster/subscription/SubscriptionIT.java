@@ -217,6 +217,31 @@ final class SubscriptionIT {
   }
 
   @Test
+  void checksDeferrableConstraintsAtTheEndOfThePublishersTransaction() throws Exception {
+    executeOnBoth(
+        """
+        CREATE TABLE line (
+          id int PRIMARY KEY, first int UNIQUE DEFERRABLE, second int UNIQUE DEFERRABLE INITIALLY DEFERRED,
+          third int, EXCLUDE ((third + 1) WITH =) DEFERRABLE)
+        """);
+    execute(
+        target,
+        "CREATE ROLE printer; GRANT USAGE ON SCHEMA public TO printer; ALTER TABLE line OWNER TO printer");
+    execute(source, "INSERT INTO line SELECT i, i, i, i FROM generate_series(1, 3) i");
+    subscribe("FOR ALL TABLES", "");
+    waitUntilCaughtUp();
+    execute(source, "UPDATE line SET first = first + 1, second = second + 1, third = third + 1");
+    waitUntilCaughtUp();
+    assertEqualTables("line");
+
+    execute(target, "INSERT INTO line VALUES (10, 10)");
+    execute(source, "INSERT INTO line VALUES (11, 10)");
+    waitForRows(
+        target, "SELECT last_error ~ '23505.* finished at' FROM pg_stat_subscription_stats", "t");
+    assertThat(queryRows(target, "SELECT id FROM line WHERE first = 10")).containsExactly("10");
+  }
+
+  @Test
   void appliesBinaryArraysOfUserDefinedTypes() throws Exception {
     executeOnBoth(
         """

@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.engine.Coordinator;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,9 @@ final class RowPrefetcher {
   /** It does not block. */
   void startPrefetch(List<StreamMessage> chunk) {
     EXECUTOR.execute(() -> {
-      try {
+      // Parsed values can be far larger than their text. The task ends too soon to be worth
+      // shedding.
+      try (var _ = StatementMemory.open(_ -> {})) {
         coordinator.cacheRows(listRowKeys(chunk));
       } catch (RuntimeException e) {
         LOGGER.debug("rows were not prefetched; the applying thread reads them", e);

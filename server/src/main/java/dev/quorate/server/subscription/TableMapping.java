@@ -11,7 +11,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeContext;
-import dev.quorate.transaction.StatementMemory;
+import dev.quorate.sql.type.Values;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -136,19 +136,13 @@ final class TableMapping {
     for (int index = 0; index < tuple.length; index++) {
       if (columns.get(positions[index])) {
         switch (tuple[index]) {
-          case String text -> {
-            rowBytes += text.length();
-            StatementMemory.reserveValue(rowBytes);
-            row[positions[index]] = types[index].parseText(text, context);
-          }
-          case ByteBuffer bytes -> {
-            rowBytes += bytes.remaining();
-            StatementMemory.reserveValue(rowBytes);
-            row[positions[index]] = types[index].parseBinary(bytes.duplicate(), context);
-          }
+          case String text -> row[positions[index]] = types[index].parseText(text, context);
+          case ByteBuffer bytes ->
+              row[positions[index]] = types[index].parseBinary(bytes.duplicate(), context);
           case null -> types[index].checkDomain(null, context);
           default -> {}
         }
+        rowBytes = Values.reserveRow(rowBytes, row[positions[index]]);
       }
     }
     return row;

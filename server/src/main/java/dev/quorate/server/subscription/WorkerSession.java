@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -160,6 +161,7 @@ final class WorkerSession implements AutoCloseable {
     session.setSessionSettings(settings);
     session.beginTransaction(DateTimes.readClock());
     session.setTransactionModes("read committed", false, true);
+    DeferredChecks.tolerateTransientDuplicates(session);
     Coordinator coordinator = scope.coordinator();
     CoordinatedTransaction begun =
         coordinator.begin(

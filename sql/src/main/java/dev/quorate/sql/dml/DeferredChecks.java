@@ -57,6 +57,33 @@ public final class DeferredChecks implements SessionState.Resource {
 
   private final Map<ConstraintId, List<PendingCheck>> checksByConstraint = new LinkedHashMap<>();
 
+  private boolean toleratesTransientDuplicates;
+
+  /**
+   * Until the session's resources are released, checks each deferrable unique or exclusion
+   * constraint at once, and again at commit for the rows that fail. A subscription applies one
+   * statement of its publisher as many, and could not keep a check for every row of a copy.
+   */
+  public static void tolerateTransientDuplicates(SessionState session) {
+    getInstance(session).toleratesTransientDuplicates = true;
+  }
+
+  static boolean toleratesTransientDuplicates(SessionState session) {
+    DeferredChecks checks = session.findResource(DeferredChecks.class);
+    return checks != null && checks.toleratesTransientDuplicates;
+  }
+
+  /** Keeps the check of {@code row}, which may now have a duplicate, for the commit. */
+  static void deferDuplicate(
+      ExecutionContext context, Table table, Constraint constraint, Object[] row) {
+    context.getTransaction().reserveMemory(estimateBytes(row));
+    getInstance(context.getSession())
+        .addChecks(
+            context.getSession(),
+            new ConstraintId(table.oid(), constraint.oid()),
+            List.of(new PendingCheck(row, false)));
+  }
+
   public static boolean hasPendingChecks(SessionState session) {
     DeferredChecks checks = session.findResource(DeferredChecks.class);
     return checks != null && !checks.checksByConstraint.isEmpty();

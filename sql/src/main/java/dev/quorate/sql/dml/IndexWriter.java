@@ -257,12 +257,28 @@ public final class IndexWriter {
 
   /** Returns whether the check of {@code rows} is deferred. */
   private boolean checkOrDeferDuplicates(ExecutionContext context, List<Object[]> rows) {
+    if (DeferredChecks.toleratesTransientDuplicates(context.getSession())) {
+      deferDuplicates(context, rows);
+      return false;
+    }
     List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
     if (DeferredChecks.tryDefer(context, table, getConstraint(), checks)) {
       return true;
     }
     checkDuplicates(context, rows);
     return false;
+  }
+
+  private void deferDuplicates(ExecutionContext context, List<Object[]> rows) {
+    try {
+      checkDuplicates(context, rows);
+    } catch (SqlException e) {
+      if (e.getState() != SqlState.UNIQUE_VIOLATION
+          && e.getState() != SqlState.EXCLUSION_VIOLATION) {
+        throw e;
+      }
+      rows.forEach(row -> DeferredChecks.deferDuplicate(context, table, getConstraint(), row));
+    }
   }
 
   /** SET CONSTRAINTS in a routine can have deferred the check since {@code rows} were written. */
@@ -277,7 +293,8 @@ public final class IndexWriter {
   private void queueDuplicateCheck(ExecutionContext context, Object[] row) {
     SessionState session = context.getSession();
     if (session.isInTransactionBlock()
-        && DeferredChecks.isDeferred(session, table, getConstraint())) {
+        && DeferredChecks.isDeferred(session, table, getConstraint())
+        && !DeferredChecks.toleratesTransientDuplicates(session)) {
       context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(row));
       context.getAfterEvents().addFinalAction(deferredCheck, row);
     } else {

@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -108,7 +107,10 @@ public final class Migration {
             check.validated() && !PortableExpressions.isPortable(table, check.expression()));
   }
 
-  /** Returns a line for each index that queries ignore, and each table that awaits migration. */
+  /**
+   * Returns a line for each index that queries ignore, and each table that awaits migration. The
+   * lines are public, so they omit a defect's text, which can quote rows.
+   */
   public static List<String> listNotices(Catalog catalog) {
     List<String> notices = new ArrayList<>();
     for (Catalog database : catalog.listDatabaseCatalogs()) {
@@ -124,8 +126,9 @@ public final class Migration {
   private static List<String> listDatabaseNotices(Catalog catalog) {
     List<String> notices = new ArrayList<>();
     for (Index index : listIndexes(catalog, IndexState.DEFECTIVE)) {
-      String defect = catalog.getUpgradeState().defectsByStorageId().get(index.storageId());
-      notices.add(TableVerifier.describeProblem(catalog, index, Objects.requireNonNull(defect)));
+      notices.add(
+          TableVerifier.describeProblem(
+              catalog, index, "it could not be repaired; `quorate verify` reports the cause"));
     }
     int indexCount = listIndexes(catalog, IndexState.UNVERIFIED).size();
     if (indexCount > 0) {

@@ -123,7 +123,11 @@ class MigrationTest {
     database.migrate();
     database.failOver();
     assertThat(listNotices())
-        .isEqualTo(findProblems())
+        .singleElement()
+        .asString()
+        .contains("public.stale")
+        .doesNotContain("ann");
+    assertThat(findProblems())
         .singleElement()
         .asString()
         .contains("public.stale", "Key (lower(name))=(ann) is duplicated", "REINDEX");
@@ -146,7 +150,8 @@ class MigrationTest {
     replaceInExpressions("- 0", "- 2");
     database.raiseClusterVersion();
     database.migrate();
-    assertThat(listNotices()).singleElement().asString().contains("division by zero");
+    assertThat(listNotices()).singleElement().asString().contains("public.stale");
+    assertThat(findProblems()).singleElement().asString().contains("division by zero");
     session.execute("DELETE FROM person WHERE id = 2; REINDEX INDEX stale");
     assertThat(findProblems()).isEmpty();
   }

@@ -40,3 +40,8 @@ A literal of an array of a domain runs the domain's checks when it is bound. `Ex
 
 DDL that renames or drops an object, or changes a type, scans the words of all stored text once, and binds each match twice.
 PostgreSQL follows a renamed label or field in every definition; Quorate refuses the rename instead.
+
+## What failed
+
+The first trace compared the type of every whole row. A view that selects a field of a whole row keeps its old columns, so that row becomes
+anonymous after `ADD COLUMN`, which was then refused. `DifferentialIT` found it. An anonymous row now matches any type.

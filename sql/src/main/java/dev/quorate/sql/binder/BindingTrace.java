@@ -12,6 +12,7 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.RangeValue;
 import dev.quorate.sql.type.RecordValue;
+import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  * text only uses are not part of it.
  */
 public final class BindingTrace {
+  /**
+   * Stands for an anonymous row or its field, and matches any entry. The whole row in a view that
+   * keeps its old columns becomes anonymous when its table gains another.
+   */
+  private static final Object ANONYMOUS = new Object();
+
   private final List<Object> entries = new ArrayList<>();
   private final Set<Integer> parameterOffsets = new HashSet<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
@@ -39,7 +46,13 @@ public final class BindingTrace {
   }
 
   public boolean hasSameMeaning(BindingTrace other) {
-    return entries.equals(other.entries);
+    return entries.size() == other.entries.size()
+        && IntStream.range(0, entries.size())
+            .allMatch(index -> matches(entries.get(index), other.entries.get(index)));
+  }
+
+  private static boolean matches(Object first, Object second) {
+    return first.equals(second) || ANONYMOUS.equals(first) || ANONYMOUS.equals(second);
   }
 
   /** Returns the offsets of the names that denote a routine's parameters. */
@@ -53,7 +66,7 @@ public final class BindingTrace {
   }
 
   void recordType(DataType type) {
-    entries.add(type.getDeclaredOid());
+    entries.add(type.stripArray().is(Types.RECORD) ? ANONYMOUS : type.getDeclaredOid());
   }
 
   void recordParameter(Expr.ColumnRef reference) {
@@ -84,7 +97,7 @@ public final class BindingTrace {
   }
 
   void recordField(DataType rowType, int index, Catalog catalog) {
-    entries.add(rowType.isComposite() ? listPositions(rowType, catalog).get(index) : index);
+    entries.add(rowType.isComposite() ? listPositions(rowType, catalog).get(index) : ANONYMOUS);
   }
 
   /** Records that the text gives all the fields of {@code rowType}, in their order. */

@@ -258,6 +258,47 @@ class DefinitionMeaningTest extends DatabaseTest {
   }
 
   @Test
+  void viewThatSelectsAFieldOfAWholeRowPermitsNewColumns() {
+    session.execute(
+        """
+        CREATE TABLE item (unused int, id int);
+        ALTER TABLE item DROP unused;
+        INSERT INTO item VALUES (2);
+        CREATE VIEW shown AS SELECT (item).id FROM item;
+        ALTER TABLE item ADD note text
+        """);
+    assertThat(session.query("TABLE shown")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE item ALTER note TYPE int USING 0",
+        "ALTER TABLE item ADD serial_number serial",
+        "ALTER TABLE item DROP note",
+        "ALTER TABLE item RENAME note TO remark",
+        "ALTER TABLE item ENABLE ROW LEVEL SECURITY",
+        "CREATE INDEX ON item (lower(note))",
+        "TRUNCATE item",
+        "CREATE OR REPLACE VIEW shown AS SELECT id + 0 AS id, 1 AS extra FROM item"
+      })
+  void changeThatABodyDoesNotNoticeIsAccepted(String change) {
+    session.execute(
+        """
+        CREATE TABLE item (id int PRIMARY KEY, amount int, note text);
+        INSERT INTO item SELECT n, n, 'a' FROM generate_series(1, 500) n;
+        CREATE VIEW shown AS SELECT id FROM item;
+        CREATE FUNCTION compute(key int) RETURNS bigint BEGIN ATOMIC
+          INSERT INTO item (id) VALUES (key) ON CONFLICT DO NOTHING;
+          UPDATE item SET amount = 0 WHERE id = key RETURNING id;
+          SELECT count(*) FROM item JOIN shown USING (id) WHERE amount = 0;
+        END
+        """);
+    session.execute(change);
+    assertThat(session.query("SELECT compute(1)")).containsExactly("1");
+  }
+
+  @Test
   void initialStateOfAnAggregateKeepsItsLabel() {
     session.execute(
         """

@@ -17,3 +17,6 @@ crashes: the new test got 40001 for a statement that was in flight in the next f
 session. The coordinator also no longer commits ahead of the session's request while a deferred trigger is pending.
 
 **Test.** `DeferredTriggerFailoverTest`, which fails the coordinator at every point of the commit, on three routes.
+
+**The script** now ends without a verdict. It withholds the coordinator's replies and waits for the commit, which no longer happens
+until the session has the triggers' state. The test above covers a commit that is logged and whose reply is lost.

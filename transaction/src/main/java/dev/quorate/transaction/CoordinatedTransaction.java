@@ -37,8 +37,11 @@ public interface CoordinatedTransaction extends Transaction {
    */
   boolean hasAbsentKeyRace();
 
-  /** Returns whether the running attempt has excluded other writers from a committed row. */
-  boolean hasLockedStoredRow();
+  /**
+   * Returns a digest of the committed rows from which the running attempt has excluded other
+   * writers, or 0 if there are none. It is part of the forwarding format.
+   */
+  long getRowLockDigest();
 
   /**
    * Makes the running attempt treat the writes since {@code savepoint} as its own: its snapshot

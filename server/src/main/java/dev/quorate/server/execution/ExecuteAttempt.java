@@ -9,6 +9,7 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementDescription;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
@@ -23,7 +24,6 @@ import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
-import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
@@ -80,6 +80,9 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   /** A copy of the notices in the output, which a failure discards. Null if there are none. */
   private @Nullable ByteBuf unsentNotices;
 
+  /** That of the statement's catalog. A later call of a portal reads none. */
+  private ClusterVersion clusterVersion = ClusterVersion.OLDEST_SERVED;
+
   private boolean isPauseDue;
   private RowEffects rowEffects = RowEffects.NONE;
 
@@ -113,7 +116,10 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       long[] recording = volatileValues.getRecording();
       return recording == null || transaction.isReadOnly()
           ? reply
-          : reply.withDetail(new Reply.Recording(recording, summarizeLocks(volatileValues)));
+          : reply.withDetail(
+              new Reply.Recording(
+                  recording,
+                  LockSummary.create(volatileValues.hasViewLock(), transaction, clusterVersion)));
     } finally {
       if (unsentNotices != null) {
         running.setFailureOutput(ByteBufUtil.getBytes(unsentNotices));
@@ -145,15 +151,6 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   @Override
   public void confirmCommit() {
     running.announceCommit(Reply.NO_OUTPUT, Reply.COMMITTED_TAG);
-  }
-
-  private LockSummary summarizeLocks(VolatileValues volatileValues) {
-    return new LockSummary(
-        volatileValues.hasViewLock(),
-        transaction instanceof CoordinatedTransaction coordinated
-            ? coordinated.getAbsentKeyStamp()
-            : 0,
-        transaction.getAbsentKeyLsn());
   }
 
   @Override
@@ -203,6 +200,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
         return Reply.TEMPLATE_REJECTED;
       }
+      clusterVersion = context.getCatalog().getClusterVersion();
       if (request.hasFlag(Execute.STANDALONE)
           && engine.findEffects(statement, session, transaction).contains(Effect.READS_RELATIONS)) {
         throw new NeedsCoordinatorException();

@@ -6,6 +6,7 @@ import dev.quorate.server.execution.OpenPortals.OpenPortal;
 import dev.quorate.server.execution.OpenPortals.Progress;
 import dev.quorate.sql.OpenQuery;
 import dev.quorate.sql.SqlEngine;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.SessionState;
@@ -42,9 +43,12 @@ final class PortalAttempt {
   /** Opens the query of {@code opener}, computes its first rows, and returns the reply's tag. */
   String openPortal(Supplier<OpenQuery> opener) {
     OpenPortal portal = running.portals.addPortal(portalId, running);
+    session.clearPlanEffects();
     OpenQuery query = opener.get();
     portal.setQuery(query);
-    portal.isReopened = running.isAnswered() && !session.isSerializable() && query.readsTables();
+    boolean mayReadTables =
+        query.readsTables() || session.getPlanEffects().contains(Effect.RUNS_UNANALYZED_CODE);
+    portal.isReopened = running.isAnswered() && !session.isSerializable() && mayReadTables;
     if (computeRows(portal)) {
       return "SELECT " + sink.getRowCount();
     }

@@ -274,7 +274,7 @@ final class Replayer {
                   new ExecuteAttempt(
                           execute, execute.source().resolve(engine), transaction, statement)
                       .run(engine, session, values);
-              if (VolatileValues.hasOrderedValue(values) && transaction.hasLockedStoredRow()) {
+              if (VolatileValues.hasOrderedValue(values) && transaction.getRowLockDigest() != 0) {
                 throw NEEDS_NEW_VALUES;
               }
               // A first execution may have been stopped, which would fail a read of the catalog.
@@ -330,6 +330,14 @@ final class Replayer {
     if (isAnswered && !(hasSameDrawCount && requireNonNull(step.expectedReply()).matches(reply))) {
       throw Reply.MISMATCH_ERROR;
     }
+    // The check of exclusion covers only the locks that the replay takes.
+    long earlierDigest = step.locks().rowLockDigest();
+    if (replay.grantedSteps() != null
+        && isAnswered
+        && earlierDigest != 0
+        && earlierDigest != transaction.getRowLockDigest()) {
+      throw Reply.LOST_LOCK_ERROR;
+    }
   }
 
   /**
@@ -368,10 +376,10 @@ final class Replayer {
   /** The step's snapshot was not confirmed, so this reply waits as that of an execution does. */
   private Reply createValidation(ReplayStep step) {
     LockSummary locks =
-        new LockSummary(
+        LockSummary.create(
             step.locks().locksThroughView(),
-            transaction.getAbsentKeyStamp(),
-            transaction.getAbsentKeyLsn());
+            transaction,
+            engine.getCatalog(transaction).getClusterVersion());
     return new Reply(
         Status.COMPLETE,
         Reply.NO_OUTPUT,

@@ -24,6 +24,8 @@ final class RecordingCodec {
 
   private static final long KEPT_SNAPSHOT_TAG = Long.MIN_VALUE + 4;
 
+  private static final long ROW_LOCK_DIGEST_TAG = Long.MIN_VALUE + 5;
+
   private RecordingCodec() {}
 
   static void write(ByteBuf output, long[] values, LockSummary locks) {
@@ -32,6 +34,7 @@ final class RecordingCodec {
     writeField(output, VIEW_LOCK_TAG, locks.locksThroughView() ? 1 : 0);
     writeField(output, ABSENT_KEY_STAMP_TAG, locks.absentKeyStamp());
     writeField(output, ABSENT_KEY_LSN_TAG, locks.absentKeyLsn());
+    writeField(output, ROW_LOCK_DIGEST_TAG, locks.rowLockDigest());
     output.setInt(countIndex, (output.writerIndex() - countIndex - Integer.BYTES) / Long.BYTES);
   }
 
@@ -41,7 +44,8 @@ final class RecordingCodec {
         new LockSummary(
             findField(pairs, VIEW_LOCK_TAG) != 0,
             findField(pairs, ABSENT_KEY_STAMP_TAG),
-            findField(pairs, ABSENT_KEY_LSN_TAG));
+            findField(pairs, ABSENT_KEY_LSN_TAG),
+            findField(pairs, ROW_LOCK_DIGEST_TAG));
     long savepoint = findField(pairs, SAVEPOINT_TAG);
     boolean keepsSnapshot = findField(pairs, KEPT_SNAPSHOT_TAG) != 0;
     return new Fields(
@@ -71,7 +75,7 @@ final class RecordingCodec {
   private static long[] removeFields(long[] pairs) {
     int length = 0;
     for (int index = 0; index < pairs.length; index += 2) {
-      if (pairs[index] > KEPT_SNAPSHOT_TAG) {
+      if (pairs[index] > ROW_LOCK_DIGEST_TAG) {
         pairs[length++] = pairs[index];
         pairs[length++] = pairs[index + 1];
       }

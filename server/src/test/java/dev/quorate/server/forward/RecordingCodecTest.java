@@ -16,7 +16,7 @@ class RecordingCodecTest {
 
   @Test
   void writesFieldsAsPairs() {
-    RecordingCodec.write(buffer, new long[] {7, 70}, new LockSummary(true, 5, 6));
+    RecordingCodec.write(buffer, new long[] {7, 70}, new LockSummary(true, 5, 6, 0));
     assertThat(ForwardingCodec.readLongs(buffer))
         .containsExactly(7, 70, TAG, 1, TAG + 1, 5, TAG + 2, 6);
   }
@@ -27,7 +27,7 @@ class RecordingCodecTest {
         buffer, new long[] {TAG, 1, 7, TAG + 1, -1, 8, TAG + 2, 6, TAG + 3, -3, TAG + 4, 1});
     RecordingCodec.Fields fields = RecordingCodec.read(buffer);
     assertThat(fields.recording().volatileValues()).containsExactly(7, TAG + 1, -1, 8);
-    assertThat(fields.recording().locks()).isEqualTo(new LockSummary(true, 0, 6));
+    assertThat(fields.recording().locks()).isEqualTo(new LockSummary(true, 0, 6, 0));
     assertThat(fields.portalSnapshot()).isEqualTo(new ReplayStep.PortalSnapshot(-2, true));
   }
 }

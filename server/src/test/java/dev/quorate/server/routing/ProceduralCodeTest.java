@@ -259,6 +259,48 @@ class ProceduralCodeTest extends ScriptedClusterTest {
     assertThat(session.query("SELECT nextval('attempts')")).startsWith("D(2)");
   }
 
+  @Test
+  void handlerDoesNotHideACursorOfTheCoordinator() {
+    session.query(
+        """
+        CREATE FUNCTION fetch_number(numbers refcursor) RETURNS int LANGUAGE plpgsql STABLE AS $$
+        DECLARE number int;
+        BEGIN FETCH numbers INTO number; RETURN number;
+        EXCEPTION WHEN invalid_cursor_name THEN RETURN 0; END $$
+        """);
+    session.query(
+        """
+        BEGIN ISOLATION LEVEL READ COMMITTED;
+        DO $$ DECLARE numbers refcursor := 'numbers'; BEGIN OPEN numbers FOR SELECT 7; END $$
+        """);
+    assertThat(session.query("SELECT fetch_number('numbers')")).startsWith("D(7)");
+  }
+
+  @Test
+  void cursorThatReadsThroughAFunctionTakesNoLaterSnapshotInAFailover() {
+    session.query(
+        "CREATE FUNCTION get_passes(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN passes * $1 FROM gate; END'");
+    session.query(
+        """
+        BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO step VALUES (1);
+        DECLARE c CURSOR FOR SELECT get_passes(n) FROM generate_series(0, 2) n; FETCH c
+        """);
+    queryInOtherSession("UPDATE gate SET passes = 1");
+    failOver(true);
+    assertThat(session.query("FETCH c")).isEqualTo("E(40001)");
+  }
+
+  @Test
+  void volatileFunctionInACorrelatedSubqueryRunsOnce() {
+    session.query(
+        "CREATE FUNCTION take_steps() RETURNS SETOF int LANGUAGE sql AS 'DELETE FROM step RETURNING number'");
+    session.query("INSERT INTO step VALUES (1), (2), (2)");
+    assertThat(
+            session.query(
+                "SELECT (SELECT count(*) FROM take_steps() s WHERE s = n) FROM generate_series(1, 2) n"))
+        .isEqualTo("D(1) D(2) C(SELECT 2)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"BEGIN", "BEGIN READ ONLY"})
   void clientFetchesFromTheCursorOfAFunction(String begin) {

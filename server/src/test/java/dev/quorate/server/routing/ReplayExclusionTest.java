@@ -54,6 +54,25 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "READ COMMITTED, always, (SELECT min(id) FROM item WHERE total = 0)",
+    "READ COMMITTED, always, (SELECT total + 1 FROM item WHERE id = 1)",
+    "SERIALIZABLE, off, (SELECT min(id) FROM item WHERE total = 0)"
+  })
+  void replayThatLocksOtherRowsFails(String isolation, String mode, String id) {
+    holder.query("SET quorate.local_execution = " + mode);
+    for (int otherId : new int[] {2, 1}) {
+      holder.query(
+          "BEGIN ISOLATION LEVEL %s; UPDATE item SET total = 7 WHERE id = %s"
+              .formatted(isolation, id));
+      failOver(true);
+      queryInOtherSession("UPDATE item SET total = 2 - id WHERE id = " + otherId);
+      assertThat(holder.query("COMMIT")).isEqualTo(otherId == 1 ? "E(40001)" : "C(COMMIT)");
+      holder.query("UPDATE item SET total = 0");
+    }
+  }
+
   @Test
   void deferredWriteIsReplayedAfterAnotherHolder() {
     holder.query("SET quorate.local_execution = always");

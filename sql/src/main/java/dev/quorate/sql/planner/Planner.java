@@ -379,18 +379,20 @@ public final class Planner {
             calls,
             Slot.toIndexes(node.slots()),
             ordinalitySlot,
-            allocateCallCaches(node));
+            allocateCallCaches(node, request));
     double fanOut = node.calls().stream().mapToDouble(Costs::estimateRowCount).max().orElseThrow();
     return input.extend(operator, fanOut).withOrdered(false);
   }
 
   /**
    * As in PostgreSQL, a volatile function of ROWS FROM does not run again because the arguments of
-   * its neighbor have changed.
+   * its neighbor, or the outer values of its subquery, have changed.
    */
-  private Map<Integer, FrameCache> allocateCallCaches(LogicalNode.ProjectSet node) {
+  private Map<Integer, FrameCache> allocateCallCaches(
+      LogicalNode.ProjectSet node, PlanRequirements request) {
     Map<Integer, FrameCache> caches = new HashMap<>();
-    boolean isCorrelated = node.isFromItem() && !node.getFreeSlots().isEmpty();
+    boolean isCorrelated =
+        node.isFromItem() && !(node.getFreeSlots().isEmpty() && request.varyingSlots().isEmpty());
     for (int index = 0; isCorrelated && index < node.calls().size(); index++) {
       SetCall call = node.calls().get(index);
       if (call.isVolatile() && Scalars.getSlots(call.arguments()).isEmpty()) {

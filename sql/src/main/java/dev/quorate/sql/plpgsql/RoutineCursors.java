@@ -74,6 +74,8 @@ final class RoutineCursors implements SessionState.Resource {
   RoutineCursor acquire(String name, ExecutionContext context) {
     Entry entry = entriesByName.get(name);
     if (entry == null) {
+      // The coordinator may have it, and a handler would hide the error of a local execution.
+      context.forbidReplay();
       throw new SqlException(
           SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
     }

@@ -224,7 +224,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     // Neither the check of a foreign key nor the lock of a new key orders sequence values.
     if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
       getStatements().draws.markLockTaken(entry.key);
-      getStatements().attempt.locksStoredRow |= value != null;
+    }
+    if (mode != LockMode.KEY_SHARE && value != null) {
+      getStatements().attempt.recordStoredRow(entry.key);
     }
     if (mode != LockMode.KEY_SHARE && value == null) {
       getStatements().attempt.recordAbsentKey(entry.key, coordinator.lockStamps);
@@ -236,9 +238,9 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     return value;
   }
 
-  /** Implements {@code CoordinatedTransaction.hasLockedStoredRow}. */
-  public final boolean hasLockedStoredRow() {
-    return getStatements().attempt.locksStoredRow;
+  /** Implements {@code CoordinatedTransaction.getRowLockDigest}. */
+  public final long getRowLockDigest() {
+    return getStatements().attempt.rowLockDigest;
   }
 
   @Override

@@ -25,8 +25,8 @@ final class StatementAttempt {
 
   boolean locksAbsentKey;
 
-  /** Whether the attempt has excluded other writers from a committed row. */
-  boolean locksStoredRow;
+  /** See {@link KeyAccessTransaction#getRowLockDigest}. */
+  long rowLockDigest;
 
   /** The argument of {@link ReadWriteTransaction#watchAbsentKeys}, or 0. */
   long watchedLsn;
@@ -45,12 +45,17 @@ final class StatementAttempt {
     state = State.RERUNNABLE;
     absentKeyStamp = 0;
     locksAbsentKey = false;
-    locksStoredRow = false;
+    rowLockDigest = 0;
     watchedLsn = 0;
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;
     defersLogging = false;
     return previous;
+  }
+
+  /** Follows the lock of {@code key}, which has a committed value. Plans differ in their order. */
+  void recordStoredRow(Key key) {
+    rowLockDigest += (1L << Integer.SIZE) + Integer.toUnsignedLong(key.hashCode());
   }
 
   /** Follows the lock of {@code key}, which has no value. */

@@ -30,6 +30,7 @@ public final class CatalogEditor {
   /** As for a stored row. */
   private static final int MAX_RECORD_BYTES = 64 << 20;
 
+  private final CatalogStore store;
   private final Transaction transaction;
   private final TemporaryObjectOwner session;
   private final boolean holdsSchemaLock;
@@ -57,6 +58,7 @@ public final class CatalogEditor {
   private boolean hasTemporaryChanges;
 
   CatalogEditor(
+      CatalogStore store,
       CatalogLocks locks,
       Transaction transaction,
       TemporaryObjectOwner session,
@@ -64,6 +66,7 @@ public final class CatalogEditor {
       String stamp,
       boolean holdsSchemaLock) {
     this.stamp = stamp;
+    this.store = store;
     this.locks = locks;
     editNumber = holdsSchemaLock ? UncommittedCatalog.findEditNumber(transaction) : 0;
     this.transaction = transaction;
@@ -121,13 +124,11 @@ public final class CatalogEditor {
 
   /** Refuses published changes that grew the catalog past {@link CatalogStore#MAX_SIZE_BYTES}. */
   public void checkGrowth() {
-    long sizeBytes = permanent.getDigests().sizeBytes();
-    if (sizeBytes > Math.max(CatalogStore.MAX_SIZE_BYTES, original.getDigests().sizeBytes())) {
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the definitions and comments of the database would take %d bytes; the limit is %d"
-                  .formatted(sizeBytes, CatalogStore.MAX_SIZE_BYTES))
-          .with(SqlException.Field.HINT, "Drop objects, or raise --memory on every node.");
+    store.checkGrowth(original, permanent);
+    UncommittedCatalog uncommitted = holdsSchemaLock ? UncommittedCatalog.find(transaction) : null;
+    if (uncommitted != null
+        && permanent.getDigests().sizeBytes() > original.getDigests().sizeBytes()) {
+      uncommitted.isLimitedBySize = true;
     }
   }
 

@@ -3,6 +3,8 @@ package dev.quorate.sql.catalog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.codec.KeySpace;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.MemoryBudget;
@@ -46,6 +48,7 @@ public final class CatalogStore {
 
   private record Versioned(long schemaVersion, String stamp, Catalog catalog) {}
 
+  private final long maxSizeBytes;
   private final Catalog initialCatalog;
 
   /** Has only what is never stored. */
@@ -68,6 +71,11 @@ public final class CatalogStore {
   private volatile CommittedLocks newestLocks = new CommittedLocks(NO_STAMP, new ChangeFootprint());
 
   public CatalogStore(List<Relation> systemRelations) {
+    this(systemRelations, MAX_SIZE_BYTES);
+  }
+
+  CatalogStore(List<Relation> systemRelations, long maxSizeBytes) {
+    this.maxSizeBytes = maxSizeBytes;
     initialCatalog = Catalog.createInitial(systemRelations);
     Catalog empty = initialCatalog;
     for (CatalogObject object : initialCatalog.list(CatalogObject.class)) {
@@ -123,14 +131,31 @@ public final class CatalogStore {
     }
     transaction.lockSchemaForCommit();
     Stamped merged = uncommitted.load(transaction);
+    Catalog base = Objects.requireNonNullElse(findCached(merged.stamp()), emptyCatalog);
+    if (uncommitted.isLimitedBySize) {
+      // Each statement has counted only the changes that were committed before it.
+      checkGrowth(base, merged.catalog());
+    }
     Map<Integer, Optional<StoredRecord>> replacedByOid = uncommitted.finishEdits(transaction);
     CatalogHistory.append(transaction, merged.catalog(), replacedByOid);
     String stamp = CatalogChangeLog.append(transaction, merged.stamp(), replacedByOid.keySet());
     transaction.put(STAMP_KEY, stamp.getBytes(StandardCharsets.US_ASCII), ColumnMasks.ALL);
     transaction.markSchemaChanged();
     newestLocks = newestLocks.append(stamp, uncommitted.collectLocks());
-    Catalog base = Objects.requireNonNullElse(findCached(merged.stamp()), emptyCatalog);
+
     recentCatalogs.addIfAbsent(stamp, merged.catalog(), base);
+  }
+
+  /** Throws 54000 if {@code after} is larger than both {@code before} and the limit. */
+  void checkGrowth(Catalog before, Catalog after) {
+    long sizeBytes = after.getDigests().sizeBytes();
+    if (sizeBytes > Math.max(maxSizeBytes, before.getDigests().sizeBytes())) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the definitions and comments of the database would take %d bytes; the limit is %d"
+                  .formatted(sizeBytes, maxSizeBytes))
+          .with(SqlException.Field.HINT, "Drop objects, or raise --memory on every node.");
+    }
   }
 
   /** Returns the catalog of the database {@code databaseOid}, or throws 3D000 if it is dropped. */
@@ -169,6 +194,7 @@ public final class CatalogStore {
     String stamp = current.stamp();
     CatalogEditor editor =
         new CatalogEditor(
+            this,
             new CatalogLocks(this, transaction, stamp, lastCommit),
             transaction,
             session,
@@ -185,6 +211,7 @@ public final class CatalogStore {
   public CatalogEditor startEditingTemporaryObjects(
       Transaction transaction, TemporaryObjectOwner session) {
     return new CatalogEditor(
+        this,
         new CatalogLocks(this, transaction, NO_STAMP, newestLocks),
         transaction,
         session,

@@ -40,6 +40,9 @@ final class UncommittedCatalog {
   private String stamp;
   private int editNumber;
 
+  /** Whether a statement has grown the catalog under the limit of its size. */
+  boolean isLimitedBySize;
+
   private UncommittedCatalog(Catalog catalog, String stamp) {
     this.catalog = catalog;
     this.stamp = stamp;

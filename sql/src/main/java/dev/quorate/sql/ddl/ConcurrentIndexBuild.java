@@ -91,6 +91,9 @@ final class ConcurrentIndexBuild {
               if (ddl.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V4)) {
                 index.ifPresent(defined -> BuildPosition.START.write(ddl.transaction, defined));
               }
+              DefinitionCheck.checkChanges(ddl);
+              ddl.editor.publish();
+              ddl.editor.checkGrowth();
               return index;
             });
     created.ifPresent(index ->

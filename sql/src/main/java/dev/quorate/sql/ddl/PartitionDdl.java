@@ -229,7 +229,7 @@ final class PartitionDdl {
    * Locks the table {@code oid} and its partitions, and throws 23514 unless their rows belong
    * there.
    */
-  private static void checkRows(DdlContext context, int oid, String messageFormat) {
+  static void checkRows(DdlContext context, int oid, String messageFormat) {
     for (Table table : lockSubtree(context, oid)) {
       if (!table.isPartitioned() && !context.isKnownEmpty(table)) {
         ExecutionContext execution = context.createExecutionContext();

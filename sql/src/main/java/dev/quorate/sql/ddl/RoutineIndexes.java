@@ -4,12 +4,14 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.CompositeType;
 import dev.quorate.sql.catalog.Index;
+import dev.quorate.sql.catalog.PartitionKey;
 import dev.quorate.sql.catalog.RoutineCalls;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.parser.Parser;
+import dev.quorate.sql.table.PartitionTree;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.Types;
@@ -25,7 +27,8 @@ import java.util.stream.Stream;
 
 /**
  * Rebuilds the indexes that call a user's function after a change that can alter its results.
- * Readers ignore a stale entry, but would miss the row that lacks its new one.
+ * Readers ignore a stale entry, but would miss the row that lacks its new one. If a partition key
+ * calls the function, the change must leave each row in its partition.
  */
 final class RoutineIndexes {
   private RoutineIndexes() {}
@@ -96,7 +99,7 @@ final class RoutineIndexes {
         (table, index) -> {
           Table old = original.find(Table.class, table.oid());
           return old != null
-              && old.getStorageIds().contains(index.storageId())
+              && (table.isPartitioned() || old.getStorageIds().contains(index.storageId()))
               && !Collections.disjoint(changedOids, listUsedOids(catalog, table, index))
               // Such code fails until it is replaced, which it can be only after this change.
               && listRoutines(catalog, index).stream()
@@ -147,14 +150,32 @@ final class RoutineIndexes {
     return RoutineCalls.findReachable(catalog, String.join(" ", index.getExpressions()));
   }
 
+  /** A partitioned table's indexes have no entries, but its key decides where rows are stored. */
+  private static List<Index> listStoredKeys(Catalog catalog, Table table) {
+    PartitionKey key = table.partitionKey();
+    if (key == null) {
+      return table.indexes();
+    }
+    return key.getExpressions().isEmpty()
+        ? List.of()
+        : List.of(PartitionTree.of(catalog, table).getMap().getKeyIndex());
+  }
+
   private static void rebuild(DdlContext context, BiPredicate<Table, Index> isAffected) {
     for (Table table : context.getCatalog().list(Table.class)) {
-      for (Index index : table.indexes()) {
-        if (!table.isPartitioned() && index.callsRoutine() && isAffected.test(table, index)) {
+      for (Index index : listStoredKeys(context.getCatalog(), table)) {
+        if (index.callsRoutine() && isAffected.test(table, index)) {
           // The statements of the functions must see the change.
           context.editor.publish();
-          context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
-          StorageBuilder.rebuildIndex(context, index);
+          if (table.isPartitioned()) {
+            PartitionDdl.checkRows(
+                context,
+                table.oid(),
+                "partition constraint of relation \"%s\" would be violated by some row");
+          } else {
+            context.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
+            StorageBuilder.rebuildIndex(context, index);
+          }
         }
       }
     }

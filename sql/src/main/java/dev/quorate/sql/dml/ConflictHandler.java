@@ -153,7 +153,7 @@ record ConflictHandler(
       if (entry == null || !entry.isUnique()) {
         continue;
       }
-      UntrustedIndex untrusted = arbiter.getDuplicateFinder();
+      UntrustedIndex untrusted = arbiter.getUntrusted();
       if (untrusted != null) {
         byte[] locator = untrusted.findDuplicate(context, entry.key(), NO_LOCATOR);
         if (locator != null) {
@@ -170,6 +170,9 @@ record ConflictHandler(
         // row before its index entries.
         value = transaction.findConflictingValue(entry.key());
         value = value == null ? transaction.lockIfAbsent(entry.key()) : value;
+      }
+      if (value != null && !isRowKey) {
+        value = arbiter.confirmDuplicate(context, entry.key(), value, NO_LOCATOR);
       }
       if (value != null) {
         return isRowKey ? entry.key() : layout.toRowKey(value);

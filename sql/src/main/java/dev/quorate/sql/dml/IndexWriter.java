@@ -101,8 +101,17 @@ public final class IndexWriter {
     Objects.requireNonNull(exclusion).checkBuiltRow(context, row);
   }
 
-  @Nullable UntrustedIndex getDuplicateFinder() {
-    return duplicateFinder;
+  /**
+   * Returns the locator of the row that has the unique {@code key}, or locks the key and returns
+   * null. The key's entry has {@code entryLocator}, and no lock is taken unless that is stale.
+   */
+  byte @Nullable [] confirmDuplicate(
+      ExecutionContext context, byte[] key, byte[] entryLocator, byte[] ownLocator) {
+    return duplicateFinder == null
+            || (!Arrays.equals(entryLocator, ownLocator)
+                && duplicateFinder.hasKey(context, entryLocator, key))
+        ? entryLocator
+        : duplicateFinder.findDuplicate(context, key, ownLocator);
   }
 
   @Nullable UntrustedIndex getUntrusted() {
@@ -461,10 +470,14 @@ public final class IndexWriter {
   private void insertEntry(ExecutionContext context, Entry entry, Object[] row, byte[] locator) {
     Transaction transaction = context.getTransaction();
     if (entry.isUnique()) {
-      byte[] duplicate =
-          duplicateFinder == null
-              ? transaction.lockIfAbsent(entry.key())
-              : duplicateFinder.findDuplicate(context, entry.key(), locator);
+      byte[] duplicate;
+      if (duplicateFinder == null || (untrusted == null && index.valid())) {
+        duplicate = transaction.lockIfAbsent(entry.key());
+        duplicate =
+            duplicate == null ? null : confirmDuplicate(context, entry.key(), duplicate, locator);
+      } else {
+        duplicate = duplicateFinder.findDuplicate(context, entry.key(), locator);
+      }
       if (duplicate != null) {
         throw createViolation(context, row);
       }

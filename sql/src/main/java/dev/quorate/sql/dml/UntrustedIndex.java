@@ -77,6 +77,12 @@ final class UntrustedIndex {
     return null;
   }
 
+  /** Returns whether the newest version of the row at {@code locator} has {@code key}. */
+  boolean hasKey(ExecutionContext context, byte[] locator, byte[] key) {
+    byte[] value = context.getTransaction().findConflictingValue(layout.toRowKey(locator));
+    return value != null && Arrays.equals(key, computeKey(context, value, locator));
+  }
+
   /** Scans the table, unless another statement of this term has done so or is doing so. */
   UnindexedRows getUnindexedRows(ExecutionContext context) {
     // The scan's snapshot is taken after this, so it is never from a term before that of the map.

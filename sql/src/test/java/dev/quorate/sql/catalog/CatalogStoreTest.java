@@ -1,6 +1,7 @@
 package dev.quorate.sql.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestDatabase;
@@ -9,6 +10,7 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,37 @@ class CatalogStoreTest extends DatabaseTest {
 
       assertThat(client.getSqlState("CREATE TABLE public.ledger ()")).isEqualTo("3F000");
     }
+  }
+
+  @Test
+  void concurrentChangesCannotExceedTheLimitTogether() {
+    CatalogStore store =
+        new CatalogStore(List.of(), readCatalog().getDigests().sizeBytes() + 1_500);
+    List<Transaction> transactions = new ArrayList<>();
+    for (int oid : new int[] {Catalog.PUBLIC_SCHEMA_OID, Catalog.BOOTSTRAP_ROLE_OID}) {
+      Transaction transaction = database.getStorage().begin(Isolation.READ_COMMITTED);
+      transactions.add(transaction);
+      transaction.runStatement(() -> {
+        CatalogEditor editor = store.startEditing(transaction, session.getState());
+        editor.setComment(oid, 0, "x".repeat(1_000));
+        editor.publish();
+        editor.checkGrowth();
+        return null;
+      });
+    }
+
+    commit(store, transactions.getFirst());
+    assertThatThrownBy(() -> commit(store, transactions.getLast()))
+        .hasMessageContaining("the limit is");
+    transactions.getLast().rollback().join();
+  }
+
+  private static void commit(CatalogStore store, Transaction transaction) {
+    transaction.runStatement(() -> {
+      store.prepareCommit(transaction);
+      return null;
+    });
+    transaction.commit().join();
   }
 
   private static List<Table> listTables(CatalogStore store, Transaction reader) {

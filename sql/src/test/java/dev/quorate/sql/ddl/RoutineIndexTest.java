@@ -3,6 +3,7 @@ package dev.quorate.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,35 @@ class RoutineIndexTest extends DatabaseTest {
     assertThat(session.getSqlState("INSERT INTO item VALUES (6, 2)")).isEqualTo("23505");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DO NOTHING", "(shift(code)) DO UPDATE SET code = 1000"})
+  void upsertDoesNotLockTheEntryBeforeItsRow(String action) {
+    createStaleIndex("CREATE UNIQUE INDEX ON item (shift(code))");
+    session.execute(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM item WHERE id = 1000 FOR UPDATE");
+    CompletableFuture<String> upsert =
+        runInBackground(
+            () -> other.getSqlState("INSERT INTO item VALUES (4, 1000) ON CONFLICT " + action));
+    waitUntil(() -> upsert.isDone() || database.countLockWaiters() > 0);
+
+    assertThat(session.getSqlState("DELETE FROM item WHERE id = 1000; COMMIT")).isEqualTo("00000");
+    assertThat(upsert.join()).isEqualTo("00000");
+  }
+
+  @Test
+  void oneStatementCannotRepeatAKey() {
+    createStaleIndex("CREATE UNIQUE INDEX ON item (shift(code))");
+
+    assertThat(session.getSqlState("INSERT INTO item VALUES (4, 1), (5, 1)")).isEqualTo("23505");
+    assertThat(
+            session.query(
+                "INSERT INTO item VALUES (4, 1), (5, 1) ON CONFLICT DO NOTHING RETURNING id"))
+        .containsExactly("4");
+    assertThat(session.getSqlState("UPDATE item SET code = 7 WHERE id IN (2, 3)"))
+        .isEqualTo("23505");
+    assertThat(session.getSqlState("UPDATE item SET id = -id")).isEqualTo("00000");
+  }
+
   @Test
   void deletionKeepsTheEntryOfAnotherRow() {
     createStaleIndex("CREATE UNIQUE INDEX ON item (shift(code))");
@@ -113,6 +143,41 @@ class RoutineIndexTest extends DatabaseTest {
     session.execute(change);
 
     assertThat(session.getSqlState("INSERT INTO ticket TABLE ticket")).isEqualTo("23505");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          23514 | ALTER TYPE status RENAME VALUE 'open' TO 'new'
+          00000 | ALTER TYPE status RENAME VALUE 'done' TO 'closed'
+          23514 | CREATE OR REPLACE FUNCTION to_text(status) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1::text)'
+          00000 | CREATE OR REPLACE FUNCTION to_text(status) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1::text)'
+          """)
+  void changeMustLeaveRowsInTheirPartitions(String expectedState, String change) {
+    session.execute(
+        """
+        CREATE TYPE status AS ENUM ('open', 'done');
+        CREATE FUNCTION to_text(status) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1::text';
+        CREATE TABLE ticket (status status) PARTITION BY LIST (to_text(status));
+        CREATE TABLE open_ticket PARTITION OF ticket FOR VALUES IN ('open');
+        CREATE TABLE other_ticket PARTITION OF ticket DEFAULT;
+        INSERT INTO ticket VALUES ('open'), ('done')
+        """);
+
+    assertThat(session.getSqlState(change)).isEqualTo(expectedState);
+  }
+
+  @Test
+  void concurrentBuildChecksItsDefinition() {
+    session.execute("CREATE TABLE ticket (id oid); CREATE TEMP TABLE staged ()");
+
+    assertThat(
+            session.getSqlState(
+                "CREATE INDEX CONCURRENTLY ON ticket (id) WHERE id <> 'staged'::regclass"))
+        .isEqualTo("0A000");
   }
 
   @Test

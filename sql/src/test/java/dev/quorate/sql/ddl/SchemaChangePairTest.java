@@ -96,6 +96,11 @@ class SchemaChangePairTest extends DatabaseTest {
           CREATE TRIGGER skip BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION skip()
           CREATE TRIGGER skip BEFORE INSERT ON td2 FOR EACH ROW EXECUTE FUNCTION skip()
           CREATE VIEW v AS SELECT c FROM td2
+          INSERT INTO t VALUES (5, 2, 7)
+          INSERT INTO loose VALUES (8, 8, 8)
+          INSERT INTO child VALUES (2, 2)
+          DELETE FROM td2
+          UPDATE t SET a = 6, b = 2 WHERE a = 1
           CREATE VIEW w AS SELECT c FROM t GROUP BY a, b
           """,
           """
@@ -144,7 +149,6 @@ class SchemaChangePairTest extends DatabaseTest {
           CREATE FUNCTION get_step(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN 60
           CREATE OR REPLACE FUNCTION get_zone(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN get_step($1)
           ALTER FUNCTION get_zone VOLATILE
-          ALTER FUNCTION get_offset RENAME TO get_shift
           DROP FUNCTION get_offset CASCADE
           ALTER TYPE size RENAME VALUE 'small' TO 'tiny'
           ALTER TYPE route RENAME ATTRIBUTE origin TO source
@@ -156,11 +160,76 @@ class SchemaChangePairTest extends DatabaseTest {
           ALTER DOMAIN code SET NOT NULL
           ALTER TABLE t ADD g code
           ALTER TABLE t ALTER id TYPE code USING 9
-          ALTER TABLE u ALTER size TYPE text
+          INSERT INTO t (id, c) VALUES (2, 9)
           """,
           """
           INSERT INTO t (id, c) SELECT id, c FROM t
           TABLE v
+          SELECT f()
+          """);
+
+  private static final Group OBJECTS =
+      new Group(
+          """
+          DROP SCHEMA IF EXISTS s, z CASCADE;
+          DROP PUBLICATION IF EXISTS p;
+          DROP ROLE IF EXISTS r;
+          CREATE ROLE r;
+          CREATE SCHEMA s;
+          CREATE SEQUENCE q;
+          CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, b serial);
+          CREATE UNIQUE INDEX t_a ON t (a);
+          CREATE TABLE u (id int, a int);
+          CREATE TABLE s.k (id int);
+          CREATE VIEW v AS SELECT id FROM t;
+          CREATE VIEW x AS SELECT 1 AS id;
+          CREATE VIEW w AS SELECT id FROM v;
+          CREATE MATERIALIZED VIEW m AS SELECT id FROM u;
+          CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+          """,
+          """
+          ALTER TABLE u ADD FOREIGN KEY (a) REFERENCES t (a)
+          DROP INDEX t_a
+          ALTER TABLE t REPLICA IDENTITY USING INDEX t_a
+          ALTER TABLE t ALTER a DROP NOT NULL
+          ALTER TABLE t SET UNLOGGED
+          ALTER TABLE t OWNER TO r
+          ALTER TABLE t SET SCHEMA s
+          ALTER TABLE t DROP b
+          ALTER TABLE t DROP CONSTRAINT t_pkey
+          ALTER TABLE u ADD r t
+          ALTER TABLE t ADD r u
+          ALTER TABLE t ADD n int DEFAULT 1
+          ALTER TABLE u ALTER a SET DEFAULT nextval('t_b_seq')
+          ALTER TABLE u ALTER a SET DEFAULT nextval('q')
+          ALTER SEQUENCE q OWNED BY t.b
+          CREATE TABLE n (LIKE t INCLUDING ALL)
+          CREATE PUBLICATION p FOR TABLE t (id, b)
+          CREATE PUBLICATION p FOR TABLES IN SCHEMA s
+          CREATE OR REPLACE VIEW v AS SELECT id FROM x
+          CREATE OR REPLACE VIEW v AS SELECT id FROM u
+          CREATE OR REPLACE VIEW v AS SELECT DISTINCT id FROM t
+          CREATE OR REPLACE VIEW x AS SELECT id FROM s.k
+          CREATE VIEW y AS SELECT a FROM t GROUP BY id
+          ALTER VIEW v SET (check_option = local)
+          CREATE TRIGGER skip INSTEAD OF INSERT ON v FOR EACH ROW EXECUTE FUNCTION skip()
+          CREATE FUNCTION f() RETURNS void LANGUAGE sql BEGIN ATOMIC INSERT INTO w VALUES (1); END
+          CREATE FUNCTION f() RETURNS void LANGUAGE sql BEGIN ATOMIC INSERT INTO t (id, a) VALUES (1, 1) ON CONFLICT (a) DO NOTHING; END
+          CREATE POLICY y ON u TO r USING (id IN (SELECT b FROM t))
+          DROP VIEW v CASCADE
+          DROP TABLE t CASCADE
+          DROP TABLE u CASCADE
+          REFRESH MATERIALIZED VIEW m
+          CREATE INDEX ON m (id)
+          ALTER SCHEMA s RENAME TO z
+          DROP SCHEMA s CASCADE
+          GRANT SELECT (b) ON t TO r
+          DROP ROLE r
+          """,
+          """
+          SELECT pubname, tablename FROM pg_publication_tables ORDER BY 2
+          SELECT relname, relpersistence, relreplident FROM pg_class WHERE oid >= 16384 ORDER BY 1
+          SELECT viewname, definition FROM pg_views WHERE schemaname = 'public' ORDER BY 1
           SELECT f()
           """);
 
@@ -188,7 +257,7 @@ class SchemaChangePairTest extends DatabaseTest {
   @Test
   void everyPairIsSerializable() {
     List<Pair> pairs = new ArrayList<>();
-    for (Group group : List.of(PARTITIONS, ROUTINES)) {
+    for (Group group : List.of(PARTITIONS, ROUTINES, OBJECTS)) {
       for (String first : group.changes()) {
         group.changes().forEach(second -> pairs.add(new Pair(group, first, second)));
       }
@@ -215,14 +284,8 @@ class SchemaChangePairTest extends DatabaseTest {
   private boolean isSerializable(Pair pair) {
     session.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public;" + pair.group().setup());
     List<Object> forward = runSerially(pair, false);
-    // READ COMMITTED validates nothing, so only the locks keep the changes apart.
-    String firstState =
-        session.getSqlState("BEGIN ISOLATION LEVEL READ COMMITTED;" + pair.first() + "; ROLLBACK");
-    if (!firstState.equals("00000")) {
-      session.execute("ROLLBACK");
-      return true;
-    }
     List<Object> backward = runSerially(pair, true);
+    // READ COMMITTED validates nothing, so only the locks keep the changes apart.
     session.execute("BEGIN ISOLATION LEVEL READ COMMITTED;" + pair.first());
     CompletableFuture<String> second =
         runInBackground(() -> {
@@ -234,7 +297,7 @@ class SchemaChangePairTest extends DatabaseTest {
     session.execute("COMMIT");
     String secondState = second.join();
     session.execute("BEGIN");
-    List<Object> actual = describeResult(pair.group(), firstState, secondState);
+    List<Object> actual = describeResult(pair.group(), "00000", secondState);
     return actual.equals(forward) || actual.equals(backward);
   }
 

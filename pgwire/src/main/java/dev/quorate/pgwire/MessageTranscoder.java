@@ -3,8 +3,14 @@ package dev.quorate.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
+import java.nio.charset.CoderResult;
+import java.nio.charset.CodingErrorAction;
+import java.util.HexFormat;
 
 /**
  * Converts the names, reports and notifications of backend messages from UTF-8 to a client's
@@ -13,6 +19,14 @@ import java.nio.charset.CharsetEncoder;
  */
 public final class MessageTranscoder {
   private static final int COLUMN_ATTRIBUTE_BYTES = 3 * (Integer.BYTES + Short.BYTES);
+  private static final int CHUNK_LENGTH = 4096;
+  private static final HexFormat HEX_DIGITS = HexFormat.of().withUpperCase();
+
+  /** That of an escape sequence, which is longer than any encoded character. */
+  private static final int MAX_BYTES_PER_CHAR = 6;
+
+  /** After about this many in one message, a question mark replaces each, to bound its growth. */
+  private static final int MAX_ESCAPE_COUNT = 1 << 16;
 
   private MessageTranscoder() {}
 
@@ -42,20 +56,31 @@ public final class MessageTranscoder {
     return output;
   }
 
+  /** Works in chunks, since an error can quote a value of any size. */
   private static void copyText(ByteBuf input, ByteBuf output, CharsetEncoder encoder) {
-    StringBuilder text = new StringBuilder();
-    input
-        .toString(UTF_8)
-        .codePoints()
-        .forEach(codePoint -> {
-          if (codePoint < 0x80 || encoder.canEncode(Character.toString(codePoint))) {
-            text.appendCodePoint(codePoint);
-          } else {
-            Character.toString(codePoint)
-                .chars()
-                .forEach(unit -> text.append("\\u%04X".formatted(unit)));
-          }
-        });
-    output.writeCharSequence(text, encoder.charset());
+    CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
+    ByteBuffer source = input.nioBuffer();
+    CharBuffer text = CharBuffer.allocate(Math.clamp(source.remaining(), 2, CHUNK_LENGTH));
+    ByteBuffer encoded = ByteBuffer.allocate(text.capacity() * MAX_BYTES_PER_CHAR);
+    int escapeCount = 0;
+    while (source.hasRemaining()) {
+      var _ = decoder.decode(source, text.clear(), true);
+      text.flip();
+      encoder
+          .reset()
+          .onUnmappableCharacter(
+              escapeCount < MAX_ESCAPE_COUNT
+                  ? CodingErrorAction.REPORT
+                  : CodingErrorAction.REPLACE);
+      CoderResult result;
+      while ((result = encoder.encode(text, encoded, true)).isError()) {
+        for (int index = 0; index < result.length(); index++) {
+          encoded.put(("\\u" + HEX_DIGITS.toHexDigits(text.get())).getBytes(UTF_8));
+          escapeCount++;
+        }
+      }
+      output.writeBytes(encoded.flip());
+      encoded.clear();
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RowConsumer;
 import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Encodes the output of COPY TO, one message for each row. */
@@ -119,7 +120,12 @@ final class RowWriter implements RowConsumer {
     }
   }
 
-  private void addText(String text, boolean forcesQuotes) {
+  private void addText(String value, boolean forcesQuotes) {
+    // An encoding can map another character to an ASCII one, such as the yen sign to a backslash.
+    String text =
+        encoding == Encoding.UTF8
+            ? value
+            : encoding.decode(ByteBuffer.wrap(encoding.encode(value)));
     byte[] bytes = text.getBytes(UTF_8);
     if (options.format == Format.TEXT) {
       addEscaped(bytes);

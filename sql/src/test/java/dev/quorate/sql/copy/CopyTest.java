@@ -9,11 +9,15 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.transaction.Transaction;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetEncoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +37,29 @@ class CopyTest extends DatabaseTest {
   @BeforeEach
   void createTable() {
     session.execute("CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0), note text DEFAULT 'none')");
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Encoding.class, names = "UTF8", mode = EnumSource.Mode.EXCLUDE)
+  void characterThatBecomesAsciiIsEscaped(Encoding encoding) {
+    CharsetEncoder encoder = encoding.getCharset().newEncoder();
+    List<String> expected = new ArrayList<>();
+    for (char character = 1; character < Character.MAX_VALUE; character++) {
+      if (encoder.canEncode(character) && encoding.encode("" + character)[0] > 0) {
+        String note = character + "N" + character;
+        session.execute(
+            "INSERT INTO t VALUES (%1$d, chr(%1$d) || 'N' || chr(%1$d))"
+                .formatted((int) character));
+        expected.add(encoding.decode(ByteBuffer.wrap(encoding.encode(note))));
+      }
+    }
+    for (String format : List.of("FORMAT text", "FORMAT csv, ESCAPE '\\', DELIMITER '~'")) {
+      String options = "(%s, ENCODING '%s')".formatted(format, encoding);
+      byte[] data = session.execute("COPY t TO STDOUT " + options).copyOutput.toByteArray();
+      session.execute("DROP TABLE IF EXISTS loaded; CREATE TABLE loaded (LIKE t)");
+      session.copyIn("COPY loaded FROM STDIN " + options, data);
+      assertThat(session.query("SELECT note FROM loaded ORDER BY id")).isEqualTo(expected);
+    }
   }
 
   static List<Arguments> listValidInputs() {

@@ -2,12 +2,12 @@
 
 - Area: SQL
 - Decision: Every use of a table compares the plan's commit with the table's last change
-- Measured: Not timed; `ObsoletePlanTest` has 37 cases of a statement, a concurrent change and an isolation level
+- Measured: Not timed; `ObsoletePlanTest` combines statements, concurrent changes and isolation levels
 
 ## Problem
 
 A plan has storage IDs, indexes, partitions and privileges. Its snapshot can move past a schema change: to catch up, for a lock, for a
-load, or in a nested statement. Nine scripts lost or leaked rows that way. The existing checks ran once, when a lock or a read was new to
+load, or in a nested statement. Several scripts lost or leaked rows that way. The existing checks ran once, when a lock or a read was new to
 the transaction, so whoever came first hid the change from an older plan.
 
 ## Options
@@ -16,7 +16,7 @@ the transaction, so whoever came first hid the change from an older plan.
 |---|---|
 | Check each key's storage ID against the discarded ranges | It costs every read and write, and misses a new index or constraint. Not built |
 | Rerun after any schema change | A `COPY` or a load cannot rerun, and an `UPDATE` of many partitions already restarted at each one. Not built |
-| Record all partitions before the first row | A writer would then fail for DDL on a partition that it prunes. Not built |
+| Record all partitions before the first row | A serializable writer would then fail for DDL on a partition that it prunes. Only READ COMMITTED loads do it |
 | Compare the plan's commit with the table's last change, at every use | Chosen |
 
 ## Decisions
@@ -34,5 +34,5 @@ the transaction, so whoever came first hid the change from an older plan.
 
 ## Limits
 
-A statement that began before a `REVOKE` can still see later rows if its snapshot catches up. A load or a cursor that reaches a partition after
-its replacement gets 40001, also at READ COMMITTED, where PostgreSQL makes the DDL wait.
+A statement that began before a `REVOKE` can still see later rows if its snapshot catches up. A serializable load or cursor that reaches a partition after
+its replacement gets 40001, where PostgreSQL makes the DDL wait. A READ COMMITTED load records all partitions first, and so keeps its snapshot.

@@ -14,6 +14,6 @@ caught up past the rewrite, and the plan scanned discarded storage.
 
 **Failed attempts.** None.
 
-**Cost.** Such a load gets 40001, also at READ COMMITTED.
+**Cost.** Such a load gets 40001 at SERIALIZABLE. At READ COMMITTED it keeps its snapshot.
 
 **Test.** `ObsoletePlanTest.loadNeverOmitsAPartitionThatIsRewrittenMeanwhile`.

@@ -63,7 +63,7 @@ final class EngineStatements implements NestedStatements {
           .toList();
     }
     return engine
-        .parseCached(sql, parameterTypes.stream().mapToInt(DataType::getOid).toArray())
+        .parseCached(sql, parameterTypes.stream().mapToInt(DataType::getDeclaredOid).toArray())
         .stream()
         .<NestedStatement>map(Prepared::new)
         .toList();

@@ -460,6 +460,7 @@ public final class SqlEngine {
                       catalogStore,
                       compiled.plan(),
                       compiled.effects(),
+                      compiled.tableOids(),
                       () -> choosePlan(statement, compiled, context, transaction.isBlocking()))
                   .execute(context, sink);
       hasSucceeded = true;

@@ -34,6 +34,14 @@ class ParametersTest extends DatabaseTest {
         .containsExactly("20|late|text");
   }
 
+  @Test
+  void parameterDoesNotKeepTheCollationOfItsFirstUse() {
+    session.execute("CREATE TABLE tag (name text COLLATE \"C\"); INSERT INTO tag VALUES ('a')");
+    String sql = "SELECT CASE WHEN name = 'b' THEN $1 ELSE name END, upper($1) FROM tag";
+
+    assertThat(execute(sql, "é").formatRows()).containsExactly("a|É");
+  }
+
   private TestSession.Result execute(String sql, Object... parameters) {
     return session.execute(database.getEngine().prepare(sql, new int[0]), parameters);
   }

@@ -46,6 +46,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -470,6 +471,10 @@ public final class Binder {
     planner.enableCustomPlans(
         new CustomPlanOptions(
             settings.getMaxHelperCount(), Integer.parseInt(settings.get("parallel_setup_cost"))));
+  }
+
+  public Set<Integer> getUsedTableOids() {
+    return statement.resolver.getUsedTableOids();
   }
 
   /** Returns whether the plans so far can read many rows, so that a custom plan may be better. */

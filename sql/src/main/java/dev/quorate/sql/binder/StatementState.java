@@ -16,6 +16,7 @@ import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.VariableResolver;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -173,7 +174,8 @@ final class StatementState {
   /** Gives the parameter at {@code index} the type {@code type}, unless it already has one. */
   Parameter inferParameter(int index, DataType type) {
     if (referenceParameter(index).type().is(Types.UNKNOWN)) {
-      parameterTypes.set(index, type.withoutTypmod());
+      // The other uses of the parameter must not get the collation of this one.
+      parameterTypes.set(index, type.withoutTypmod().withCollation(Collation.DEFAULT));
       inferredParameters.set(index);
     }
     Parameter parameter = referenceParameter(index);

@@ -34,7 +34,9 @@ public final class BulkLoad {
     counters = context.getCounters(table, null);
     transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
-    TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0));
+    // Other sessions may have inserted some of these rows, which the index functions get.
+    ddl.runActionAsOwner(
+        table, () -> TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0)));
     ddl.discardStorage(table);
   }
 

@@ -6,9 +6,13 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.EffectCollector;
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.CatalogReads;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.ExecutionContext;
+import java.util.Set;
 
 /**
  * Fills new storage with the rows of a query. No other transaction can read that storage before the
@@ -28,12 +32,28 @@ final class QueryLoad {
       Binder binder,
       DataPlan plan,
       BulkWriter output) {
+    keepPartitions(execution, binder.getUsedTableOids());
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
     if (ddl.isOnlyWriter() && isReadOnly(query, binder)) {
       ddl.transaction.waiveReads();
     }
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);
     return rowCount;
+  }
+
+  /**
+   * Keeps a READ COMMITTED snapshot from catching up past a change of a partition that its load has
+   * yet to reach, which would fail the load. At SERIALIZABLE, a pruned one must cause no conflict.
+   */
+  static void keepPartitions(ExecutionContext context, Set<Integer> tableOids) {
+    if (context.getTransaction().rechecksChangedRows()) {
+      Catalog catalog = context.getCatalog();
+      for (int oid : tableOids) {
+        catalog
+            .listSubtree(catalog.get(Table.class, oid))
+            .forEach(table -> CatalogReads.record(context.getTransaction(), table.oid()));
+      }
+    }
   }
 
   private static boolean isReadOnly(Statement query, Binder binder) {

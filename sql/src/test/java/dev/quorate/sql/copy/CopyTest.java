@@ -238,6 +238,24 @@ class CopyTest extends DatabaseTest {
     assertThat(other.query("SELECT count(*) FROM t")).containsExactly("4");
   }
 
+  @Test
+  void lateLoadIndexesTheEarlierRowsAsTheOwner() {
+    session.execute(
+        """
+        CREATE ROLE loader;
+        GRANT INSERT ON t TO loader;
+        CREATE FUNCTION report_role(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+          $$ BEGIN RAISE INFO '% %', $1, current_user = 'loader'; RETURN $1; END $$;
+        CREATE INDEX ON t (report_role(id));
+        SET ROLE loader
+        """);
+    session.setTransactionDecorator(CopyTest::reachLimitAtThirdRow);
+
+    assertThat(session.copyIn("COPY t FROM STDIN", "1\ta\n2\tb\n3\tc\n".getBytes(UTF_8)).notices)
+        .extracting(notice -> notice.message())
+        .containsExactly("1 t", "2 t", "1 f", "2 f", "3 t");
+  }
+
   private int getStorageId() {
     return readCatalog().list(Table.class).getFirst().storageId();
   }

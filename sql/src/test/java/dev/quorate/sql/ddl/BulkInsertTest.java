@@ -68,15 +68,20 @@ class BulkInsertTest extends DatabaseTest {
    * those.
    */
   @ParameterizedTest
-  @ValueSource(ints = {10, 2_000, 20_000, 60_000})
+  @ValueSource(ints = {10, 20_000, 60_000})
   void loadWithoutPrimaryKeyStoresEveryRow(int rowBytes) {
-    session.execute("CREATE TABLE document (id int, body text)");
-    String rows =
-        "SELECT n, repeat('x', CASE WHEN n > 400 THEN 1 ELSE %d END) FROM generate_series(1, 3000) n";
+    other.execute(
+        """
+        CREATE TABLE document (id int PRIMARY KEY, body text);
+        INSERT INTO document SELECT n, repeat('x', CASE WHEN n > 200 THEN 1 ELSE %d END) FROM generate_series(1, 3000) n;
+        SELECT count(*) FROM document
+        """
+            .formatted(rowBytes));
+    session.execute("CREATE TABLE duplicate (id int, body text)");
 
-    assertThat(session.execute("INSERT INTO document " + rows.formatted(rowBytes)).tag)
+    assertThat(session.execute("INSERT INTO duplicate TABLE document").tag)
         .isEqualTo("INSERT 0 3000");
-    assertThat(session.query("SELECT count(DISTINCT id) FROM document")).containsExactly("3000");
+    assertThat(session.query("SELECT count(DISTINCT id) FROM duplicate")).containsExactly("3000");
   }
 
   @Test

@@ -80,7 +80,7 @@ class ObsoletePlanTest extends DatabaseTest {
     assertThat(hasChanged).isTrue();
     assertThat(
             state.equals("00000") ? other.query("SELECT count(*) FROM archive").getFirst() : state)
-        .isIn("5100", "40001");
+        .isIn("5100", level.equals("SERIALIZABLE") ? "40001" : "5100");
   }
 
   @ParameterizedTest
@@ -229,6 +229,20 @@ class ObsoletePlanTest extends DatabaseTest {
         """;
 
     assertThat(runAcrossChange("READ COMMITTED", insert, change)).isEqualTo(expectedState);
+  }
+
+  @Test
+  void rewriteThatFirstUsesASequenceAfterItsLoadOutlastsAnUnrelatedSchemaChange() {
+    session.execute("CREATE TABLE item AS SELECT generate_series(1, 20000) AS id");
+    AtomicBoolean hasChanged = new AtomicBoolean();
+    database.setSideTransactionListener(() -> {
+      if (!hasChanged.getAndSet(true)) {
+        other.execute("CREATE TABLE unrelated ()");
+      }
+    });
+
+    assertThat(session.getSqlState("ALTER TABLE item ALTER id TYPE text, ADD number serial"))
+        .isEqualTo("00000");
   }
 
   @Test

@@ -22,3 +22,7 @@ TABLE february
 REFRESH MATERIALIZED VIEW february
 TABLE february
   2
+-- A parameter of dynamic SQL keeps its domain.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0)
+DO $$ DECLARE value positive := 1; name text; BEGIN EXECUTE 'SELECT pg_typeof($1)' INTO name USING value; RAISE INFO '%', name; END $$
+  INFO positive

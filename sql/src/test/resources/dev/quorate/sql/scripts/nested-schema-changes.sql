@@ -46,6 +46,9 @@ CREATE TEMP TABLE report AS SELECT id, CASE WHEN id = 19000 THEN run('ANALYZE st
   SELECT 20000
 SELECT count(*) FROM report
   20000
+ALTER TABLE report ALTER id TYPE text USING id + CASE WHEN id = 19000 THEN run('ANALYZE staging') ELSE 0 END
+SELECT count(*) FROM report
+  20000
 -- A STABLE function does not use an index that its caller's rows precede.
 CREATE TEMP TABLE rate AS SELECT zone, zone * 10 AS amount FROM generate_series(1, 3) zone
   SELECT 3

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** An administrative call at the start of a block runs in a transaction of its own, which was rolled back at the first reply, even
 an intermediate one.
 
-**Fix.** That transaction ends with the final reply. A portal over a slot's changes, and any plan that reads rows or calls a routine, now
+**Fix.** That transaction ends with the final reply. A portal that can stay open, and any plan that reads rows or calls a routine, now
 runs in the session's transaction instead. Such a routine had read outside that transaction's snapshot, or got 25006.
 
 **Other attempts.** The request flag for this route, 256, at first failed every forwarded cursor: the codec read the flags as a signed byte.

@@ -327,6 +327,8 @@ class SlotIT {
         assertThat(AdminCommands.readRows(changes)).hasSize(10_003);
         connection.commit();
       }
+      statement.execute("DECLARE status CURSOR FOR SELECT quorate_status()");
+      assertThat(AdminCommands.readRows(statement.executeQuery("FETCH status"))).hasSize(1);
     }
   }
 

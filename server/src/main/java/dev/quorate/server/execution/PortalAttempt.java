@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.server.execution.OpenPortals.OpenPortal;
 import dev.quorate.server.execution.OpenPortals.Progress;
 import dev.quorate.sql.OpenQuery;
@@ -46,6 +47,10 @@ final class PortalAttempt {
     session.clearPlanEffects();
     OpenQuery query = opener.get();
     portal.setQuery(query);
+    if (request.hasFlag(Request.Execute.STANDALONE) && !(query.isSingleRow() && needsRow())) {
+      // A portal that stays open needs its session's transaction.
+      throw new NeedsCoordinatorException();
+    }
     boolean mayReadTables =
         query.readsTables() || session.getPlanEffects().contains(Effect.RUNS_UNANALYZED_CODE);
     portal.isReopened = running.isAnswered() && !session.isSerializable() && mayReadTables;

@@ -83,7 +83,6 @@ final class SlotFunctions implements Extension {
       DataType rowType = Signature.parse(declaration).resultType();
       boolean consumes = verb.equals("get");
       (consumes ? declareOperation(builder, declaration) : declareCall(builder, declaration))
-          .addEffects(Effect.DECODES_CHANGES)
           .acceptNulls()
           .asSetReturning((context, arguments) ->
               readChanges(ExecutionContext.from(context), arguments, consumes).stream()

@@ -390,17 +390,11 @@ public final class RoutedTransaction {
     boolean mayWrite =
         !expectsNoWrites
             || (!session.isReadOnly() && statement != null && statement.hasWritingPlan());
-    // A portal ends with its transaction.
-    boolean mayStandAlone =
-        !isRefused
-            && !(request instanceof Request.Execute execute
-                && execute.portalCall() != null
-                && request.getSyntacticEffects().contains(Effect.DECODES_CHANGES));
     StatementRoute route =
         RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),
             new RoutingPolicy.Starting(
-                mayWrite, commitFollows, link.holdsSessionLocks(), mayStandAlone, mayRunLocally));
+                mayWrite, commitFollows, link.holdsSessionLocks(), !isRefused, mayRunLocally));
     link.setQueuedNanos(waitedNanos);
     return switch (route) {
       case STANDALONE ->

@@ -24,8 +24,7 @@ final class RoutingPolicy {
    *
    * @param mayWriteLater false if the transaction is READ ONLY or has no other statement
    * @param commitFollows whether the transaction commits right after this statement
-   * @param mayStandAlone false if later requests continue the statement, or if its plan has turned
-   *     out to need the transaction
+   * @param mayStandAlone false if the statement's plan has turned out to need the transaction
    * @param mayRunLocally whether the settings, this node and past executions allow local execution
    */
   record Starting(
@@ -49,7 +48,6 @@ final class RoutingPolicy {
   private static final PlanEffects ADMINISTRATIVE_EFFECTS =
       PlanEffects.of(
           Effect.ADMINISTERS_CLUSTER,
-          Effect.DECODES_CHANGES,
           Effect.READS_NODE_STATUS,
           Effect.CALLS_VOLATILE_FUNCTION,
           Effect.PREVENTS_REPLAY,

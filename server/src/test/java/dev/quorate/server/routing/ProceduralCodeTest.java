@@ -236,6 +236,7 @@ class ProceduralCodeTest extends ScriptedClusterTest {
                 PERFORM set_config('job.batch', count(*)::text, false) FROM step;
                 TRUNCATE batch;
                 INSERT INTO batch SELECT count(*) FROM step;
+                RAISE NOTICE 'each commit sends an intermediate reply';
                 COMMIT;
               END LOOP; END $$
               """);
@@ -263,17 +264,21 @@ class ProceduralCodeTest extends ScriptedClusterTest {
   void handlerDoesNotHideACursorOfTheCoordinator() {
     session.query(
         """
-        CREATE FUNCTION fetch_number(numbers refcursor) RETURNS int LANGUAGE plpgsql STABLE AS $$
+        CREATE FUNCTION open_numbers() RETURNS refcursor LANGUAGE plpgsql AS $$
+        DECLARE numbers refcursor := 'numbers';
+        BEGIN OPEN numbers FOR SELECT generate_series(1, 2); RETURN numbers; END $$;
+        CREATE FUNCTION fetch_number(numbers refcursor) RETURNS int LANGUAGE plpgsql AS $$
         DECLARE number int;
         BEGIN FETCH numbers INTO number; RETURN number;
         EXCEPTION WHEN invalid_cursor_name THEN RETURN 0; END $$
         """);
-    session.query(
-        """
-        BEGIN ISOLATION LEVEL READ COMMITTED;
-        DO $$ DECLARE numbers refcursor := 'numbers'; BEGIN OPEN numbers FOR SELECT 7; END $$
-        """);
-    assertThat(session.query("SELECT fetch_number('numbers')")).startsWith("D(7)");
+    for (String isolation : new String[] {"SERIALIZABLE", "READ COMMITTED", "READ COMMITTED"}) {
+      session.query("BEGIN ISOLATION LEVEL " + isolation);
+      session.query("SELECT open_numbers()");
+      assertThat(session.query("SELECT fetch_number('numbers')")).startsWith("D(1)");
+      assertThat(session.query("SELECT fetch_number('numbers')")).startsWith("D(2)");
+      session.query("COMMIT");
+    }
   }
 
   @Test

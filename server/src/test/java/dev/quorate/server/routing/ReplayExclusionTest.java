@@ -162,6 +162,7 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     holder.query("BEGIN; SELECT FROM item WHERE id = 1 FOR UPDATE; INSERT INTO event VALUES (1)");
     for (int count = 0; count < 256; count++) {
       ClientConnection other = connect(FOLLOWER);
+      other.query("SET quorate.local_execution = off");
       assertThat(other.query("BEGIN; INSERT INTO part VALUES (3); COMMIT")).isEqualTo("E(23503)");
       other.close();
     }

@@ -35,8 +35,6 @@ public enum Effect {
   COMMITS_IN_STEPS,
   /** Inspects the cluster or changes its membership or coordinator, which needs no transaction. */
   ADMINISTERS_CLUSTER,
-  /** Returns the changes of a replication slot, which a client may fetch in parts. */
-  DECODES_CHANGES,
   /** Describes the node that runs it. */
   READS_NODE_STATUS,
   /** Runs statements that are bound only at run time; see {@link PlanEffects#UNANALYZED}. */

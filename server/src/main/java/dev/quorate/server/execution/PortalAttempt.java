@@ -2,7 +2,6 @@ package dev.quorate.server.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.server.execution.OpenPortals.OpenPortal;
 import dev.quorate.server.execution.OpenPortals.Progress;
 import dev.quorate.sql.OpenQuery;
@@ -14,6 +13,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,0 +1,34 @@
+package dev.quorate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.simulation.ClientConnection;
+import dev.quorate.server.simulation.ScriptedClusterTest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A build precedes a writer of its source, which precedes a reader that misses the build. */
+class QueryLoadOrderTest extends ScriptedClusterTest {
+  @ParameterizedTest
+  @CsvSource({
+    "REFRESH MATERIALIZED VIEW summary, SELECT amount = 0 FROM summary",
+    "CREATE TABLE closing AS TABLE source, SELECT to_regclass('closing') IS NULL"
+  })
+  @ExpectedToFail("A build is serialized at its snapshot, but becomes visible at its commit")
+  void buildDoesNotCommitACycle(String buildSql, String isMissingSql) {
+    ClientConnection builder = connect(FOLLOWER);
+    builder.query(
+        """
+        CREATE TABLE source AS SELECT 0 AS amount;
+        CREATE MATERIALIZED VIEW summary AS TABLE source;
+        UPDATE source SET amount = 1
+        """);
+    builder.query("BEGIN; " + buildSql);
+    queryInOtherSession("UPDATE source SET amount = 2");
+    assertThat(queryInOtherSession("SELECT amount, (%s) FROM source".formatted(isMissingSql)))
+        .startsWith("D(2,t)");
+
+    assertThat(builder.query("COMMIT")).isEqualTo("E(40001)");
+  }
+}

@@ -72,9 +72,9 @@ public final class MessageTranscoder {
               escapeCount < MAX_ESCAPE_COUNT
                   ? CodingErrorAction.REPORT
                   : CodingErrorAction.REPLACE);
-      CoderResult result;
-      while ((result = encoder.encode(text, encoded, true)).isError()) {
-        for (int index = 0; index < result.length(); index++) {
+      while (text.hasRemaining()) {
+        CoderResult result = encoder.encode(text, encoded, true);
+        for (int index = 0; result.isError() && index < result.length(); index++) {
           encoded.put(("\\u" + HEX_DIGITS.toHexDigits(text.get())).getBytes(UTF_8));
           escapeCount++;
         }

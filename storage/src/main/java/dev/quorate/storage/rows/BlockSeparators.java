@@ -67,18 +67,22 @@ final class BlockSeparators {
   }
 
   /**
-   * Ends each large range that was just deleted with a separator row. A backward step from the next
-   * table stops there. RocksDB would otherwise pass each deleted row that an older snapshot
+   * Ends each large range that was just deleted, or large series of small ones, with a separator
+   * row. {@code deletedRanges} is in key order. A backward step from the next table stops there. RocksDB would otherwise pass each deleted row that an older snapshot
    * retains, regardless of the iterator's bounds. Only the thread that writes may call it.
    */
   void writeRowsAfterDeletion(RocksDB rocksDb, List<RowBatch.KeyRange> deletedRanges)
       throws RocksDBException {
+    if (!writesRows) {
+      return;
+    }
+    long unseparatedCount = 0;
     for (RowBatch.KeyRange range : deletedRanges) {
       byte[] key = encodeRowKey(Keys.getTablePrefix(range.to()) - 1, true);
-      if (writesRows
-          && range.contains(key)
-          && RangeUsage.estimateStored(rocksDb, range.from(), range.to()).estimateKeyCount()
-              >= MIN_SEPARATED_DELETION_COUNT) {
+      unseparatedCount +=
+          RangeUsage.estimateStored(rocksDb, range.from(), range.to()).estimateKeyCount();
+      if (unseparatedCount >= MIN_SEPARATED_DELETION_COUNT && range.contains(key)) {
+        unseparatedCount = 0;
         try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
           rocksDb.put(options, key, ROW_VALUE);
         }

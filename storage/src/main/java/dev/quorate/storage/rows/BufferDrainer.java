@@ -52,7 +52,7 @@ final class BufferDrainer implements AutoCloseable {
       throws RocksDBException, IOException, InterruptedException {
     if (buffer.sortedFiles != null
         || (buffer.isStaged() && buffer.getSizeBytes() > INGESTION_FACTOR * maxRetainedBytes)) {
-      List<RowBatch.KeyRange> deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
+      RangeUnion deletedRanges = buffer.getBoundaries().getFirst().deletedRanges();
       ingest(buffer.sortedFiles, buffer.getRuns(), deletedRanges);
       return;
     }
@@ -80,27 +80,27 @@ final class BufferDrainer implements AutoCloseable {
   }
 
   private void ingest(
-      @Nullable SortedFiles earlier, SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+      @Nullable SortedFiles earlier, SortedRun[] runs, RangeUnion deletedRanges)
       throws RocksDBException, IOException, InterruptedException {
-    ingester.ingestRuns(earlier, runs, deletedRanges);
+    ingester.ingestRuns(earlier, runs, deletedRanges.getRanges());
     PendingDeletions.applyRecord(rocksDb);
-    separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
+    separators.writeRowsAfterDeletion(rocksDb, deletedRanges.getRanges());
   }
 
-  private void writeToMemtable(List<SortedRun> runs, List<RowBatch.KeyRange> deletedRanges)
+  private void writeToMemtable(List<SortedRun> runs, RangeUnion deletedRanges)
       throws RocksDBException {
     for (SortedRun changes : runs) {
       addChanges(changes, deletedRanges);
     }
-    for (RowBatch.KeyRange range : deletedRanges) {
+    for (RowBatch.KeyRange range : deletedRanges.getRanges()) {
       writeBatch.deleteRange(range.from(), range.to());
     }
     separators.writePendingRows(rocksDb);
     writeAndClear();
-    separators.writeRowsAfterDeletion(rocksDb, deletedRanges);
+    separators.writeRowsAfterDeletion(rocksDb, deletedRanges.getRanges());
   }
 
-  private void addChanges(SortedRun changes, List<RowBatch.KeyRange> deletedRanges)
+  private void addChanges(SortedRun changes, RangeUnion deletedRanges)
       throws RocksDBException {
     for (int index = 0; index < changes.size; index++) {
       if (index % PREFETCH_COUNT == 0) {
@@ -108,7 +108,7 @@ final class BufferDrainer implements AutoCloseable {
       }
       long address = changes.getAddress(index);
       byte[] key = changes.pages.getKey(address);
-      if (!deletedRanges.isEmpty() && RowBatch.KeyRange.anyContains(deletedRanges, key)) {
+      if (deletedRanges.contains(key)) {
         // A COPY that turns into a bulk load deletes hundreds of megabytes that it has just
         // written.
         continue;

@@ -80,7 +80,7 @@ final class FileIngester {
           .keySet()
           .forEach(prefix -> separators.onWideRow(Keys.encodeTablePrefix(prefix)));
     }
-    files.addAll(writeRanges(runs, deletedRanges));
+    files.addAll(writeRanges(runs, RangeUnion.of(deletedRanges)));
     if (!deletedRanges.isEmpty()) {
       byte[] record = PendingDeletions.encodeRecord(deletedRanges);
       files.add(writeFile(writer -> writer.put(PendingDeletions.KEY, record)));
@@ -114,7 +114,7 @@ final class FileIngester {
   }
 
   /** Returns the paths of the files, in key order. */
-  private List<String> writeRanges(SortedRun[] runs, List<RowBatch.KeyRange> deletedRanges)
+  private List<String> writeRanges(SortedRun[] runs, RangeUnion deletedRanges)
       throws RocksDBException, IOException, InterruptedException {
     List<String> files = new ArrayList<>();
     try (ExecutorService threads =
@@ -162,7 +162,7 @@ final class FileIngester {
     private static final int NARROW_BYTES = 2 << 10;
 
     private final SortedRun[] runs;
-    private final List<RowBatch.KeyRange> deletedRanges;
+    private final RangeUnion deletedRanges;
     private final RunCursor cursor;
     private final byte[] separatorLimit;
 
@@ -176,7 +176,7 @@ final class FileIngester {
      */
     private byte @Nullable [] lastKey;
 
-    RangeWriter(SortedRun[] runs, RowBatch.KeyRange range, List<RowBatch.KeyRange> deletedRanges) {
+    RangeWriter(SortedRun[] runs, RowBatch.KeyRange range, RangeUnion deletedRanges) {
       this.runs = runs;
       this.deletedRanges = deletedRanges;
       cursor = new RunCursor(runs, range.from(), range.to(), false);
@@ -258,10 +258,10 @@ final class FileIngester {
 
   /** Advances to a key outside {@code deletedRanges}, and returns false if there is none. */
   private static boolean skipDeletedKeys(
-      SortedRun[] runs, RunCursor cursor, List<RowBatch.KeyRange> deletedRanges) {
+      SortedRun[] runs, RunCursor cursor, RangeUnion deletedRanges) {
     while (cursor.hasEntry()
         && !deletedRanges.isEmpty()
-        && RowBatch.KeyRange.anyContains(deletedRanges, cursor.getKey(runs))) {
+        && deletedRanges.contains(cursor.getKey(runs))) {
       cursor.advance(runs);
     }
     return cursor.hasEntry();

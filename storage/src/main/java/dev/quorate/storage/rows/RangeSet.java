@@ -44,18 +44,7 @@ final class RangeSet {
   }
 
   RangeSet unite(RangeSet other) {
-    List<KeyRange> all = new ArrayList<>(ranges);
-    all.addAll(other.ranges);
-    all.sort(BY_START);
-    List<KeyRange> merged = new ArrayList<>();
-    for (KeyRange range : all) {
-      if (merged.isEmpty() || isBelow(merged.getLast().to(), range.from())) {
-        merged.add(range);
-      } else if (isBelow(merged.getLast().to(), range.to())) {
-        merged.add(new KeyRange(merged.removeLast().from(), range.to()));
-      }
-    }
-    return keepWidest(merged);
+    return keepWidest(RangeUnion.of(ranges).unite(other.ranges).getRanges());
   }
 
   /**

@@ -37,10 +37,6 @@ public final class RowBatch {
   }
 
   record KeyRange(byte[] from, byte[] to) {
-    static boolean anyContains(List<KeyRange> ranges, byte[] key) {
-      return ranges.stream().anyMatch(range -> range.contains(key));
-    }
-
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
     }
@@ -85,7 +81,7 @@ public final class RowBatch {
    */
   public RowBatch(StagedWrites staged, boolean cachesStagedWrites) {
     this.cachesStagedWrites = cachesStagedWrites;
-    stagedSegments = staged.segments;
+    stagedSegments = staged.finishSegments();
   }
 
   /** Makes {@code files} the first changes. The caller discards them after the batch's write. */

@@ -183,7 +183,7 @@ public final class RowStore extends ReferenceCounted {
       compactionMonitor.pacer.requestFullSpeed();
     }
     if (batch.hasRangeDeletion()) {
-      reclaimer.addDeletedRanges(batch.deletedRanges);
+      reclaimer.addDeletedRanges(RangeUnion.of(batch.deletedRanges).getRanges());
     }
   }
 
@@ -218,6 +218,10 @@ public final class RowStore extends ReferenceCounted {
    */
   public SortedFiles createSortedFiles() {
     return new SortedFiles(this, allocateTemporaryPath());
+  }
+
+  public long getUsableDiskBytes() {
+    return temporaryDirectory.resolveSibling(".").toFile().getUsableSpace();
   }
 
   /** The result holds a reference to this store until it is closed. */

@@ -55,10 +55,13 @@ public final class StagedWrites {
   }
 
   /** Oldest first. */
-  final List<Segment> segments = new ArrayList<>();
+  private final List<Segment> segments = new ArrayList<>();
 
   private final long segmentBytes;
   private int writeCount;
+
+  /** The writes at the end of the last segment that were truncated, and are still in its run. */
+  private int truncatedCount;
 
   public StagedWrites() {
     this(DEFAULT_SEGMENT_BYTES);
@@ -73,6 +76,7 @@ public final class StagedWrites {
     if (batch.hasRangeDeletion()) {
       throw new IllegalArgumentException("a range deletion cannot be staged");
     }
+    removeTruncatedWrites();
     if (segments.isEmpty() || segments.getLast().sizeBytes >= segmentBytes) {
       segments.add(new Segment());
     }
@@ -93,14 +97,32 @@ public final class StagedWrites {
         (prefix, sizeBytes) -> segment.wideRowBytesByPrefix.merge(prefix, sizeBytes, Math::max));
   }
 
-  /** Drops all but the first {@code keptCount} writes that were added. */
+  /**
+   * Drops all but the first {@code keptCount} writes that were added. The last segment is sorted
+   * again only when it is next used, so that a series of rollbacks costs one sort.
+   */
   public void truncate(int keptCount) {
-    while (writeCount > keptCount) {
+    truncatedCount = Math.max(truncatedCount, writeCount - keptCount);
+    while (truncatedCount > 0 && truncatedCount >= segments.getLast().writeCount) {
+      int removedCount = segments.removeLast().writeCount;
+      writeCount -= removedCount;
+      truncatedCount -= removedCount;
+    }
+  }
+
+  /** Returns the segments, oldest first, without the truncated writes. */
+  List<Segment> finishSegments() {
+    removeTruncatedWrites();
+    return segments;
+  }
+
+  private void removeTruncatedWrites() {
+    if (truncatedCount > 0) {
       Segment segment = segments.removeLast();
+      int keptCount = segment.writeCount - truncatedCount;
       writeCount -= segment.writeCount;
-      if (writeCount < keptCount) {
-        segment.forEachBatch(keptCount - writeCount, RESORT_BATCH_SIZE, this::add);
-      }
+      truncatedCount = 0;
+      segment.forEachBatch(keptCount, RESORT_BATCH_SIZE, this::add);
     }
   }
 }

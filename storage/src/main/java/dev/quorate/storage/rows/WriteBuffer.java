@@ -25,7 +25,7 @@ final class WriteBuffer {
       SortedRun[] runs,
       long batchNumber,
       long endAddress,
-      List<RowBatch.KeyRange> deletedRanges,
+      RangeUnion deletedRanges,
       @Nullable RowSnapshot snapshot) {
     boolean isObsolete() {
       return snapshot != null && snapshot.isFreed();
@@ -84,7 +84,7 @@ final class WriteBuffer {
     buffer.isStaged = true;
     buffer.sortedFiles = batch.sortedFiles;
     buffer.lastBatchNumber = batchNumber;
-    buffer.addBoundary(batch.deletedRanges, null);
+    buffer.addBoundary(RangeUnion.of(batch.deletedRanges), null);
     return buffer;
   }
 
@@ -104,7 +104,7 @@ final class WriteBuffer {
     if (batch.hasRangeDeletion()) {
       // A boundary keeps its runs alive after they have been merged.
       sizeBytes += (long) run.size * SortedRun.ELEMENT_BYTES;
-      addBoundary(batch.deletedRanges, null);
+      addBoundary(RangeUnion.of(batch.deletedRanges), null);
     }
   }
 
@@ -150,15 +150,15 @@ final class WriteBuffer {
       boundaries.removeIf(Boundary::isObsolete);
       pruneThreshold = MIN_PRUNE_THRESHOLD + 2 * boundaries.size();
     }
-    addBoundary(List.of(), snapshot);
+    addBoundary(RangeUnion.EMPTY, snapshot);
   }
 
   /** Adds the last boundary. Nothing may be added afterwards. */
   void seal() {
-    addBoundary(List.of(), null);
+    addBoundary(RangeUnion.EMPTY, null);
   }
 
-  private void addBoundary(List<RowBatch.KeyRange> deletedRanges, @Nullable RowSnapshot snapshot) {
+  private void addBoundary(RangeUnion deletedRanges, @Nullable RowSnapshot snapshot) {
     boundaries.add(
         new Boundary(runs, lastBatchNumber, pages.getEndAddress(), deletedRanges, snapshot));
   }

@@ -69,7 +69,7 @@ final class WritePipeline implements AutoCloseable {
   private volatile @Nullable CompletableFuture<Void> backpressure;
 
   /** The range deletions that RocksDB does not hold yet. The runs do not reflect them. */
-  private volatile List<RowBatch.KeyRange> pendingRanges = List.of();
+  private volatile RangeUnion pendingRanges = RangeUnion.EMPTY;
 
   private volatile @Nullable Throwable failure;
 
@@ -94,6 +94,7 @@ final class WritePipeline implements AutoCloseable {
   }
 
   /** Adds a sorted batch. Waits while the buffers are full. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It holds the lock.
   void add(RowBatch batch, long batchNumber) {
     lock.lock();
     try {
@@ -117,8 +118,7 @@ final class WritePipeline implements AutoCloseable {
         active.add(batch, batchNumber);
       }
       if (batch.hasRangeDeletion()) {
-        pendingRanges =
-            Stream.concat(pendingRanges.stream(), batch.deletedRanges.stream()).toList();
+        pendingRanges = pendingRanges.unite(batch.deletedRanges);
         requestedDrainCount = sealedCount + 1;
       }
       sealIfDue();
@@ -196,12 +196,7 @@ final class WritePipeline implements AutoCloseable {
 
   /** Returns whether a scan of [{@code from}, {@code to}) must {@link #drain} first. */
   boolean hasPendingDeletion(byte[] from, byte[] to) {
-    for (RowBatch.KeyRange range : pendingRanges) {
-      if (range.overlaps(from, to)) {
-        return true;
-      }
-    }
-    return false;
+    return pendingRanges.overlaps(from, to);
   }
 
   /** Waits until RocksDB holds every batch that was added before the call. */
@@ -391,13 +386,13 @@ final class WritePipeline implements AutoCloseable {
     List<RowBatch.KeyRange> ranges = new ArrayList<>();
     for (WriteBuffer buffer : Stream.concat(sealed.stream(), Stream.of(active)).toList()) {
       for (WriteBuffer.Boundary boundary : buffer.getBoundaries()) {
-        ranges.addAll(boundary.deletedRanges());
+        ranges.addAll(boundary.deletedRanges().getRanges());
         if (boundary.snapshot() != null) {
           boundary.snapshot().setLayers(concatenateRuns(earlierRuns, boundary.runs()), base);
         }
       }
       earlierRuns = concatenateRuns(earlierRuns, buffer.getRuns());
     }
-    pendingRanges = ranges;
+    pendingRanges = RangeUnion.of(ranges);
   }
 }

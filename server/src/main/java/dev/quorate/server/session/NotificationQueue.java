@@ -2,23 +2,50 @@ package dev.quorate.server.session;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.quorate.pgwire.BackendEncoder;
+import dev.quorate.server.session.NotificationChannel.Entry;
+import dev.quorate.server.session.NotificationChannel.Position;
 import dev.quorate.sql.builtin.Notification;
 import dev.quorate.sql.error.SqlException;
-import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The notifications that wait for one session. It subscribes at LISTEN and unsubscribes only
- * between transactions, so neither a commit nor a rollback leaves a gap.
+ * The notifications that wait for one session: its position in each of its channels. It subscribes
+ * at LISTEN and unsubscribes only between transactions, so neither a commit nor a rollback leaves a
+ * gap.
  */
 final class NotificationQueue {
+  private static final class Subscription {
+    final NotificationChannel channel;
+    Position position;
+
+    Subscription(NotificationChannel channel) {
+      this.channel = channel;
+      position = channel.getEnd();
+    }
+
+    long getNextSequence() {
+      Entry entry = position.entry;
+      return entry == null ? Long.MAX_VALUE : entry.sequence();
+    }
+  }
+
+  /** What an idle session writes before the other sessions of its event loop have their turn. */
+  static final int MAX_NOTIFICATIONS_PER_TURN = 512;
+
   private final Session session;
   private final NotificationDispatcher dispatcher;
+  private final NotificationPacer pacer;
+  private final AtomicBoolean isDeliveryScheduled = new AtomicBoolean();
 
   // Only the session's event loop uses these.
   private final Set<String> subscribedChannels = new HashSet<>();
@@ -26,7 +53,15 @@ final class NotificationQueue {
   private boolean hasUnlistened;
 
   @GuardedBy("this")
-  private final Queue<NotificationDispatcher.Entry> entries = new ArrayDeque<>();
+  private final Map<String, Subscription> subscriptions = new HashMap<>();
+
+  /** The subscriptions that have an unread notification up to {@link #visibleSequence}. */
+  @GuardedBy("this")
+  private final Queue<Subscription> readySubscriptions =
+      new PriorityQueue<>(1, Comparator.comparingLong(Subscription::getNextSequence));
+
+  @GuardedBy("this")
+  private long visibleSequence;
 
   @GuardedBy("this")
   private boolean isClosed;
@@ -34,10 +69,7 @@ final class NotificationQueue {
   NotificationQueue(Session session) {
     this.session = session;
     dispatcher = session.services.notifications();
-  }
-
-  int getDatabaseOid() {
-    return session.state.getDatabaseOid();
+    pacer = dispatcher.getPacer(session.eventLoop);
   }
 
   /** Precedes the reply to the statement that has set {@code newChannels}. */
@@ -45,78 +77,122 @@ final class NotificationQueue {
   void setChannels(SortedSet<String> newChannels) {
     if (newChannels != channels) {
       channels = newChannels;
-      channels.stream()
-          .filter(subscribedChannels::add)
-          .forEach(channel -> dispatcher.subscribe(channel, this));
+      channels.stream().filter(subscribedChannels::add).forEach(this::subscribe);
       hasUnlistened = subscribedChannels.size() > channels.size();
     }
   }
 
+  private synchronized void subscribe(String name) {
+    if (!isClosed) {
+      subscriptions.put(
+          name, new Subscription(dispatcher.subscribe(session.state.getDatabaseOid(), name, this)));
+    }
+  }
+
   /**
-   * Writes notifications until the client stops reading. The session must be between transactions.
+   * Writes at most {@code maxCount} notifications, or until the client stops reading, and schedules
+   * the rest. The session must be between transactions.
    */
-  void writeNotifications() {
+  void writeNotifications(int maxCount) {
     if (hasUnlistened) {
       unsubscribeExcept(channels);
     }
-    while (!session.output.isStalled()) {
-      NotificationDispatcher.Entry entry = pollEntry();
-      if (entry == null) {
+    for (int count = 0; !session.output.isStalled(); count++) {
+      if (count == maxCount) {
+        scheduleDelivery();
         return;
       }
-      entry.release();
-      Notification notification = entry.notification;
-      if (channels.contains(notification.channel())) {
-        BackendEncoder.writeNotification(
-            session.output.getBuffer(),
-            notification.processId(),
-            notification.channel(),
-            notification.payload());
-        session.output.flushIfFull();
+      Notification notification = pollNotification();
+      if (notification == null) {
+        return;
       }
+      BackendEncoder.writeNotification(
+          session.output.getBuffer(),
+          notification.processId(),
+          notification.channel(),
+          notification.payload());
+      session.output.flushIfFull();
     }
   }
 
-  synchronized void addEntry(NotificationDispatcher.Entry entry) {
-    if (!isClosed) {
-      entry.retain();
-      entries.add(entry);
-      if (entries.size() == 1) {
-        session.eventLoop.execute(session::sendNotificationsIfIdle);
-      }
+  /** Makes the session write its notifications if it is idle. It is thread-safe. */
+  void scheduleDelivery() {
+    if (!isDeliveryScheduled.get() && isDeliveryScheduled.compareAndSet(false, true)) {
+      pacer.submitDelivery(() -> {
+        isDeliveryScheduled.set(false);
+        session.sendNotificationsIfIdle();
+      });
     }
   }
 
-  synchronized int getLength() {
-    return entries.size();
+  /** Returns the size of the unread notifications of each channel that has some. */
+  synchronized Map<NotificationChannel, Long> measureUnreadBytes() {
+    Map<NotificationChannel, Long> bytesByChannel = new HashMap<>();
+    for (Subscription subscription : subscriptions.values()) {
+      long unreadBytes =
+          subscription.channel.getEnd().offsetBytes - subscription.position.offsetBytes;
+      if (unreadBytes > 0) {
+        bytesByChannel.put(subscription.channel, unreadBytes);
+      }
+    }
+    return bytesByChannel;
   }
 
   /** Ends the session, which gets no later notification. It is thread-safe. */
   void fail(SqlException reason) {
-    discardEntries();
+    discardPositions();
     session.requestTermination(reason);
   }
 
   void close() {
-    discardEntries();
+    discardPositions();
     unsubscribeExcept(Set.of());
   }
 
-  private void unsubscribeExcept(Set<String> keptChannels) {
+  private synchronized void unsubscribeExcept(Set<String> keptChannels) {
     subscribedChannels.stream()
-        .filter(channel -> !keptChannels.contains(channel))
-        .forEach(channel -> dispatcher.unsubscribe(channel, this));
+        .filter(name -> !keptChannels.contains(name))
+        .forEach(name -> dispatcher.unsubscribe(session.state.getDatabaseOid(), name, this));
     subscribedChannels.retainAll(keptChannels);
+    subscriptions.keySet().retainAll(keptChannels);
     hasUnlistened = false;
+    findReadySubscriptions();
   }
 
-  private synchronized NotificationDispatcher.@Nullable Entry pollEntry() {
-    return entries.poll();
+  private synchronized @Nullable Notification pollNotification() {
+    if (readySubscriptions.isEmpty() && visibleSequence < dispatcher.getLastSequence()) {
+      findReadySubscriptions();
+    }
+    Subscription subscription = readySubscriptions.poll();
+    Entry entry = subscription == null ? null : subscription.position.entry;
+    if (subscription == null || entry == null) {
+      return null;
+    }
+    subscription.position = entry.next();
+    addIfReady(subscription);
+    return entry.notification();
   }
 
-  private synchronized void discardEntries() {
+  @GuardedBy("this")
+  private void findReadySubscriptions() {
+    visibleSequence = dispatcher.getLastSequence();
+    readySubscriptions.clear();
+    for (Subscription subscription : subscriptions.values()) {
+      addIfReady(subscription);
+    }
+  }
+
+  /** A later entry must wait, since another channel may not have an earlier one yet. */
+  @GuardedBy("this")
+  private void addIfReady(Subscription subscription) {
+    if (subscription.getNextSequence() <= visibleSequence) {
+      readySubscriptions.add(subscription);
+    }
+  }
+
+  private synchronized void discardPositions() {
     isClosed = true;
-    entries.forEach(NotificationDispatcher.Entry::release);
-    entries.clear();
+    subscriptions.clear();
+    readySubscriptions.clear();
   }
 }

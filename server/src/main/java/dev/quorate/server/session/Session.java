@@ -343,7 +343,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         && !isClosed
         && !messages.isCycleOpen()
         && !block.isOpen()) {
-      notifications.writeNotifications();
+      notifications.writeNotifications(NotificationQueue.MAX_NOTIFICATIONS_PER_TURN);
       output.flush();
     }
   }
@@ -352,7 +352,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   void writeNotifications() {
     followChannels();
     if (notifications != null && !block.isOpen()) {
-      notifications.writeNotifications();
+      notifications.writeNotifications(Integer.MAX_VALUE);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -90,6 +91,45 @@ class NotificationTest extends WireSessionTest {
           .doesNotContain("E(");
     }
     assertThat(client.readUntil('Z')).isEqualTo("E(54000) EOF");
+  }
+
+  @Test
+  void listenersShareOneCopyOfEachNotification() throws IOException {
+    // At 8 bytes for each listener, these would exceed the limit of a 32nd of the heap.
+    long notificationCount = Runtime.getRuntime().maxMemory() / 32 / 400;
+    List<WireClient> listeners = new ArrayList<>();
+    try {
+      while (listeners.size() < 40) {
+        listeners.add(connect());
+        listeners.getLast().query("LISTEN jobs");
+        listeners.getLast().query("BEGIN");
+      }
+      assertThat(
+              queryInOtherSession(
+                  "SELECT count(pg_notify('jobs', n::text)) FROM generate_series(1, %d) n"
+                      .formatted(notificationCount)))
+          .doesNotContain("E(");
+      for (WireClient listener : listeners) {
+        assertThat(listener.query("SELECT id FROM item")).doesNotContain("E(").endsWith("Z(T)");
+      }
+    } finally {
+      for (WireClient listener : listeners) {
+        listener.close();
+      }
+    }
+  }
+
+  @Test
+  void idleListenerGetsSeveralTurnsOfInterleavedChannelsInOrder() throws IOException {
+    client.query("LISTEN jobs0; LISTEN jobs1; LISTEN \"Ends\"");
+    queryInOtherSession(
+        "SELECT count(pg_notify('jobs' || n % 3, n::text)) FROM generate_series(1, 3000) n");
+    for (int number = 1; number <= 3_000; number++) {
+      if (number % 3 < 2) {
+        assertThat(client.readUntil('A')).isEqualTo("A(jobs%d,%d)", number % 3, number);
+      }
+    }
+    assertThat(readNotifications()).isEmpty();
   }
 
   /** Returns what precedes a last notification. */

@@ -1,6 +1,7 @@
 package dev.quorate.replication;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,12 @@ public interface Replica {
 
   /** Reports the size of the row store and the free space of its disk, which limit the log. */
   void onDiskUsage(long rowBytes, long freeBytes);
+
+  /**
+   * Reports the open transactions whose changes this node's disk may not hold, however little log
+   * they take. It requests their abort until the next report omits them.
+   */
+  void onSpaceShortage(Set<Long> transactionIds);
 
   /**
    * Reports for how much of the time this process does its own work, which tells busy from slow.

@@ -6,6 +6,7 @@ import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.ReplicaSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -34,6 +35,7 @@ final class LogRetention {
   private long diskLimitBytes = Long.MAX_VALUE;
   private long retainedBytes;
   private long rowBytes;
+  private Set<Long> idsShortOfSpace = Set.of();
 
   LogRetention(ReplicatedLog log, ReplicaSettings settings, Effects effects) {
     this.log = log;
@@ -58,6 +60,21 @@ final class LogRetention {
     diskLimitBytes = spareBytes / 2 + log.getIndex().getSizeBytes() / 2;
     retainedBytes =
         Math.min(settings.retainedLogBytes(), freeBytes / 2 + log.getIndex().getSizeBytes() / 2);
+  }
+
+  void onSpaceShortage(Set<Long> transactionIds) {
+    idsShortOfSpace = transactionIds;
+  }
+
+  /** Returns a request for each active transaction that the applier has no space for. */
+  List<AbortRequest> listShortageRequests() {
+    if (idsShortOfSpace.isEmpty()) {
+      return List.of();
+    }
+    return log.getIndex().transactions.listActive().stream()
+        .filter(entry -> idsShortOfSpace.contains(entry.transactionId()))
+        .map(entry -> new AbortRequest(entry.transactionId(), true))
+        .toList();
   }
 
   void holdLocally(long lsn) {

@@ -36,6 +36,7 @@ import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.TransactionEntry;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Fences each input by term and incarnation, and routes it to the role or a collaborator. */
@@ -114,18 +115,21 @@ public final class ReplicaStateMachine implements Replica {
       if (node.retention.isHeldPastLimit()) {
         releaseLog();
       }
+      node.retention.listShortageRequests().forEach(this::requestAbort);
     }
   }
 
   /** Ends what keeps the flushed row store from needing less of the log. */
   private void releaseLog() {
     node.effects.requestStoreFlush();
-    for (AbortRequest request : node.retention.listAbortRequests()) {
-      if (node.getRole() instanceof CoordinatorRole coordinator) {
-        coordinator.requestAbort(request, node.nodeId);
-      } else if (node.getRole().getCoordinatorId() != Member.NO_NODE) {
-        node.send(node.getRole().getCoordinatorId(), request);
-      }
+    node.retention.listAbortRequests().forEach(this::requestAbort);
+  }
+
+  private void requestAbort(AbortRequest request) {
+    if (node.getRole() instanceof CoordinatorRole coordinator) {
+      coordinator.requestAbort(request, node.nodeId);
+    } else if (node.getRole().getCoordinatorId() != Member.NO_NODE) {
+      node.send(node.getRole().getCoordinatorId(), request);
     }
   }
 
@@ -392,6 +396,12 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onDiskUsage(long rowBytes, long freeBytes) {
     node.retention.onDiskUsage(rowBytes, freeBytes);
+  }
+
+  @Override
+  public void onSpaceShortage(Set<Long> transactionIds) {
+    node.retention.onSpaceShortage(transactionIds);
+    nextTrimMillis = node.nowMillis;
   }
 
   @Override

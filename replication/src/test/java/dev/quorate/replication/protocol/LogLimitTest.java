@@ -7,6 +7,7 @@ import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.protocol.Scenario.Transaction;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,6 +164,19 @@ class LogLimitTest {
     small.getNode(1).setDiskStalled(false);
     small.waitForConvergence(ALL_NODES);
     assertThat(small.cluster.getCounters()).containsKeys("truncations", "snapshots");
+  }
+
+  @Test
+  void transactionThatTwoAppliersHaveNoSpaceForIsAborted() {
+    Transaction large = scenario.begin(1).write();
+    scenario.begin(1).write();
+    scenario.runFor(100);
+    scenario.getNode(4).submit(replica -> replica.onSpaceShortage(Set.of(large.id)));
+    scenario.runFor(2_000);
+    assertThat(getAbortRequesterIds()).isEmpty();
+
+    scenario.getNode(5).submit(replica -> replica.onSpaceShortage(Set.of(large.id)));
+    assertThat(getAbortRequesterIds()).containsOnlyKeys(large.id);
   }
 
   private void reportFullDisk(int nodeId) {

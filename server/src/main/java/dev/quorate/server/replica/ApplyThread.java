@@ -7,6 +7,7 @@ import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -31,6 +32,7 @@ final class ApplyThread implements AutoCloseable {
   private final List<LogEvent> batch = new ArrayList<>();
   private long batchBytes;
   private boolean batchOpensTerm;
+  private Set<Long> reportedIdsShortOfSpace = Set.of();
 
   ApplyThread(Database database, ProtocolThread protocolThread) {
     this.database = database;
@@ -83,6 +85,7 @@ final class ApplyThread implements AutoCloseable {
       return;
     }
     database.apply(batch);
+    reportSpaceShortage();
     unreportedLsn.set(batch.getLast().getLsn());
     if (batchOpensTerm || batchBytes >= WAKE_UP_BYTES) {
       protocolThread.requestCycle();
@@ -90,6 +93,15 @@ final class ApplyThread implements AutoCloseable {
     batch.clear();
     batchBytes = 0;
     batchOpensTerm = false;
+  }
+
+  /** It precedes the report of progress, which lets the coordinator log more. */
+  private void reportSpaceShortage() {
+    Set<Long> transactionIds = database.getIdsShortOfSpace();
+    if (!transactionIds.equals(reportedIdsShortOfSpace)) {
+      reportedIdsShortOfSpace = transactionIds;
+      protocolThread.submitInput(replica -> replica.onSpaceShortage(transactionIds));
+    }
   }
 
   @Override

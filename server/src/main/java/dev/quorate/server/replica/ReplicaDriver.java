@@ -337,9 +337,12 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
           request.transactionId(),
           new TransactionException(
               TransactionException.Reason.LOG_FULL,
-              ("the transaction was rolled back, because the log since its first write has reached"
-                      + " the limit of node %d; commit sooner, or %s")
+              ("the transaction was rolled back, because %s reached the limit of node %d;"
+                      + " commit sooner, or %s")
                   .formatted(
+                      request.exceedsDiskLimit()
+                          ? "its rows and the log since its first write have"
+                          : "the log since its first write has",
                       requesterId,
                       request.exceedsDiskLimit() ? "add disk space" : "raise --max-log-size")));
     }

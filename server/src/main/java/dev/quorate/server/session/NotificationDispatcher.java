@@ -37,7 +37,12 @@ final class NotificationDispatcher implements Database.MessageListener {
 
   private final long maxQueuedBytes;
   private final Executor notifier =
-      new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(),
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("notifier").daemon().factory());
   private final Map<ChannelKey, NotificationChannel> channels = new ConcurrentHashMap<>();
   private final Map<EventExecutor, NotificationPacer> pacersByLoop = new ConcurrentHashMap<>();

@@ -22,7 +22,9 @@ class NotificationPacerTest {
             () -> eventLoop.execute(() -> countAtOtherTask.complete(deliveryCount.get())));
         for (int index = 0; index < 20; index++) {
           pacer.submitDelivery(() -> {
-            new CompletableFuture<Boolean>().completeOnTimeout(true, 2, TimeUnit.MILLISECONDS).join();
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, 2, TimeUnit.MILLISECONDS)
+                .join();
             deliveryCount.incrementAndGet();
           });
         }

@@ -68,8 +68,9 @@ final class BlockSeparators {
 
   /**
    * Ends each large range that was just deleted, or large series of small ones, with a separator
-   * row. {@code deletedRanges} is in key order. A backward step from the next table stops there. RocksDB would otherwise pass each deleted row that an older snapshot
-   * retains, regardless of the iterator's bounds. Only the thread that writes may call it.
+   * row. {@code deletedRanges} is in key order. A backward step from the next table stops there.
+   * RocksDB would otherwise pass each deleted row that an older snapshot retains, regardless of the
+   * iterator's bounds. Only the thread that writes may call it.
    */
   void writeRowsAfterDeletion(RocksDB rocksDb, List<RowBatch.KeyRange> deletedRanges)
       throws RocksDBException {

@@ -79,8 +79,7 @@ final class BufferDrainer implements AutoCloseable {
     }
   }
 
-  private void ingest(
-      @Nullable SortedFiles earlier, SortedRun[] runs, RangeUnion deletedRanges)
+  private void ingest(@Nullable SortedFiles earlier, SortedRun[] runs, RangeUnion deletedRanges)
       throws RocksDBException, IOException, InterruptedException {
     ingester.ingestRuns(earlier, runs, deletedRanges.getRanges());
     PendingDeletions.applyRecord(rocksDb);
@@ -100,8 +99,7 @@ final class BufferDrainer implements AutoCloseable {
     separators.writeRowsAfterDeletion(rocksDb, deletedRanges.getRanges());
   }
 
-  private void addChanges(SortedRun changes, RangeUnion deletedRanges)
-      throws RocksDBException {
+  private void addChanges(SortedRun changes, RangeUnion deletedRanges) throws RocksDBException {
     for (int index = 0; index < changes.size; index++) {
       if (index % PREFETCH_COUNT == 0) {
         prefetchEntries(changes, index, Math.min(changes.size, index + PREFETCH_COUNT));

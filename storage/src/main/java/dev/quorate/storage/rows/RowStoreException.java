@@ -32,6 +32,17 @@ public final class RowStoreException extends RuntimeException {
     corruption = false;
   }
 
+  private RowStoreException(String message) {
+    super("row store: " + message);
+    outOfSpace = true;
+    corruption = false;
+  }
+
+  /** Returns the failure of a write that was not attempted, since it would fill the disk. */
+  public static RowStoreException createOutOfSpace(String message) {
+    return new RowStoreException(message);
+  }
+
   /** Returns whether {@code failure} is a checksum mismatch, a missing file or a failed read. */
   public static boolean isDamage(RocksDBException failure) {
     Status status = failure.getStatus();

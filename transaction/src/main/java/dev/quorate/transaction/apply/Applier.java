@@ -2,12 +2,14 @@ package dev.quorate.transaction.apply;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.storage.rows.SortedFiles;
 import dev.quorate.storage.rows.StagedWrites;
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.ReservedKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,11 +17,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +59,8 @@ public final class Applier {
 
   private final RowStore store;
   private final long maxUnstagedCost;
+  private final LongSupplier usableDiskBytes;
+  private final Set<Long> idsShortOfSpace = new HashSet<>();
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
   private final DeletionStamps deletions = new DeletionStamps();
   private final Consumer<Change> changeWriter = this::writeChange;
@@ -89,7 +96,12 @@ public final class Applier {
   private long commitCount;
 
   public Applier(RowStore store, long maxUnstagedCost) {
+    this(store, maxUnstagedCost, store::getUsableDiskBytes);
+  }
+
+  Applier(RowStore store, long maxUnstagedCost, LongSupplier usableDiskBytes) {
     this.store = store;
+    this.usableDiskBytes = usableDiskBytes;
     this.maxUnstagedCost = maxUnstagedCost;
     AppliedState state = AppliedState.decode(store.getFlushed(ReservedKeys.APPLIED_STATE));
     deletions.addUnknownDeletions(state.appliedLsn());
@@ -125,6 +137,11 @@ public final class Applier {
     List<byte[]> taken = messages;
     messages = new ArrayList<>();
     return taken;
+  }
+
+  /** Returns the undecided transactions whose table files are about to fill the disk, or have. */
+  public Set<Long> getIdsShortOfSpace() {
+    return idsShortOfSpace.isEmpty() ? Set.of() : Set.copyOf(idsShortOfSpace);
   }
 
   public DeletionStamps getDeletionStamps() {
@@ -226,6 +243,35 @@ public final class Applier {
     return event.getLsn() > snapshot.state().appliedLsn();
   }
 
+  private void addSorted(ChangeBuffer buffer, ByteBuffer payload) {
+    if (buffer.getSortedFiles() == null && isAlreadyCommitted(buffer)) {
+      // A second copy of the rows could take the space of the transactions that follow.
+      buffer.abandonSortedFiles(
+          new IllegalStateException("transaction " + buffer.transactionId + " commits twice"));
+    }
+    buffer.addSorted(payload, store, usableDiskBytes.getAsLong());
+    if (buffer.isShortOfSpace()) {
+      idsShortOfSpace.add(buffer.transactionId);
+    } else {
+      idsShortOfSpace.remove(buffer.transactionId);
+    }
+  }
+
+  private void forgetShortage(ChangeBuffer buffer) {
+    if (buffer.isShortOfSpace()) {
+      idsShortOfSpace.remove(buffer.transactionId);
+    }
+  }
+
+  /** Returns whether {@code buffer} is being replayed, and the store holds its commit. */
+  private boolean isAlreadyCommitted(ChangeBuffer buffer) {
+    AppliedState state = snapshot.state();
+    return buffer.firstLsn <= state.appliedLsn()
+        && OutcomeBitmaps.read(
+                snapshot.rows(), state.appliedTerm(), buffer.transactionId, DiskPolicy.ALWAYS)
+            == Outcome.COMMITTED;
+  }
+
   /** Follows a change of {@code buffer}. */
   private void stageIfOverLimit(ChangeBuffer buffer) {
     if (unstagedCost > maxUnstagedCost
@@ -256,6 +302,7 @@ public final class Applier {
                   buffer.logged.getCount(),
                   buffer.logged.getChecksum()));
     }
+    buffer.checkComplete();
     StagedWrites staged = buffer.getStaged();
     SortedFiles files = buffer.getSortedFiles();
     if ((staged != null || files != null) && lastLsn != snapshot.state().appliedLsn()) {
@@ -314,13 +361,13 @@ public final class Applier {
   private final class BufferHandler implements TransactionAssembler.Handler<ChangeBuffer> {
     @Override
     public ChangeBuffer createBuffer(LogEvent firstEvent) {
-      return new ChangeBuffer(firstEvent.getLsn(), lastTerm);
+      return new ChangeBuffer(firstEvent.getTransactionId(), firstEvent.getLsn(), lastTerm);
     }
 
     @Override
     public void addChanges(ChangeBuffer buffer, ByteBuffer payload) {
       if (Payload.getType(payload) == Payload.SORTED) {
-        buffer.addSorted(payload, store);
+        addSorted(buffer, payload);
         return;
       }
       unstagedCost -= buffer.getUnstagedCost();
@@ -340,6 +387,7 @@ public final class Applier {
     public void commitBuffer(ChangeBuffer buffer, LogEvent commit) {
       if (isUnapplied(commit)) {
         unstagedCost -= buffer.getUnstagedCost();
+        forgetShortage(buffer);
         redo(commit, buffer);
       } else {
         discardBuffer(buffer);
@@ -349,6 +397,7 @@ public final class Applier {
     @Override
     public void discardBuffer(ChangeBuffer buffer) {
       buffer.discardSortedFiles();
+      forgetShortage(buffer);
       unstagedCost -= buffer.getUnstagedCost();
     }
   }

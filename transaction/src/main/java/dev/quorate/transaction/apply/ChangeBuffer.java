@@ -2,6 +2,7 @@ package dev.quorate.transaction.apply;
 
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowStore;
+import dev.quorate.storage.rows.RowStoreException;
 import dev.quorate.storage.rows.SortedFiles;
 import dev.quorate.storage.rows.StagedWrites;
 import dev.quorate.transaction.ReservedKeys;
@@ -21,6 +22,13 @@ final class ChangeBuffer {
   /** Sorting one change takes about as long as copying this many bytes of it. */
   private static final int CHANGE_COST_BYTES = 128;
 
+  /** Leaves space for the events in flight, which may still commit, and for their flush. */
+  static final long ABORT_THRESHOLD_BYTES = 128 << 20;
+
+  /** Keeps the row store and the metadata writable. */
+  static final long MIN_FREE_BYTES = 16 << 20;
+
+  final long transactionId;
   final long firstLsn;
   final long termBeforeFirstLsn;
   final LoggedChanges logged = new LoggedChanges();
@@ -35,6 +43,8 @@ final class ChangeBuffer {
   private final List<PostponedChange> postponedChanges = new ArrayList<>();
 
   private @Nullable SortedFiles sortedFiles;
+  private @Nullable RuntimeException sortedFilesFailure;
+  private boolean isShortOfSpace;
   private @Nullable StagedWrites staged;
   private int stagedChangeCount;
   private int stagedEventCount;
@@ -42,7 +52,8 @@ final class ChangeBuffer {
   private long unstagedCost;
   private boolean hasStagedDeletion;
 
-  ChangeBuffer(long firstLsn, long termBeforeFirstLsn) {
+  ChangeBuffer(long transactionId, long firstLsn, long termBeforeFirstLsn) {
+    this.transactionId = transactionId;
     this.firstLsn = firstLsn;
     this.termBeforeFirstLsn = termBeforeFirstLsn;
   }
@@ -54,21 +65,62 @@ final class ChangeBuffer {
     unstagedCost += getCost(payload);
   }
 
-  /** Adds a SORTED payload, whose changes go to files of {@code store} at once. */
-  void addSorted(ByteBuffer payload, RowStore store) {
+  /**
+   * Adds a SORTED payload, whose changes go to files of {@code store} at once. A full disk, which
+   * has {@code usableBytes} left, fails only a commit: an abort must stay reachable in the log.
+   */
+  void addSorted(ByteBuffer payload, RowStore store, long usableBytes) {
+    logged.add(payload);
     if (sortedFiles == null) {
       sortedFiles = store.createSortedFiles();
     }
+    if (sortedFilesFailure != null) {
+      return;
+    }
+    long remainingBytes = usableBytes - Payload.getDecodedSize(payload);
+    isShortOfSpace = remainingBytes < ABORT_THRESHOLD_BYTES;
+    if (remainingBytes < MIN_FREE_BYTES) {
+      abandonSortedFiles(
+          RowStoreException.createOutOfSpace(
+              "the table files of transaction %d have left only %d MiB of disk space"
+                  .formatted(transactionId, usableBytes >> 20)));
+      return;
+    }
     SortedFiles files = sortedFiles;
-    Payload.decodeChanges(
-        payload,
-        change -> {
-          if (!ReservedKeys.isReserved(change.key())) {
-            files.add(change.key(), change.value());
-          }
-          hasStagedDeletion |= change.kind() == Change.Kind.DELETE;
-        });
-    logged.add(payload);
+    try {
+      Payload.decodeChanges(
+          payload,
+          change -> {
+            if (!ReservedKeys.isReserved(change.key())) {
+              files.add(change.key(), change.value());
+            }
+            hasStagedDeletion |= change.kind() == Change.Kind.DELETE;
+          });
+    } catch (RowStoreException e) {
+      if (!e.isOutOfSpace()) {
+        throw e;
+      }
+      isShortOfSpace = true;
+      abandonSortedFiles(e);
+    }
+  }
+
+  /** Deletes the files and writes no more. {@link #checkComplete} then throws {@code failure}. */
+  void abandonSortedFiles(RuntimeException failure) {
+    discardSortedFiles();
+    sortedFilesFailure = failure;
+  }
+
+  /** Throws if changes are missing, so that the commit cannot be applied. */
+  void checkComplete() {
+    if (sortedFilesFailure != null) {
+      throw sortedFilesFailure;
+    }
+  }
+
+  /** Returns whether the disk may not hold the rest of the transaction, which should abort. */
+  boolean isShortOfSpace() {
+    return isShortOfSpace;
   }
 
   @Nullable SortedFiles getSortedFiles() {
@@ -76,7 +128,7 @@ final class ChangeBuffer {
   }
 
   void discardSortedFiles() {
-    if (sortedFiles != null) {
+    if (sortedFiles != null && sortedFilesFailure == null) {
       sortedFiles.discard();
     }
   }
@@ -91,7 +143,10 @@ final class ChangeBuffer {
     if (staged != null && stagedEventCount > eventCount) {
       stagedEventCount = eventCount;
       stagedChangeCount = logged.getCount();
-      postponedChanges.removeIf(postponed -> postponed.changeIndex() >= stagedChangeCount);
+      while (!postponedChanges.isEmpty()
+          && postponedChanges.getLast().changeIndex() >= stagedChangeCount) {
+        postponedChanges.removeLast();
+      }
       staged.truncate(stagedChangeCount - postponedChanges.size());
     }
   }

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -240,6 +241,11 @@ public final class Database implements AutoCloseable {
       }
     }
     writeBatch();
+  }
+
+  /** Returns {@link Applier#getIdsShortOfSpace}. It waits for the apply thread. */
+  public synchronized Set<Long> getIdsShortOfSpace() {
+    return applier.getIdsShortOfSpace();
   }
 
   /** Starts accepting writes. The term's opening event must have been applied. */

@@ -164,7 +164,7 @@ final class GuardedSocket extends Socket {
       }
       if (length > MAX_SMALL_MESSAGE_BYTES
           && !guard.admitMessage(buffer.get(buffer.position()), length)) {
-        discardedBytes = length - TRUNCATED_BYTES;
+        discardedBytes = (long) length - TRUNCATED_BYTES;
         length = TRUNCATED_BYTES;
         buffer.putInt(buffer.position() + 1, length);
       }

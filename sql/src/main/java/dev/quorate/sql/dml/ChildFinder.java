@@ -137,6 +137,10 @@ final class ChildFinder {
         });
   }
 
+  int getChildOid() {
+    return mapping.child.oid();
+  }
+
   void clearCache() {
     cache.clear();
     cacheBytes = 0;

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link ChildFinder} for each foreign key that a batch of events uses. */
@@ -27,11 +28,10 @@ final class ChildFinders implements AutoCloseable {
 
   /** Runs {@code code}, whose statements can write any table. */
   void runUserCode(Runnable code) {
-    int writePosition = context.getTransaction().getWritePosition();
-    code.run();
-    if (context.getTransaction().getWritePosition() != writePosition) {
-      clearCaches();
-    }
+    IntPredicate mayBeWritten = context.getSession().getActiveStatements().trackWrites(code);
+    findersByConstraint.values().stream()
+        .filter(finder -> mayBeWritten.test(finder.getChildOid()))
+        .forEach(ChildFinder::clearCache);
   }
 
   void clearCaches() {

@@ -10,6 +10,7 @@ import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.RelationCounter;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.runtime.ActiveStatements;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -247,9 +248,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
    */
   final @Nullable StoredRow writeRow(
       ExecutionContext context, @Nullable StoredRow before, Object @Nullable [] newRow) {
-    if (context.isNested()) {
-      context.getSession().getActiveStatements().requireUnaltered(table);
-    }
+    declareNestedWrite(context);
     if (before != null) {
       requireCurrent(context.getTransaction(), before);
     }
@@ -303,6 +302,8 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
       Object[] targetRow,
       Object[] newRow,
       List<Table> targetAncestry) {
+    declareNestedWrite(context);
+    target.declareNestedWrite(context);
     requireCurrent(context.getTransaction(), before);
     context.getTransaction().deleteForMove(before.key());
     StoredRow after = target.storeNewRow(context, targetRow);
@@ -339,6 +340,14 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
         && !Arrays.equals(
             row.value(), transaction.getForUpdate(row.key(), LockMode.UPDATE, ColumnMasks.NONE))) {
       throw LockRows.createTriggeredChangeError();
+    }
+  }
+
+  private void declareNestedWrite(ExecutionContext context) {
+    if (context.isNested()) {
+      ActiveStatements statements = context.getSession().getActiveStatements();
+      statements.requireUnaltered(table);
+      statements.recordWrite(table.oid());
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public final class ActiveStatements {
   private @Nullable Set<Integer> alteredOids;
 
   private int schemaChangeCount;
+
+  /** Has the bit of each table that nested statements have written; see {@link #trackWrites}. */
+  private long writtenTableMask;
 
   public void enter(Set<Integer> tableOids, boolean writesRows) {
     writers.set(tableOidSets.size(), writesRows);
@@ -171,6 +175,31 @@ public final class ActiveStatements {
     if (alteredOids != null) {
       alteredOids.clear();
     }
+  }
+
+  /** Records that a nested statement writes a row of the table {@code oid}. */
+  public void recordWrite(int oid) {
+    writtenTableMask |= getTableBit(oid);
+  }
+
+  /**
+   * Runs {@code code}, and returns a test that passes the OID of each table that it has written,
+   * and few others.
+   */
+  public IntPredicate trackWrites(Runnable code) {
+    long outerMask = writtenTableMask;
+    writtenTableMask = 0;
+    try {
+      code.run();
+      long mask = writtenTableMask;
+      return oid -> (mask & getTableBit(oid)) != 0;
+    } finally {
+      writtenTableMask |= outerMask;
+    }
+  }
+
+  private static long getTableBit(int oid) {
+    return 1L << Math.floorMod(oid, Long.SIZE);
   }
 
   /** Throws 55006 if a running schema change would miss a write to {@code table}. */

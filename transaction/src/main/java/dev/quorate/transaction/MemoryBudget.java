@@ -111,6 +111,18 @@ public final class MemoryBudget {
     return getUsage(use).usedBytes;
   }
 
+  /**
+   * Throws 53200 if {@code sizeBytes} would take the last quarter of the share of {@code use}. It
+   * precedes growth that is recorded later, when it can no longer fail.
+   */
+  public synchronized void checkHeadroom(MemoryUse use, long sizeBytes) {
+    Usage share = getUsage(use);
+    long limitBytes = share.limitBytes / 4 * 3;
+    if (share.usedBytes + sizeBytes > limitBytes) {
+      throw createRefusal(use, sizeBytes, share.usedBytes, limitBytes);
+    }
+  }
+
   public synchronized long getShedCount() {
     return shedCount;
   }
@@ -230,11 +242,15 @@ public final class MemoryBudget {
                 && !share.hasRoomAfterShedding(newSizeBytes - requester.sizeBytes)
             ? share
             : total;
+    return createRefusal(use, sizeBytes, full.usedBytes, full.limitBytes);
+  }
+
+  private static TransactionException createRefusal(
+      MemoryUse use, long sizeBytes, long usedBytes, long limitBytes) {
     return new TransactionException(
         Reason.OUT_OF_MEMORY,
         "out of memory: cannot reserve %d KiB for %s; %d MiB of a limit of %d MiB are in use"
-            .formatted(
-                sizeBytes >> 10, use.description, full.usedBytes >> 20, full.limitBytes >> 20));
+            .formatted(sizeBytes >> 10, use.description, usedBytes >> 20, limitBytes >> 20));
   }
 
   /** Sessions pool their memory in few reservations, so only what a request adds is its own. */

@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ public final class StatementMemory implements AutoCloseable {
   private @Nullable MemoryReservation values;
   private long uncheckedBytes;
   private long constantBytes;
+  private long largestNewValueBytes;
+
+  /** What the thread will have allocated when {@link #reserveLiveValues} next measures. */
+  private long nextMeasurementBytes;
 
   /** The widest row of each scan, which its frame can keep until the statement ends. */
   private final IdentityHashMap<Object, Integer> rowBytesByScan = new IdentityHashMap<>(1);
@@ -129,6 +134,43 @@ public final class StatementMemory implements AutoCloseable {
     reserveValue(sizeBytes / COPY_COUNT);
   }
 
+  /**
+   * Reserves memory for values that stay live together, whose size {@code measure} computes. They
+   * grow by at most what the thread allocates, so this reserves twice their size, and measures
+   * again once the thread has allocated the difference. The amortized cost is constant for each
+   * byte.
+   */
+  public static void reserveLiveValues(LongSupplier measure) {
+    StatementMemory memory = CURRENT.get();
+    if (memory.consumer != null && HeapMonitor.getAllocatedBytes() >= memory.nextMeasurementBytes) {
+      long sizeBytes = measure.getAsLong();
+      reserveStructure(2 * sizeBytes);
+      memory.nextMeasurementBytes =
+          HeapMonitor.getAllocatedBytes() + Math.max(MIN_LARGE_BYTES, sizeBytes);
+    }
+  }
+
+  /** Returns the largest size that {@link #countNewValue} has counted since the last call. */
+  public static long takeLargestNewValueBytes() {
+    StatementMemory memory = CURRENT.get();
+    long sizeBytes = memory.largestNewValueBytes;
+    memory.largestNewValueBytes = 0;
+    return sizeBytes;
+  }
+
+  public static boolean hasReservation() {
+    MemoryReservation values = CURRENT.get().values;
+    return values != null && values.getSizeBytes() > 0;
+  }
+
+  /** Releases what exceeds {@code sizeBytes}, for a caller that knows all that the thread holds. */
+  public static void shrinkReservation(long sizeBytes) {
+    MemoryReservation values = CURRENT.get().values;
+    if (values != null) {
+      values.forceResize(Math.min(values.getSizeBytes(), sizeBytes));
+    }
+  }
+
   /** Returns the scans that {@link #reserveScannedRow} counts now. */
   public static Set<Object> listCountedScans() {
     StatementMemory memory = CURRENT.get();
@@ -193,6 +235,7 @@ public final class StatementMemory implements AutoCloseable {
       return;
     }
     StatementMemory memory = CURRENT.get();
+    memory.largestNewValueBytes = Math.max(memory.largestNewValueBytes, sizeBytes);
     memory.uncheckedBytes += sizeBytes;
     if (memory.uncheckedBytes >= HEAP_CHECK_INTERVAL_BYTES) {
       memory.uncheckedBytes = 0;
@@ -240,6 +283,8 @@ public final class StatementMemory implements AutoCloseable {
     consumer = null;
     uncheckedBytes = 0;
     constantBytes = 0;
+    largestNewValueBytes = 0;
+    nextMeasurementBytes = 0;
     forgetScannedRows();
     if (values != null) {
       values.close();

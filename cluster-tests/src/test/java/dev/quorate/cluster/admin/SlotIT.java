@@ -17,6 +17,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -164,6 +167,33 @@ class SlotIT {
       statement.execute("COMMIT");
     }
     createSlot("billing");
+  }
+
+  @Test
+  void sendsWideRowsToManyConsumersOfOneNode() throws Exception {
+    List<String> slotNames = IntStream.range(0, 8).mapToObj(index -> "wide_" + index).toList();
+    for (String name : slotNames) {
+      createSlot(name);
+    }
+    runSql(
+        cluster,
+        1,
+        "INSERT INTO item SELECT id, repeat('x', 8000000) FROM generate_series(1, 2) id");
+    List<Callable<List<String>>> readers = new ArrayList<>();
+    for (String name : slotNames) {
+      readers.add(() -> {
+        try (SlotConsumer consumer = new SlotConsumer(cluster, 3, name)) {
+          List<String> keys = consumer.readKeys();
+          consumer.finish();
+          return keys;
+        }
+      });
+    }
+    try (var executor = Executors.newFixedThreadPool(readers.size())) {
+      for (Future<List<String>> keys : executor.invokeAll(readers)) {
+        assertThat(keys.get()).containsExactly("1", "2");
+      }
+    }
   }
 
   @Test

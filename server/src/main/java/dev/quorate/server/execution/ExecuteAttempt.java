@@ -24,6 +24,7 @@ import dev.quorate.sql.runtime.StatementStoppedException;
 import dev.quorate.sql.runtime.VolatileValues;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.LocalTransaction;
 import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
@@ -401,6 +402,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
     var values = request.parameters().values();
     Object[] parameters = values.length == 0 ? SqlEngine.NO_PARAMETERS : new Object[values.length];
     ExecutionContext context = engine.createContext(session, transaction, parameters);
+    long parsedBytes = 0;
     for (int index = 0; index < values.length; index++) {
       if (values[index] != null) {
         if (values[index].length >= StatementMemory.MIN_LARGE_BYTES) {
@@ -415,6 +417,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
                 ? type.parseText(Texts.decodeUtf8(ByteBuffer.wrap(values[index])), context)
                 : type.decodeValue(
                     values[index], request.parameters().formats().isBinary(index), context);
+        parsedBytes = Values.reserveParsedRow(parsedBytes, parameters[index]);
       }
     }
     return context;

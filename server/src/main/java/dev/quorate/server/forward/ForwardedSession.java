@@ -5,9 +5,12 @@ import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.forward.FrameChannel.FrameType;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.TransactionException;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -39,6 +42,10 @@ final class ForwardedSession {
   private final MemoryReservation requestMemory =
       MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null);
 
+  private final MemoryReservation settingsMemory =
+      MemoryBudget.PROCESS.createReservation(MemoryUse.SESSIONS, null);
+
+  private @Nullable SessionSettings countedSettings;
   private long runningBytes;
   private long prefetchedBytes;
   private boolean isRunning;
@@ -107,6 +114,21 @@ final class ForwardedSession {
     areRepliesPredictable = true;
     interruptReason = null;
     clockOffsetMicros = state.getState().getStatementTimestamp() - readMonotonicMicros();
+    try {
+      // A statement can fail. A commit or a replay must run, and its settings are already here.
+      reserveSettings(request instanceof Request.Execute);
+    } catch (TransactionException refusal) {
+      // Only the end of the session frees them.
+      finishRequest(
+          Reply.createFailure(
+              Reply.Status.FAILED,
+              new SqlException(
+                  SqlState.ADMIN_SHUTDOWN,
+                  "terminating connection because the coordinator cannot keep its settings: "
+                      + refusal.getMessage())),
+          null);
+      return;
+    }
     run(request, prediction);
   }
 
@@ -142,12 +164,30 @@ final class ForwardedSession {
   void close() {
     isClosed = true;
     backend.close();
+    settingsMemory.close();
     recordMemory();
   }
 
   private void recordMemory() {
     long sizeBytes = runningBytes + prefetchedBytes;
     requestMemory.forceResize(isClosed || sizeBytes <= MAX_UNRESERVED_BYTES ? 0 : sizeBytes);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void reserveSettings(boolean mayRefuse) {
+    SessionSettings settings = state.getSharedSettings();
+    if (settings != countedSettings && !isClosed) {
+      long sizeBytes =
+          settings.estimateAddedBytes(null)
+              / SessionSettings.MIN_RESERVED_BYTES
+              * SessionSettings.MIN_RESERVED_BYTES;
+      if (mayRefuse) {
+        settingsMemory.resize(sizeBytes);
+      } else {
+        settingsMemory.forceResize(sizeBytes);
+      }
+      countedSettings = settings;
+    }
   }
 
   private void runPrefetched(PrefetchedRequest prefetched) {
@@ -214,6 +254,7 @@ final class ForwardedSession {
 
   private void finishRequest(Reply reply, @Nullable Reply commitReply) {
     sendReply(reply, commitReply);
+    reserveSettings(false);
     isRunning = false;
     runningBytes = 0;
     isPrefetchAllowed = allowsPrefetch(reply);

@@ -68,6 +68,11 @@ final class StateSynchronizer {
     return state;
   }
 
+  /** Returns the settings that both ends had at the last exchange. */
+  SessionSettings getSharedSettings() {
+    return sharedSettings;
+  }
+
   void writeIdentity(ByteBuf output) {
     int databaseOid = state.getDatabaseOid();
     writeString(
@@ -185,7 +190,7 @@ final class StateSynchronizer {
   }
 
   SessionSettings readSettings(ByteBuf input) {
-    return SettingsCodec.fromMaps(getUser(), readMaps(input));
+    return SettingsCodec.fromMaps(getUser(), readMaps(input)).shareComponents(sharedSettings);
   }
 
   private static List<Map<String, String>> readMaps(ByteBuf input) {

@@ -4,6 +4,8 @@ import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.type.DateTimes;
+import dev.quorate.transaction.StatementMemory;
+import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Database;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -46,6 +48,9 @@ public final class ChangeSender {
   private final long timeoutNanos;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
+  private final ReadAdmission admission =
+      ReadAdmission.forStream(this::drainOutput, this::checkRunning);
+
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int lengthIndex;
   private long bufferTimestamp;
@@ -54,6 +59,7 @@ public final class ChangeSender {
   private long keepAliveNanos = System.nanoTime();
 
   private volatile boolean isStopped;
+  private volatile @Nullable TransactionException shedReason;
   private volatile boolean isReplyRequested;
   private volatile boolean isCaughtUp;
   private volatile long sentPosition;
@@ -127,7 +133,8 @@ public final class ChangeSender {
 
   private void run() {
     try {
-      try {
+      try (var _ = StatementMemory.open(reason -> shedReason = reason);
+          admission) {
         sendChanges();
       } catch (CancellationException _) {
         // The stream was stopped.
@@ -193,9 +200,7 @@ public final class ChangeSender {
     if (!buffer.isReadable()) {
       return;
     }
-    do {
-      checkRunning();
-    } while (lastWrite != null && !lastWrite.awaitUninterruptibly(IDLE_POLL_INTERVAL.toMillis()));
+    awaitLastWrite();
     while (!lease.isValid()) {
       Waits.sleep(IDLE_POLL_INTERVAL);
       checkRunning();
@@ -204,9 +209,24 @@ public final class ChangeSender {
     buffer = Unpooled.EMPTY_BUFFER;
   }
 
+  private void drainOutput() {
+    flush();
+    awaitLastWrite();
+  }
+
+  private void awaitLastWrite() {
+    do {
+      checkRunning();
+    } while (lastWrite != null && !lastWrite.awaitUninterruptibly(IDLE_POLL_INTERVAL.toMillis()));
+  }
+
   private void checkRunning() {
     if (isStopped) {
       throw new CancellationException();
+    }
+    TransactionException reason = shedReason;
+    if (reason != null) {
+      throw reason;
     }
     lease.checkNotEnded();
     if (System.nanoTime() - replyNanos > timeoutNanos) {
@@ -218,6 +238,11 @@ public final class ChangeSender {
   }
 
   private final class Sink implements PgOutputEncoder.Sink {
+    @Override
+    public ReadAdmission getAdmission() {
+      return admission;
+    }
+
     @Override
     public ByteBuf startMessage(long position, int transactionId) {
       reportedPosition = Math.max(reportedPosition, position);

@@ -9,6 +9,7 @@ import dev.quorate.transaction.apply.TransactionAssembler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogDecoder {
   private static final long MAX_CACHED_BYTES = 8 << 20;
-  private static final int ANNOTATION_OVERHEAD_BYTES = 32;
+  private static final int ANNOTATION_OVERHEAD_BYTES = 48;
 
   /**
    * One event of an undecided transaction.
@@ -33,7 +34,7 @@ final class LogDecoder {
    * @param annotations null if they must be read again
    */
   private record Part(
-      long lsn, int changeCount, @Nullable List<byte[]> annotations, long cachedBytes) {}
+      long lsn, int changeCount, @Nullable List<Annotation> annotations, long cachedBytes) {}
 
   private record Buffer(long firstLsn, List<Part> parts) {
     int getChangeCount() {
@@ -42,11 +43,16 @@ final class LogDecoder {
   }
 
   private final LogReader reader;
+  private final ReadAdmission admission;
   private final PgOutputEncoder encoder;
   private final Slot.Checkpoint start;
   private final long startPosition;
   private final TransactionAssembler<Buffer> assembler = new TransactionAssembler<>(new Handler());
   private final Map<Integer, byte[]> pendingRecords = new TreeMap<>();
+
+  /** The last read. Only one is kept, so that {@link #admission} covers all that is live. */
+  private List<LogEvent> events = List.of();
+
   private long lastLsn;
   private long significantLsn;
   private int catalogNumber;
@@ -57,8 +63,14 @@ final class LogDecoder {
    * {@code encoder} has the catalog of {@code start}, and gets the commits from {@code
    * startPosition}.
    */
-  LogDecoder(LogReader reader, PgOutputEncoder encoder, Slot.Checkpoint start, long startPosition) {
+  LogDecoder(
+      LogReader reader,
+      ReadAdmission admission,
+      PgOutputEncoder encoder,
+      Slot.Checkpoint start,
+      long startPosition) {
     this.reader = reader;
+    this.admission = admission;
     this.encoder = encoder;
     this.start = start;
     this.startPosition = startPosition;
@@ -69,17 +81,42 @@ final class LogDecoder {
   /** Decodes some events, while {@code continues} holds. Returns false if there were none. */
   boolean decodeEvents(LongPredicate continues) {
     boolean hasProgress = false;
-    for (LogEvent event : reader.readEvents(lastLsn + 1)) {
-      if (!continues.test(event.getLsn())) {
-        break;
-      }
-      lastLsn = event.getLsn();
+    readEvents(lastLsn + 1, 0);
+    // A commit can replace the events by earlier ones.
+    while (hasEvent(lastLsn + 1) && continues.test(lastLsn + 1)) {
       writesSlots = false;
-      assembler.addEvent(event);
+      assembler.addEvent(getEvent(++lastLsn));
       significantLsn = writesSlots ? significantLsn : lastLsn;
       hasProgress = true;
     }
+    events = List.of();
     return hasProgress;
+  }
+
+  /** Replaces {@link #events}. The caller still needs an earlier event of {@code retainedBytes}. */
+  private void readEvents(long fromLsn, int retainedBytes) {
+    events = List.of();
+    boolean retainsLargeEvent =
+        Math.max(retainedBytes, encoder.getPendingBytes()) >= ReadAdmission.MIN_LARGE_BYTES;
+    if (!retainsLargeEvent) {
+      admission.releaseEvents();
+    }
+    events = reader.readEvents(fromLsn, admission::reserveRead);
+    if (!retainsLargeEvent) {
+      IntSummaryStatistics sizes =
+          events.stream().mapToInt(LogEvent::getPayloadSize).summaryStatistics();
+      admission.shrinkToEvents(sizes.getSum(), Math.max(0, sizes.getMax()));
+    }
+  }
+
+  private boolean hasEvent(long lsn) {
+    return !events.isEmpty()
+        && events.getFirst().getLsn() <= lsn
+        && lsn <= events.getLast().getLsn();
+  }
+
+  private LogEvent getEvent(long lsn) {
+    return events.get((int) (lsn - events.getFirst().getLsn()));
   }
 
   Slot.Checkpoint getCheckpoint() {
@@ -96,13 +133,13 @@ final class LogDecoder {
     return significantLsn;
   }
 
-  private List<byte[]> extractAnnotations(ByteBuffer payload) {
-    List<byte[]> annotations = new ArrayList<>();
+  private List<Annotation> extractAnnotations(ByteBuffer payload) {
+    List<Annotation> annotations = new ArrayList<>();
     Payload.decodeChanges(
         payload,
         change -> {
           if (ReservedKeys.isAnnotation(change.key())) {
-            annotations.add(Objects.requireNonNull(change.value()));
+            annotations.add(Annotation.decode(Objects.requireNonNull(change.value())));
           } else if (ReservedKeys.isReserved(change.key())) {
             writesSlots |= Arrays.equals(change.key(), ReservedKeys.REPLICATION_SLOTS);
           }
@@ -119,16 +156,13 @@ final class LogDecoder {
     }
     boolean isSent = Positions.ofCommit(commit.getLsn()) >= startPosition;
     encoder.startTransaction(commit);
-    List<LogEvent> events = List.of();
     for (Part part : buffer.parts()) {
-      List<byte[]> annotations = part.annotations();
+      List<Annotation> annotations = part.annotations();
       if (annotations == null) {
-        if (events.isEmpty() || events.getLast().getLsn() < part.lsn()) {
-          events = reader.readEvents(part.lsn());
+        if (!hasEvent(part.lsn())) {
+          readEvents(part.lsn(), commit.getPayloadSize());
         }
-        annotations =
-            extractAnnotations(
-                events.get((int) (part.lsn() - events.getFirst().getLsn())).getPayload());
+        annotations = extractAnnotations(getEvent(part.lsn()).getPayload());
       }
       decodeAnnotations(part.lsn(), annotations, isSent);
     }
@@ -137,9 +171,9 @@ final class LogDecoder {
     encoder.finishTransaction();
   }
 
-  private void decodeAnnotations(long lsn, List<byte[]> annotations, boolean isSent) {
+  private void decodeAnnotations(long lsn, List<Annotation> annotations, boolean isSent) {
     for (int index = 0; index < annotations.size(); index++) {
-      Annotation annotation = Annotation.decode(annotations.get(index));
+      Annotation annotation = annotations.get(index);
       switch (annotation.kind()) {
         case CATALOG_RECORD -> pendingRecords.put(annotation.number(), annotation.content());
         case CATALOG_NUMBER -> catalogNumber = annotation.number();
@@ -168,13 +202,15 @@ final class LogDecoder {
 
     @Override
     public void addChanges(Buffer buffer, ByteBuffer payload) {
-      List<byte[]> annotations = extractAnnotations(payload);
+      List<Annotation> annotations = extractAnnotations(payload);
       long sizeBytes = 0;
-      for (byte[] annotation : annotations) {
-        sizeBytes += ANNOTATION_OVERHEAD_BYTES + annotation.length;
+      for (Annotation annotation : annotations) {
+        sizeBytes += ANNOTATION_OVERHEAD_BYTES + annotation.content().length;
       }
       int changeCount = buffer.getChangeCount() + Payload.getCount(payload);
-      if (cachedBytes + sizeBytes <= MAX_CACHED_BYTES) {
+      // A wide row is read again, so that it queues for the memory of its message.
+      if (sizeBytes < ReadAdmission.MIN_LARGE_BYTES
+          && cachedBytes + sizeBytes <= MAX_CACHED_BYTES) {
         cachedBytes += sizeBytes;
         buffer.parts().add(new Part(lastLsn, changeCount, annotations, sizeBytes));
       } else {

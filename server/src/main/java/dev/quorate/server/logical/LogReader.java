@@ -3,12 +3,15 @@ package dev.quorate.server.logical;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryUse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,9 @@ final class LogReader {
   /** Each remote read opens a connection. */
   private static final int REMOTE_CHUNK_BYTES = 4 << 20;
 
+  /** The frames, their events, and the growing response. */
+  private static final int SERVED_COPY_COUNT = 4;
+
   private final SlotRegistry registry;
   private final Slot slot;
   private int sourceId;
@@ -35,8 +41,12 @@ final class LogReader {
   /** Answers a peer's {@link SlotRequest.ReadLog}. */
   static SlotRequest.Events serveEvents(SlotLog log, long fromLsn) {
     ByteArrayOutputStream encoded = new ByteArrayOutputStream();
-    try {
-      log.readEvents(fromLsn, REMOTE_CHUNK_BYTES)
+    // The response is built after this returns, so the reservation only limits concurrent reads.
+    try (var memory = MemoryBudget.PROCESS.createReservation(MemoryUse.STATEMENTS, null)) {
+      log.readEvents(
+              fromLsn,
+              REMOTE_CHUNK_BYTES,
+              sizeBytes -> memory.resize(SERVED_COPY_COUNT * sizeBytes))
           .forEach(event -> encoded.writeBytes(event.getEncodedBytes()));
     } catch (IOException e) {
       LOGGER.debug("cannot serve the log from LSN {}", fromLsn, e);
@@ -44,20 +54,25 @@ final class LogReader {
     return new SlotRequest.Events(encoded.toByteArray(), log.isTrimmed(fromLsn));
   }
 
-  /** Returns some events from {@code fromLsn}, or none if this node has not applied that event. */
-  List<LogEvent> readEvents(long fromLsn) {
+  /**
+   * Returns some events from {@code fromLsn}, or none if this node has not applied that event.
+   * {@code reserveRead} gets their size before a local read, or after a remote one.
+   */
+  List<LogEvent> readEvents(long fromLsn, LongConsumer reserveRead) {
     if (fromLsn > registry.database.getAppliedState().appliedLsn()) {
       return List.of();
     }
     try {
-      List<LogEvent> events = registry.log.readEvents(fromLsn, LOCAL_CHUNK_BYTES);
+      List<LogEvent> events = registry.log.readEvents(fromLsn, LOCAL_CHUNK_BYTES, reserveRead);
       if (!events.isEmpty()) {
         return events;
       }
     } catch (IOException e) {
       LOGGER.debug("cannot read the local log from LSN {}", fromLsn, e);
     }
-    return fetchEvents(fromLsn);
+    List<LogEvent> events = fetchEvents(fromLsn);
+    reserveRead.accept(events.stream().mapToLong(LogEvent::getPayloadSize).sum());
+    return events;
   }
 
   boolean isFor(Slot other) {

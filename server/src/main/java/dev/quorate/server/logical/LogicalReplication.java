@@ -321,7 +321,8 @@ public final class LogicalReplication implements AutoCloseable {
               version -> getEngine().createDecodingContext(session, unused, version),
               sink);
         });
-    return new LogDecoder(new LogReader(registry, slot), encoder, slot.checkpoint(), position);
+    return new LogDecoder(
+        new LogReader(registry, slot), sink.getAdmission(), encoder, slot.checkpoint(), position);
   }
 
   private <T> T readApplied(BiFunction<Transaction, AppliedState, T> query) {

@@ -13,6 +13,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.StatementMemory;
 import dev.quorate.transaction.apply.Payload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -35,6 +36,11 @@ final class PgOutputEncoder {
     ByteBuf startMessage(long position, int transactionId);
 
     void finishMessage();
+
+    /** Returns what reserves the memory of the events behind the messages. */
+    default ReadAdmission getAdmission() {
+      return ReadAdmission.forStatement();
+    }
   }
 
   /** As in PostgreSQL, a description has no position, so that no consumer confirms it. */
@@ -76,6 +82,11 @@ final class PgOutputEncoder {
     context = contextFactory.apply(catalog);
     publications.recordCatalog(catalog);
     mappingsByOid.clear();
+  }
+
+  /** Returns the size of the old row that waits for its UPDATE. */
+  int getPendingBytes() {
+    return oldValue == null ? 0 : oldValue.length;
   }
 
   /** Sends nothing, since a transaction without a published change is left out. */
@@ -184,6 +195,7 @@ final class PgOutputEncoder {
       } else {
         DataType type = mapping.types[index];
         byte[] bytes = type.encodeValue(value, options.isBinary(), context);
+        StatementMemory.reserveValue((long) output.writerIndex() + bytes.length);
         output.writeByte(options.isBinary() ? PgOutput.BINARY_VALUE : PgOutput.TEXT_VALUE);
         output.writeInt(bytes.length).writeBytes(bytes);
       }

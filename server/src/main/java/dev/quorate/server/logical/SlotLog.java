@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,11 +90,12 @@ final class SlotLog {
   }
 
   /** Is {@link LogHold#readEvents} for both logs. */
-  List<LogEvent> readEvents(long fromLsn, int maxBytes) throws IOException {
+  List<LogEvent> readEvents(long fromLsn, int maxBytes, LongConsumer beforeRead)
+      throws IOException {
     SegmentedLog current = log.isTrimmed(fromLsn) ? findCopyWith(fromLsn) : null;
     return current == null
-        ? log.readEvents(fromLsn, maxBytes)
-        : current.readEvents(fromLsn, Long.MAX_VALUE, maxBytes);
+        ? log.readEvents(fromLsn, maxBytes, beforeRead)
+        : current.readEvents(fromLsn, Long.MAX_VALUE, maxBytes, beforeRead);
   }
 
   /** Stores the committed {@code events} durably. They replace a copy that they do not continue. */

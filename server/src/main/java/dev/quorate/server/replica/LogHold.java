@@ -4,6 +4,7 @@ import dev.quorate.replication.LogEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps this node's log for the archiver and for replication slots. Thread-safe.
@@ -59,12 +60,18 @@ public final class LogHold {
    * @throws IOException if the event is damaged, or no longer in the log
    */
   public List<LogEvent> readEvents(long fromLsn, int maxBytes) throws IOException {
+    return readEvents(fromLsn, maxBytes, _ -> {});
+  }
+
+  /** {@code beforeRead} gets the size to be read. */
+  public List<LogEvent> readEvents(long fromLsn, int maxBytes, LongConsumer beforeRead)
+      throws IOException {
     long appliedLsn = storage.database().getAppliedState().appliedLsn();
     // The applied LSN may be an installed snapshot's, while the old log has uncommitted events.
     if (storage.log().isResetPending()) {
       return List.of();
     }
-    List<LogEvent> events = storage.log().readEvents(fromLsn, appliedLsn, maxBytes);
+    List<LogEvent> events = storage.log().readEvents(fromLsn, appliedLsn, maxBytes, beforeRead);
     long logFirstLsn = storage.log().getFirstLsn();
     if (events.isEmpty() && fromLsn < logFirstLsn) {
       throw new IOException("LSN " + fromLsn + " is trimmed; the log begins at " + logFirstLsn);

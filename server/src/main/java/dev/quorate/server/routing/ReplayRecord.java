@@ -5,6 +5,7 @@ import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Request;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.runtime.SequenceValues;
+import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryReservation;
 import dev.quorate.transaction.MemoryUse;
@@ -38,7 +39,7 @@ final class ReplayRecord {
   private boolean hasDeferredRowLocks;
 
   boolean hasRoomFor(ReplayStep step) {
-    long newBytes = sizeBytes + step.estimateBytes();
+    long newBytes = sizeBytes + estimateAddedBytes(step);
     // A local transaction buffers the same writes again.
     return steps.size() < MAX_STEP_COUNT
         && newBytes <= MAX_BYTES
@@ -53,11 +54,19 @@ final class ReplayRecord {
 
   /** Adds a step that this node has answered by itself. */
   void addUnsent(ReplayStep step, boolean locksStoredRow) {
+    sizeBytes += estimateAddedBytes(step);
     steps.add(step);
-    sizeBytes += step.estimateBytes();
     hasWrites |= step.writesRows();
     hasProvisionalValues |= step.hasProvisionalValues();
     hasDeferredRowLocks |= locksStoredRow;
+  }
+
+  /** The session reserves one version of its settings, and each further one is a step's own. */
+  private long estimateAddedBytes(ReplayStep step) {
+    long settingsBytes =
+        steps.isEmpty() ? 0 : step.settings().estimateAddedBytes(steps.getLast().settings());
+    return step.estimateBytes()
+        + (settingsBytes < SessionSettings.MIN_RESERVED_BYTES ? 0 : settingsBytes);
   }
 
   /** Adds a savepoint, and returns its handle for {@link Request.RollbackToSavepoint}. */

@@ -462,7 +462,7 @@ final class TransactionBlock {
 
   /** Reserves what the last steps have left of settings and savepoints, or throws 53200. */
   void reserveMemory() {
-    memory.resize(session.getSessionSettings(), savepoints.getSizeBytes());
+    memory.resize(session.getSessionSettings(), settingsAtStart, savepoints.getSizeBytes());
   }
 
   void releaseMemory() {
@@ -472,7 +472,7 @@ final class TransactionBlock {
   private CompletableFuture<?> createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
     long totalBytes = savepoints.checkAddition(session.getSessionSettings(), settingsAtStart);
-    memory.resize(session.getSessionSettings(), totalBytes);
+    memory.resize(session.getSessionSettings(), settingsAtStart, totalBytes);
     CompletableFuture<Reply> created =
         portals
             .drainRunning()
@@ -576,6 +576,7 @@ final class TransactionBlock {
       SessionSettings settings = session.getSessionSettings();
       session.setSessionSettings(
           keepsSettings ? settings.dropLocalValues() : settings.rollBackTo(settingsAtStart));
+      settingsAtStart = session.getSessionSettings();
     }
     state = State.NONE;
     analysisTimestamp = 0;

@@ -133,6 +133,7 @@ final class TableMapping {
     }
     Object[] row = new Object[table.columns().size()];
     long rowBytes = 0;
+    long parsedBytes = 0;
     for (int index = 0; index < tuple.length; index++) {
       if (columns.get(positions[index])) {
         switch (tuple[index]) {
@@ -142,6 +143,7 @@ final class TableMapping {
           case null -> types[index].checkDomain(null, context);
           default -> {}
         }
+        parsedBytes = Values.reserveParsedRow(parsedBytes, row[positions[index]]);
         rowBytes = Values.reserveRow(rowBytes, row[positions[index]]);
       }
     }

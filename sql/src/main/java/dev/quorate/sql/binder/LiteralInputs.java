@@ -14,6 +14,8 @@ import dev.quorate.sql.function.Implementation;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.Values;
+import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -89,6 +91,7 @@ final class LiteralInputs {
       String text, DataType type, Cast cast, CastContext castContext, ExecutionContext source) {
     InputContext input = new InputContext(source);
     Object value = cast.function().call(input, text);
+    StatementMemory.reserveConstant(Values.estimateBytesBySampling(value));
     inputs.add(new Input(text, type));
     BindingTrace trace = statement.findTrace();
     if (trace != null) {

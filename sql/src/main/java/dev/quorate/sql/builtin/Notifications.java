@@ -101,7 +101,7 @@ public final class Notifications implements Extension {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a session can listen on at most " + MAX_CHANNEL_COUNT + " channels");
       }
-      context.getSession().setSessionSettings(settings.withChannels(channels));
+      context.getSession().growSessionSettings(settings.withChannels(channels));
     }
     return CommandResult.of("LISTEN");
   }

@@ -7,7 +7,7 @@ import dev.quorate.sql.type.Types;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,29 +29,30 @@ public final class IndexTokens {
   }
 
   /** Adds the tokens under which a row with {@code value} is indexed. */
-  public void addStoredTokens(@Nullable Object value, boolean indexesJsonKeys, Set<Long> tokens) {
+  public void addStoredTokens(
+      @Nullable Object value, boolean indexesJsonKeys, LongConsumer tokens) {
     addContainedTokens(value, tokens);
     if (indexesJsonKeys && value instanceof Jsonb.ObjectNode object) {
-      object.members().keySet().forEach(key -> tokens.add(getExistenceToken(key)));
+      object.members().keySet().forEach(key -> tokens.accept(getExistenceToken(key)));
     } else if (indexesJsonKeys && value instanceof Jsonb json) {
       for (Jsonb element : json.isScalar() ? List.of(json) : json.getChildren()) {
         if (element instanceof Jsonb.StringNode(String text)) {
-          tokens.add(getExistenceToken(text));
+          tokens.accept(getExistenceToken(text));
         }
       }
     }
   }
 
   /** Adds tokens that each value has if it contains or equals {@code value}. */
-  public void addContainedTokens(@Nullable Object value, Set<Long> tokens) {
+  public void addContainedTokens(@Nullable Object value, LongConsumer tokens) {
     switch (value) {
       case null -> {}
       case Jsonb json -> addPaths(seed, json, tokens);
       case ArrayValue array ->
           Arrays.stream(array.elements())
               .filter(Objects::nonNull)
-              .forEach(element -> tokens.add(addValue(seed, type.getElementType(), element)));
-      default -> tokens.add(addValue(seed, type, value));
+              .forEach(element -> tokens.accept(addValue(seed, type.getElementType(), element)));
+      default -> tokens.accept(addValue(seed, type, value));
     }
   }
 
@@ -61,7 +62,7 @@ public final class IndexTokens {
   }
 
   /** A path has the keys of objects, and no array index. */
-  private static void addPaths(long path, Jsonb json, Set<Long> tokens) {
+  private static void addPaths(long path, Jsonb json, LongConsumer tokens) {
     switch (json) {
       case Jsonb.ObjectNode object ->
           object
@@ -69,7 +70,7 @@ public final class IndexTokens {
               .forEach((key, member) -> addPaths(addValue(path, Types.TEXT, key), member, tokens));
       case Jsonb.ArrayNode array ->
           array.elements().forEach(element -> addPaths(path, element, tokens));
-      default -> tokens.add(addValue(path, Types.JSONB, json));
+      default -> tokens.accept(addValue(path, Types.JSONB, json));
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.quorate.sql.copy.RowReader.createFormatError;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.StatementMemory;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -85,6 +86,7 @@ final class BinaryReader implements RowReader {
   private void readFields(Object[] values) throws IOException {
     long rowLength = 0;
     long decodedBytes = 0;
+    long parsedBytes = 0;
     for (columnIndex = 0; columnIndex < values.length; columnIndex++) {
       int length = input.readInt();
       if (length < -1) {
@@ -103,6 +105,7 @@ final class BinaryReader implements RowReader {
         }
         values[columnIndex] =
             columns.get(columnIndex).type().parseBinary(ByteBuffer.wrap(bytes), context);
+        parsedBytes = Values.reserveParsedRow(parsedBytes, values[columnIndex]);
       } else {
         columns.get(columnIndex).type().checkDomain(null, context);
       }

@@ -237,9 +237,11 @@ public final class CopyFromPlan implements StatementPlan {
     for (int index = 0; index < positions.length; index++) {
       row[positions[index]] = values[index];
     }
+    long rowBytes = 0;
     for (int position = 0; position < row.length; position++) {
       if (defaults[position] != null) {
         row[position] = defaults[position].evaluate(row, context);
+        rowBytes = Scalars.reserveRow(rowBytes, defaults[position], row[position]);
       }
     }
     return row;

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.StatementMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,13 +41,14 @@ final class LineParser {
 
   /**
    * Sets one of {@code values} for each column, from the first {@code length} bytes of {@code
-   * line}.
+   * line}. Returns their size on the heap.
    */
-  void parseLine(byte[] line, int length, Object[] values) {
+  long parseLine(byte[] line, int length, Object[] values) {
     splitLine(line, length);
     if (fields.size() > values.length && (values.length > 0 || length > 0)) {
       throw createFormatError("extra data after last expected column");
     }
+    long rowBytes = 0;
     for (int index = 0; index < values.length; index++) {
       if (index == fields.size()) {
         throw createFormatError("missing data for column \"" + columns.get(index).name() + "\"");
@@ -63,7 +65,9 @@ final class LineParser {
       values[index] =
           text == null ? type.checkDomain(null, context) : type.parseText(text, context);
       columnIndex = -1;
+      rowBytes = Values.reserveParsedRow(rowBytes, values[index]);
     }
+    return rowBytes;
   }
 
   /** Returns the column at which {@link #parseLine} failed and its text, if it was at one. */

@@ -59,6 +59,9 @@ final class ParallelLines {
   /** A chunk with its values and encoded rows. */
   private static final int CHUNK_MEMORY_BYTES = 4 * CHUNK_BYTES;
 
+  /** A helper's reservation ends with its task, so it leaves no more than this to the statement. */
+  private static final int MAX_PARSED_CHUNK_BYTES = 16 * CHUNK_BYTES;
+
   private static final int MAX_CHUNK_COUNT = 8;
 
   /** The errors that belong to a line, and so must follow those of earlier lines. */
@@ -148,7 +151,7 @@ final class ParallelLines {
       case PackedRows(byte[] bytes, int[] ends) ->
           Objects.requireNonNull(rowEncoder).loadRows(bytes, ends);
       case ParsedLines(boolean isComplete) -> {
-        // Otherwise the statement is about to fail, or its types need the session.
+        // Otherwise the statement is about to fail, or its values need the session or much memory.
         maxChunkCount = isComplete ? maxChunkCount : 0;
         readyLines = chunk.lines;
       }
@@ -194,10 +197,14 @@ final class ParallelLines {
 
   private ParseResult parseLines(LineParser parser, ArrayDeque<Line> lines) {
     boolean isLoadable = rowEncoder != null;
+    long parsedBytes = 0;
     try {
       for (Line line : lines) {
         Object[] values = new Object[columns.size()];
-        parser.parseLine(line.bytes, line.length, values);
+        parsedBytes += parser.parseLine(line.bytes, line.length, values);
+        if (parsedBytes > MAX_PARSED_CHUNK_BYTES) {
+          return new ParsedLines(false);
+        }
         if (rowEncoder != null) {
           Object[] row = rowEncoder.completeRow(values);
           line.encodedRow = rowEncoder.encodeRow(row);

@@ -26,6 +26,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Numerics;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.Values;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -223,10 +224,12 @@ final class ColumnTypeChange {
         newTable,
         oldRow -> {
           Object[] row = new Object[oldRow.length];
+          long rowBytes = 0;
           for (int position : positions) {
             Scalar conversion = conversions[position];
             row[position] =
                 conversion == null ? oldRow[position] : conversion.evaluate(oldRow, execution);
+            rowBytes = Values.reserveRow(rowBytes, row[position]);
           }
           return row;
         });

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.IndexTokens;
 import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.codec.TokenCollector;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -21,13 +22,12 @@ import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** Computes the keys of one index, and writes the entries of a secondary one. */
 public final class IndexWriter {
   private static final int MAX_KEY_BYTES = 32 << 10;
+  private static final int CHECK_INTERVAL_TOKENS = 1024;
+  private static final long[] NO_TOKENS = {};
 
   /**
    * The key of an entry.
@@ -171,23 +173,52 @@ public final class IndexWriter {
       Entry entry = computeEntry(context, row, locator);
       return entry == null ? List.of() : List.of(entry);
     }
+    long[] tokens = computeTokens(context, row);
+    // A row can have millions of entries, so each is encoded when it is read.
+    return new AbstractList<>() {
+      @Override
+      public Entry get(int number) {
+        return new Entry(encodeToken(tokens[number], locator), false);
+      }
+
+      @Override
+      public int size() {
+        return tokens.length;
+      }
+    };
+  }
+
+  /** Returns the distinct tokens of {@code row} in an inverted index, in ascending order. */
+  private long[] computeTokens(ExecutionContext context, Object[] row) {
     if (!coversRow(context, row)) {
-      return List.of();
+      return NO_TOKENS;
     }
     Object[] values = computeValues(context, row);
-    Set<Long> tokens = new TreeSet<>();
+    TokenCollector collector = new TokenCollector();
     for (int number = 0; number < values.length; number++) {
       new IndexTokens(number, parts.get(number).type())
           .addStoredTokens(
               values[number],
               Objects.requireNonNull(index.method()).indexesJsonKeys(number),
-              tokens);
+              collector);
     }
-    context.chargeWork(tokens.size());
-    return tokens.stream()
-        .map(token ->
-            new Entry(TableLayout.concatenate(codec.encode(new Object[] {token}), locator), false))
-        .toList();
+    long[] tokens = collector.toSortedArray();
+    context.chargeWork(tokens.length);
+    return tokens;
+  }
+
+  /** Is {@link #computeStoredEntry} for the tokens of an inverted index. */
+  private long[] computeStoredTokens(ExecutionContext context, Object[] row) {
+    try {
+      return computeTokens(context, row);
+    } catch (SqlException e) {
+      handleStoredRowError(e, _ -> {});
+      return NO_TOKENS;
+    }
+  }
+
+  private byte[] encodeToken(long token, byte[] locator) {
+    return TableLayout.concatenate(codec.encode(new Object[] {token}), locator);
   }
 
   /**
@@ -370,7 +401,7 @@ public final class IndexWriter {
 
   void insert(ExecutionContext context, Object[] row, byte[] locator) {
     if (index.isInverted()) {
-      replaceEntries(context, List.of(), computeEntries(context, row, locator), locator);
+      insertTokens(context, computeTokens(context, row), NO_TOKENS, locator);
       return;
     }
     Entry entry = computeEntry(context, row, locator);
@@ -386,11 +417,12 @@ public final class IndexWriter {
       Object[] newRow,
       byte[] newLocator) {
     if (index.isInverted()) {
-      replaceEntries(
-          context,
-          computeStoredEntries(context, oldRow, oldLocator, _ -> {}),
-          computeEntries(context, newRow, newLocator),
-          newLocator);
+      long[] oldTokens = computeStoredTokens(context, oldRow);
+      long[] newTokens = computeTokens(context, newRow);
+      // A key ends with the locator, so a row that has moved keeps no entry.
+      boolean hasMoved = !Arrays.equals(oldLocator, newLocator);
+      insertTokens(context, newTokens, hasMoved ? NO_TOKENS : oldTokens, newLocator);
+      deleteTokens(context, oldTokens, hasMoved ? NO_TOKENS : newTokens, oldLocator);
       return;
     }
     Entry oldEntry = computeStoredEntry(context, oldRow, oldLocator, _ -> {});
@@ -409,23 +441,42 @@ public final class IndexWriter {
     }
   }
 
-  /** Writes only the entries of an inverted index that differ. */
-  private static void replaceEntries(
-      ExecutionContext context, List<Entry> oldEntries, List<Entry> newEntries, byte[] locator) {
-    Set<byte[]> obsoleteKeys = new TreeSet<>(Arrays::compareUnsigned);
-    oldEntries.forEach(entry -> obsoleteKeys.add(entry.key()));
-    for (Entry entry : newEntries) {
-      if (!obsoleteKeys.remove(entry.key())) {
-        context.getTransaction().put(entry.key(), locator, ColumnMasks.ALL);
+  private void insertTokens(
+      ExecutionContext context, long[] tokens, long[] keptTokens, byte[] locator) {
+    visitKeys(
+        context,
+        tokens,
+        keptTokens,
+        locator,
+        key -> context.getTransaction().put(key, locator, ColumnMasks.ALL));
+  }
+
+  private void deleteTokens(
+      ExecutionContext context, long[] tokens, long[] keptTokens, byte[] locator) {
+    visitKeys(context, tokens, keptTokens, locator, context.getTransaction()::delete);
+  }
+
+  /** Passes the key of each of {@code tokens} that the sorted {@code keptTokens} lacks. */
+  private void visitKeys(
+      ExecutionContext context,
+      long[] tokens,
+      long[] keptTokens,
+      byte[] locator,
+      Consumer<byte[]> visitor) {
+    for (int number = 0; number < tokens.length; number++) {
+      if (Arrays.binarySearch(keptTokens, tokens[number]) < 0) {
+        visitor.accept(encodeToken(tokens[number], locator));
+      }
+      if ((number + 1) % CHECK_INTERVAL_TOKENS == 0) {
+        // This paces the statement, and ends it once it has been shed or canceled.
+        context.chargeWork(CHECK_INTERVAL_TOKENS);
       }
     }
-    obsoleteKeys.forEach(context.getTransaction()::delete);
   }
 
   void delete(ExecutionContext context, Object[] row, byte[] locator) {
     if (index.isInverted()) {
-      replaceEntries(
-          context, computeStoredEntries(context, row, locator, _ -> {}), List.of(), locator);
+      deleteTokens(context, computeStoredTokens(context, row), NO_TOKENS, locator);
       return;
     }
     Entry entry = computeStoredEntry(context, row, locator, _ -> {});

@@ -6,6 +6,7 @@ import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.TableLockMode;
 import java.util.Objects;
@@ -92,10 +93,12 @@ record Insert(
 
   private Object[] evaluateRow(Scalar[] values, Object[] frame, ExecutionContext context) {
     Object[] row = new Object[defaults.length];
+    long rowBytes = 0;
     for (int position : evaluationOrder) {
       int index = targetIndexes[position];
       Scalar value = index >= 0 && index < values.length ? values[index] : defaults[position];
       row[position] = value.evaluate(frame, context);
+      rowBytes = Scalars.reserveRow(rowBytes, value, row[position]);
     }
     return row;
   }

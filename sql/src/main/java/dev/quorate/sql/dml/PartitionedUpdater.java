@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
@@ -120,7 +121,7 @@ final class PartitionedUpdater extends RowUpdater {
   private Object[] computeRow(
       ExecutionContext context, PartitionTree leaf, byte[] value, Object[] frame) {
     Object[] row = leaf.getLayout().getRowCodec().decode(value);
-    assignments.forEach((position, assigned) -> row[position] = assigned.evaluate(frame, context));
+    Scalars.assignAll(assignments, row, frame, context);
     return row;
   }
 

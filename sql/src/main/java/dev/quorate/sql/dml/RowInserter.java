@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.Objects;
 
@@ -17,8 +18,10 @@ public sealed class RowInserter extends TableWriter permits PartitionedInserter,
   /** Evaluates a value for every column and inserts the row, unless a trigger skips it. */
   boolean tryInsert(ExecutionContext context, Scalar[] values, Object[] frame) {
     Object[] row = new Object[values.length];
+    long rowBytes = 0;
     for (int position = 0; position < row.length; position++) {
       row[position] = values[position].evaluate(frame, context);
+      rowBytes = Scalars.reserveRow(rowBytes, values[position], row[position]);
     }
     if (!fireBeforeTriggers(context, row)) {
       return false;

@@ -133,8 +133,10 @@ final class RowRules {
     if (hasOtherTimeZoneRules) {
       throw TimeZoneGuard.createError(context, table);
     }
+    long rowBytes = 0;
     for (Generated generated : generatedColumns) {
       row[generated.position()] = generated.value().evaluate(row, context.forStoredExpressions());
+      rowBytes = Scalars.reserveRow(rowBytes, generated.value(), row[generated.position()]);
     }
     for (int position : notNullPositions) {
       if (row[position] == null) {

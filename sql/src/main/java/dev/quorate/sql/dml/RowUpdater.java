@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.ColumnMasks;
@@ -119,8 +120,11 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
       ExecutionContext context, StoredRow before, Object[] frame) {
     // If no step reads the old row, both versions share one array.
     Object[] newRow = readPositions.length == 0 ? before.row() : before.row().clone();
+    long rowBytes = 0;
     for (int index = 0; index < assignedPositions.length; index++) {
       newRow[assignedPositions[index]] = assignedValues[index].evaluate(frame, context);
+      rowBytes =
+          Scalars.reserveRow(rowBytes, assignedValues[index], newRow[assignedPositions[index]]);
     }
     if (!fireBeforeTriggers(context, before.key(), before.value(), newRow)) {
       return null;

@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
@@ -58,9 +59,11 @@ public final class SubscribedTableWriter {
 
   /** Inserts {@code row}, which has the published columns. */
   public void insertRow(ExecutionContext context, Object[] row) {
+    long rowBytes = 0;
     for (int position = 0; position < row.length; position++) {
       if (defaults[position] != null) {
         row[position] = defaults[position].evaluate(row, context);
+        rowBytes = Scalars.reserveRow(rowBytes, defaults[position], row[position]);
       }
     }
     if (inserter.fireBeforeTriggers(context, row)) {

@@ -12,6 +12,7 @@ import dev.quorate.sql.executor.OperatorDescription;
 import dev.quorate.sql.executor.PipelineCursor;
 import dev.quorate.sql.executor.QueryContext;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ record ViewModification(
       return null;
     }
     Object[] row = oldRow.clone();
-    assignments.forEach((position, value) -> row[position] = value.evaluate(frame, context));
+    Scalars.assignAll(assignments, row, frame, context);
     return row;
   }
 

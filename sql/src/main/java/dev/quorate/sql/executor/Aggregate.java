@@ -2,6 +2,7 @@ package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Accumulator;
 import java.util.Arrays;
@@ -98,11 +99,13 @@ public final class Aggregate implements Operator {
     }
 
     void accumulateRow(Object[] group) {
+      long rowBytes = 0;
       for (int i = 0; i < arguments.length; i++) {
         if (filters[i] == null || filters[i].test(frame, context)) {
           Object[] values = argumentBuffers[i];
           for (int j = 0; j < values.length; j++) {
             values[j] = arguments[i][j].evaluate(frame, context);
+            rowBytes = Scalars.reserveRow(rowBytes, arguments[i][j], values[j]);
           }
           ((Accumulator) group[firstAccumulator + i]).add(values);
         }

@@ -2,11 +2,13 @@ package dev.quorate.sql.executor;
 
 import dev.quorate.sql.codec.IndexTokens;
 import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.codec.TokenCollector;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.KeyReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -43,7 +45,7 @@ public record InvertedIndexScan(
     private NavigableSet<Long> listTokens(Object value) {
       NavigableSet<Long> result = new TreeSet<>();
       if (strategy == Strategy.CONTAINS || strategy == Strategy.OVERLAPS) {
-        tokens.addContainedTokens(value, result);
+        tokens.addContainedTokens(value, result::add);
       } else {
         for (Object name :
             value instanceof ArrayValue array ? array.elements() : new Object[] {value}) {
@@ -171,15 +173,18 @@ public record InvertedIndexScan(
         return true;
       }
       Condition condition = probe.condition();
-      NavigableSet<Long> own = new TreeSet<>();
+      TokenCollector collector = new TokenCollector();
       condition
           .tokens()
           .addStoredTokens(
               condition.key().evaluate(frame, context),
               condition.strategy() == Strategy.HAS_ANY_KEY,
-              own);
-      return own.headSet(token, false).stream().noneMatch(probe.tokens()::contains)
-          && (!mayBeStale || own.contains(token));
+              collector);
+      long[] own = collector.toSortedArray();
+      return Arrays.stream(own)
+              .takeWhile(other -> other < token)
+              .noneMatch(probe.tokens()::contains)
+          && (!mayBeStale || Arrays.binarySearch(own, token) >= 0);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.quorate.sql.executor;
 
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Slot;
 import java.util.Arrays;
 import java.util.List;
@@ -28,8 +29,10 @@ public final class ValuesScan implements Operator {
         }
         context.chargeWork(1);
         Scalar[] row = rows[rowIndex++];
+        long rowBytes = 0;
         for (int i = 0; i < slots.length; i++) {
           frame[slots[i]] = row[i].evaluate(frame, context);
+          rowBytes = Scalars.reserveRow(rowBytes, row[i], frame[slots[i]]);
         }
         return true;
       }

@@ -133,6 +133,20 @@ public final class Scalars {
     return values;
   }
 
+  /** Is {@link #evaluateAll} for some positions of {@code row}. */
+  public static void assignAll(
+      Map<Integer, Scalar> scalarsByPosition,
+      Object[] row,
+      Object[] frame,
+      EvaluationContext context) {
+    long rowBytes = 0;
+    for (Map.Entry<Integer, Scalar> entry : scalarsByPosition.entrySet()) {
+      Object value = entry.getValue().evaluate(frame, context);
+      row[entry.getKey()] = value;
+      rowBytes = reserveRow(rowBytes, entry.getValue(), value);
+    }
+  }
+
   /**
    * Reserves memory for {@code value}, unless {@code scalar} only shares an existing one. Returns
    * the {@code rowBytes} for the row's next value.

@@ -8,6 +8,7 @@ import dev.quorate.sql.type.JsonText;
 import dev.quorate.sql.type.Jsonb;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -86,10 +87,12 @@ public final class JsonRows {
         base instanceof RecordValue row ? row.values().clone() : new Object[fields.size()];
     Map<@Nullable String, Object> members = new HashMap<>();
     dialect.listChildren(json).forEach(child -> members.put(child.key(), child.value()));
+    long rowBytes = 0;
     for (int index = 0; index < values.length; index++) {
       Object member = members.get(fields.get(index).name());
       if (member != null || base == null) {
         values[index] = convertValue(fields.get(index).type(), values[index], member);
+        rowBytes = Values.reserveParsedRow(rowBytes, values[index]);
       }
     }
     RecordValue result = new RecordValue(rowType, values);

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.CompiledRoutine;
 import dev.quorate.sql.runtime.RoutineCall;
+import dev.quorate.sql.runtime.RoutineMemory;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ record Program(
       }
     }
     Activation activation = new Activation(this, call);
-    try {
+    try (var _ = RoutineMemory.open(activation.values)) {
       for (int index = 0; index < parameters.size(); index++) {
         activation.values[parameters.get(index).slot()] = call.arguments()[index];
       }

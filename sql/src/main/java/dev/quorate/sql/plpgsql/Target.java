@@ -3,6 +3,7 @@ package dev.quorate.sql.plpgsql;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.function.JsonbAssignment;
+import dev.quorate.sql.runtime.RoutineMemory;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
@@ -79,6 +80,7 @@ final class Target {
               + "\" declared NOT NULL");
     }
     activation.values[variable.slot()] = updated;
+    RoutineMemory.recordAssignment(updated);
   }
 
   /** Returns a copy of {@code container} with {@code value} at the path from {@code depth} on. */

@@ -138,7 +138,7 @@ public final class RoutineInvoker {
       context.getSecurity().assumedRole = catalog.get(Role.class, definition.acl().ownerOid());
     }
     RoutineSettings settings = RoutineSettings.apply(attributes.settings(), context);
-    try {
+    try (var _ = RoutineMemory.open(arguments)) {
       if (last == null) {
         last =
             new Prepared(

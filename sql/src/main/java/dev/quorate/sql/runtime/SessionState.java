@@ -10,6 +10,9 @@ import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
+import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.StatementMemory;
 import java.net.InetSocketAddress;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -99,7 +102,23 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
 
   @Override
   public void setTemporaryObjects(TemporaryObjects objects, TemporaryObjects sessionScopedObjects) {
-    setSessionSettings(settings.withTemporaryObjects(objects, sessionScopedObjects));
+    growSessionSettings(settings.withTemporaryObjects(objects, sessionScopedObjects));
+  }
+
+  /**
+   * Is {@link #setSessionSettings} for a statement, which gets 53200 if it enlarges the settings
+   * while those of the node's sessions are near their limit.
+   */
+  public void growSessionSettings(SessionSettings newSettings) {
+    long sizeBytes = newSettings.estimateAddedBytes(null);
+    if (sizeBytes >= SessionSettings.MIN_RESERVED_BYTES) {
+      if (sizeBytes > settings.estimateAddedBytes(null)) {
+        MemoryBudget.PROCESS.checkHeadroom(MemoryUse.SESSIONS, sizeBytes);
+      }
+      // Each active call of a routine can keep a version for its exception handler.
+      StatementMemory.countNewValue(sizeBytes);
+    }
+    settings = newSettings;
   }
 
   /** Returns the settings in force. */

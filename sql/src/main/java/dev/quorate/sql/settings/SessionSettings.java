@@ -28,6 +28,16 @@ public record SessionSettings(
     TemporaryObjects sessionScopedTemporaryObjects,
     ConstraintModes constraintModes,
     SortedSet<String> channels) {
+  /** Smaller settings take nothing from the memory budget. */
+  public static final int MIN_RESERVED_BYTES = 16 << 10;
+
+  private static final int VALUE_OVERHEAD_BYTES = 100;
+
+  /** A tree node and a name of the maximum length. */
+  private static final int CHANNEL_BYTES = 144;
+
+  private static final int CONSTRAINT_MODE_BYTES = 48;
+
   /** Returns the settings of a new session of {@code user}. Bad values throw, as in SET. */
   public static SessionSettings create(String user, Map<String, String> startupValues) {
     return create(new Settings(user, Map.of(), RoleOids.UNRESOLVED), startupValues);
@@ -168,6 +178,65 @@ public record SessionSettings(
             sessionScopedTemporaryObjects,
             ConstraintModes.DEFAULT,
             channels);
+  }
+
+  /** Returns the heap that this value retains beside {@code other}, which is also retained. */
+  @SuppressWarnings("ReferenceEquality") // Only the same instance takes no more memory.
+  public long estimateAddedBytes(@Nullable SessionSettings other) {
+    if (this == other) {
+      return 0;
+    }
+    long bytes = 0;
+    if (other == null || session != other.session || current != other.current) {
+      // The session's and the local values share most of their strings.
+      bytes += Math.max(estimateBytes(session), estimateBytes(current));
+    }
+    if (other == null || temporaryObjects != other.temporaryObjects) {
+      bytes += temporaryObjects.getSizeBytes();
+    }
+    if (sessionScopedTemporaryObjects != temporaryObjects
+        && (other == null
+            || sessionScopedTemporaryObjects != other.sessionScopedTemporaryObjects)) {
+      bytes += sessionScopedTemporaryObjects.getSizeBytes();
+    }
+    if (other == null || constraintModes != other.constraintModes) {
+      bytes += (long) CONSTRAINT_MODE_BYTES * constraintModes.deferredByOid().size();
+    }
+    if (other == null || channels != other.channels) {
+      bytes += (long) CHANNEL_BYTES * channels.size();
+    }
+    return bytes;
+  }
+
+  private static long estimateBytes(Settings settings) {
+    long bytes = 0;
+    for (Map.Entry<String, String> entry : settings.getChangedValues().entrySet()) {
+      bytes += VALUE_OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length();
+    }
+    return bytes;
+  }
+
+  /**
+   * Returns this value with the instances of {@code previous} for its equal components, so that the
+   * savepoints of a session whose settings come from another node do not each keep a copy.
+   */
+  public SessionSettings shareComponents(SessionSettings previous) {
+    if (temporaryObjects.isEmpty()
+        && sessionScopedTemporaryObjects.isEmpty()
+        && channels.isEmpty()) {
+      return this;
+    }
+    TemporaryObjects objects = share(temporaryObjects, previous.temporaryObjects);
+    return withTemporaryObjects(
+            objects,
+            share(
+                share(sessionScopedTemporaryObjects, previous.sessionScopedTemporaryObjects),
+                objects))
+        .withChannels(share(channels, previous.channels));
+  }
+
+  private static <T> T share(T value, T existing) {
+    return value.equals(existing) ? existing : value;
   }
 
   private static SessionSettings startFrom(Settings settings) {

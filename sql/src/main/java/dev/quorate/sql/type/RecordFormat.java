@@ -69,6 +69,7 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int ne
     literal.skipSpaces();
     literal.expect('(', "Missing left parenthesis.");
     Object[] values = new Object[fields.size()];
+    long rowBytes = 0;
     for (int index = 0; index < values.length; index++) {
       if (index > 0) {
         literal.expect(',', "Too few columns.");
@@ -79,6 +80,7 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int ne
           field == null
               ? fieldType.checkDomain(null, context)
               : fieldType.parseText(field, context);
+      rowBytes = Values.reserveParsedRow(rowBytes, values[index]);
     }
     literal.expect(')', "Too many columns.");
     literal.expectEnd("Junk after right parenthesis.");
@@ -118,6 +120,7 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int ne
           "wrong number of columns: %d, expected %d".formatted(count, fields.size()));
     }
     Object[] values = new Object[count];
+    long rowBytes = 0;
     for (int index = 0; index < count; index++) {
       DataType fieldType = fields.get(index).type();
       int oid = input.getInt();
@@ -128,6 +131,7 @@ record RecordFormat(List<DataType.Field> fields, List<Integer> positions, int ne
                 .formatted(oid, fieldType.getDeclaredOid(), index + 1));
       }
       values[index] = BinaryInput.readValue(input, fieldType, context);
+      rowBytes = Values.reserveParsedRow(rowBytes, values[index]);
     }
     return new RecordValue(type.getBaseType(), values);
   }

@@ -42,14 +42,26 @@ public final class Values {
     return newRowBytes;
   }
 
+  /**
+   * Is {@link #reserveRow} for a value that has just been parsed, which padding or an exponent can
+   * make thousands of times as large as its input.
+   */
+  public static long reserveParsedRow(long rowBytes, @Nullable Object addedValue) {
+    long newRowBytes = rowBytes + estimateBytes(addedValue);
+    StatementMemory.reserveValue(newRowBytes);
+    return newRowBytes;
+  }
+
   /** Estimates the size of {@code value}, in a time that does not grow with its element count. */
   public static long estimateBytesBySampling(@Nullable Object value) {
     return switch (value) {
       case String text -> text.length();
       case Long _ -> 0;
       case byte[] bytes -> bytes.length;
+      case BigDecimal number -> number.precision() / 2;
       case ArrayValue array -> estimateBytesBySampling(Arrays.asList(array.elements()));
-      case RecordValue record -> estimateBytesBySampling(Arrays.asList(record.values()));
+      // Fields have different types, so no sample stands for the others.
+      case RecordValue record -> sumSampledBytes(Arrays.asList(record.values()));
       case RangeValue range -> 128L * range.spans().size();
       case Jsonb.StringNode string -> string.value().length();
       case Jsonb json -> estimateBytesBySampling(json.getChildren());
@@ -61,17 +73,21 @@ public final class Values {
   private static long estimateBytesBySampling(List<?> elements) {
     int count = elements.size();
     if (count <= SAMPLE_COUNT) {
-      long bytes = 0;
-      for (Object element : elements) {
-        bytes += ELEMENT_OVERHEAD_BYTES + estimateBytesBySampling(element);
-      }
-      return bytes;
+      return sumSampledBytes(elements);
     }
     long[] samples = new long[SAMPLE_COUNT];
     Arrays.setAll(
         samples, index -> estimateBytesBySampling(elements.get(index * (count / SAMPLE_COUNT))));
     Arrays.sort(samples);
     return count * (ELEMENT_OVERHEAD_BYTES + samples[SAMPLE_COUNT / 2]);
+  }
+
+  private static long sumSampledBytes(List<?> elements) {
+    long bytes = 0;
+    for (Object element : elements) {
+      bytes += ELEMENT_OVERHEAD_BYTES + estimateBytesBySampling(element);
+    }
+    return bytes;
   }
 
   /** Returns the approximate heap size of {@code value}, for memory limits. */

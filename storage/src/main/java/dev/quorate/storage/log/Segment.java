@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One segment file and a sparse index of its synced frames. One thread adds; any thread reads. */
@@ -129,10 +130,12 @@ final class Segment {
 
   /**
    * Reads at least one event from {@code fromLsn}, up to {@code toLsn} and about {@code maxBytes}.
+   * {@code beforeRead} gets the size of the range first.
    */
-  List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes) throws IOException {
+  List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes, LongConsumer beforeRead)
+      throws IOException {
     if (isDeferred()) {
-      return readDeferredEvents(fromLsn, toLsn, maxBytes);
+      return readDeferredEvents(fromLsn, toLsn, maxBytes, beforeRead);
     }
     long lsn;
     int start;
@@ -150,6 +153,7 @@ final class Segment {
         }
       }
     }
+    beforeRead.accept(end - start);
     ByteBuffer contents;
     try (FileChannel channel = FileChannel.open(file)) {
       contents = readRange(channel, start, end);
@@ -177,8 +181,8 @@ final class Segment {
     return events;
   }
 
-  private List<LogEvent> readDeferredEvents(long fromLsn, long toLsn, int maxBytes)
-      throws IOException {
+  private List<LogEvent> readDeferredEvents(
+      long fromLsn, long toLsn, int maxBytes, LongConsumer beforeRead) throws IOException {
     Segment copy = indexedCopy;
     ByteBuffer frames = null;
     if (copy == null) {
@@ -194,7 +198,7 @@ final class Segment {
     }
     return frames != null && frames.remaining() <= maxBytes
         ? decodeEvents(frames, header.firstLsn(), fromLsn, toLsn)
-        : copy.readEvents(fromLsn, toLsn, maxBytes);
+        : copy.readEvents(fromLsn, toLsn, maxBytes, beforeRead);
   }
 
   private ByteBuffer readRange(FileChannel channel, int start, int end) throws IOException {

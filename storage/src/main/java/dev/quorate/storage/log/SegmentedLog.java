@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -248,6 +249,14 @@ public final class SegmentedLog implements Closeable {
    * @throws CorruptDataException if the events are damaged
    */
   public List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes) throws IOException {
+    return readEvents(fromLsn, toLsn, maxBytes, _ -> {});
+  }
+
+  /**
+   * {@code beforeRead} gets the size to be read, which one large event takes past {@code maxBytes}.
+   */
+  public List<LogEvent> readEvents(long fromLsn, long toLsn, int maxBytes, LongConsumer beforeRead)
+      throws IOException {
     Segment segment;
     long lastLsn;
     synchronized (this) {
@@ -259,7 +268,7 @@ public final class SegmentedLog implements Closeable {
       return List.of();
     }
     try {
-      return segment.readEvents(fromLsn, lastLsn, maxBytes);
+      return segment.readEvents(fromLsn, lastLsn, maxBytes, beforeRead);
     } catch (IOException e) {
       synchronized (this) {
         if (segment.equals(findSegment(fromLsn))) {

@@ -87,7 +87,7 @@ final class BatchingLoader implements StorageLoader {
     }
 
     snapshot.advancePastSchemaChanges();
-    snapshot.requireView(publishingCommit.minViewSequence);
+    snapshot.requireLoad(publishingCommit.minViewSequence);
   }
 
   private void endBatch() {

@@ -81,6 +81,9 @@ public final class Snapshot {
 
   private boolean followsSchemaChanges;
 
+  /** The last batch that this statement, an earlier one or a nested one has loaded. */
+  private long loadSequence;
+
   /** See {@link #pinDefinition}. */
   private @Nullable Set<Long> pinnedObjectIds;
 
@@ -204,7 +207,7 @@ public final class Snapshot {
       catchUpIfValid();
     }
     keepsPlan = false;
-    requireView(0);
+    requireView(loadSequence);
     stale = false;
     followsMoves = false;
     startPlan();
@@ -258,6 +261,7 @@ public final class Snapshot {
       return statement.apply(nested);
     } finally {
       stale |= nested.stale;
+      loadSequence = Math.max(loadSequence, nested.loadSequence);
       nested.close();
     }
   }
@@ -531,7 +535,9 @@ public final class Snapshot {
       return value;
     }
     long spilledSequence = rows.spilledCommits.findWriter(key, getView().base.sequence);
-    if (getView().frozenCommits == null && spilledSequence == 0) {
+    if (getView().frozenCommits == null
+        && spilledSequence == 0
+        && getView().base.sequence >= loadSequence) {
       return readUnchanged(key, entry, readValue);
     }
     history.waitForView(spilledSequence, control);
@@ -680,6 +686,15 @@ public final class Snapshot {
       }
       pinned.update(position);
     }
+  }
+
+  /**
+   * Takes a view that has the transaction's load up to the applied commit {@code sequence}, whose
+   * keys have no versions. So do its later statements, and the locked reads of enclosing ones.
+   */
+  public void requireLoad(long sequence) {
+    loadSequence = sequence;
+    requireView(sequence);
   }
 
   /** Moves to {@code target}, which the commit is to follow; returns false on a conflict. */

@@ -381,7 +381,8 @@ public final class WriteSet {
     return null;
   }
 
-  private NavigableMap<byte[], RowEntry> updateIndex(int endIndex) {
+  /** The cursors of several forks may all find that a spill has dropped the index. */
+  private synchronized NavigableMap<byte[], RowEntry> updateIndex(int endIndex) {
     if (index == null) {
       index = new TreeMap<>(Arrays::compareUnsigned);
     }

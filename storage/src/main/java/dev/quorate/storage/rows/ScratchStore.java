@@ -108,7 +108,7 @@ public final class ScratchStore implements AutoCloseable {
   /** Returns the value of {@code key}, or null if there is none or the store is closed. */
   public byte @Nullable [] get(byte[] key, DiskPolicy policy) {
     closeLock.readLock().lock();
-    try {
+    try (var _ = parent.getReadMonitor().startRead()) {
       if (isClosed) {
         return null;
       }
@@ -123,6 +123,12 @@ public final class ScratchStore implements AutoCloseable {
     }
   }
 
+  private void moveIterator(Runnable move) {
+    try (var _ = parent.getReadMonitor().startRead()) {
+      move.run();
+    }
+  }
+
   /** Passes the entries of [{@code from}, {@code to}) to {@code visitor} until it returns false. */
   public void scan(byte[] from, byte[] to, boolean reverse, BiPredicate<byte[], byte[]> visitor) {
     try (Slice lowerBound = new Slice(from);
@@ -130,17 +136,10 @@ public final class ScratchStore implements AutoCloseable {
         ReadOptions bounds =
             new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
         RocksIterator entries = rocksDb.newIterator(bounds)) {
-      if (reverse) {
-        entries.seekToLast();
-      } else {
-        entries.seek(from);
-      }
+      moveIterator(reverse ? entries::seekToLast : () -> entries.seek(from));
+      Runnable step = reverse ? entries::prev : entries::next;
       while (entries.isValid() && visitor.test(entries.key(), entries.value())) {
-        if (reverse) {
-          entries.prev();
-        } else {
-          entries.next();
-        }
+        moveIterator(step);
       }
       entries.status();
     } catch (RocksDBException e) {

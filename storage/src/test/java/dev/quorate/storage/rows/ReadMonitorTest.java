@@ -1,5 +1,9 @@
 package dev.quorate.storage.rows;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -107,6 +111,40 @@ class ReadMonitorTest {
         stallMillis = sampleStallMillis();
       }
       assertThat(stallMillis).isLessThanOrEqualTo(INTERVAL_MILLIS);
+    }
+  }
+
+  @Test
+  void reportsASleepingLookupInAScratchStore(@TempDir Path directory) throws Exception {
+    Pipe pipe = Pipe.open();
+    DiskPolicy hungDisk =
+        new DiskPolicy() {
+          @Override
+          public boolean mayReadDisk() {
+            try {
+              return pipe.source().read(ByteBuffer.allocate(1)) < 0;
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+
+          @Override
+          public void requireDiskAccess() {
+            // Always satisfied.
+          }
+        };
+    try (RowStore store = RowStore.open(directory, 0);
+        ScratchStore scratch = store.openScratchStore();
+        var _ = pipe.source()) {
+      monitor = store.getReadMonitor();
+      Thread reader = Thread.ofPlatform().start(() -> scratch.get(new byte[1], hungDisk));
+      long stallMillis = 0;
+      for (int count = 0; count < 3_000 && stallMillis < 5 * INTERVAL_MILLIS; count++) {
+        stallMillis = sampleStallMillis();
+      }
+      pipe.sink().close();
+      reader.join();
+      assertThat(stallMillis).isGreaterThanOrEqualTo(5 * INTERVAL_MILLIS);
     }
   }
 

@@ -10,7 +10,7 @@ Status: fixed
 `DROP TABLE`, `DROP SCHEMA` and `DROP DATABASE` delete ranges in the same way.
 
 **Fix.** `RangeUnion` sorts and merges the ranges, and answers by binary search. The drain, the ingestion and the pending deletions all use it.
-Adjacent ranges also become one tombstone, and one range for `RangeReclaimer`.
+Adjacent ranges also become one tombstone, and one range for `RangeReclaimer`. The longest read then took 0.1 s.
 
 Three related costs, found by reading:
 
@@ -20,4 +20,4 @@ Three related costs, found by reading:
 
 **Cost.** One sort of a commit's ranges for each of three uses.
 
-**Test.** `DeletionCostTest`.
+**Test.** `DeletionCostTest`, and `BlockSeparatorsTest.seriesOfSmallDeletedRangesGetsSomeSeparatorRows`.

@@ -38,7 +38,8 @@ public interface Replica {
    * Makes the last appended event count {@code extraBytes} more than its size in the apply backlog.
    *
    * @param slowsForMinority whether large transactions also slow down for any current follower that
-   *     has a full window of such bytes to apply
+   *     has a full window of such bytes to apply. Such an event is applied on its own, so it adds
+   *     nothing to the time that its commit may take
    */
   void addApplyCost(long extraBytes, boolean slowsForMinority);
 
@@ -90,7 +91,8 @@ public interface Replica {
 
   /**
    * Reports the open transactions whose changes this node's disk may not hold, however little log
-   * they take. It requests their abort until the next report omits them.
+   * they take. It requests their abort until the next report omits them. {@link
+   * TransactionIds#NONE} stands for every bulk load, whose batches have IDs of their own.
    */
   void onSpaceShortage(Set<Long> transactionIds);
 

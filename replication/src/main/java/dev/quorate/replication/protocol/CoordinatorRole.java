@@ -132,6 +132,7 @@ final class CoordinatorRole implements ReplicaRole {
     unflushedBytes += extraBytes;
     if (slowsForMinority) {
       minorityApplyWindow.add(node.log.getLastLsn(), extraBytes);
+      node.log.getIndex().transactions.excludeLastEventFromCommitSize();
     }
   }
 
@@ -248,8 +249,12 @@ final class CoordinatorRole implements ReplicaRole {
       if (margin.toleratesDiskShortage()) {
         if (isNewShortage) {
           node.effects.logNotice(
-              "node %d is short of disk space for the log of open transaction %d; add space before it stops logging"
-                  .formatted(stream.followerId, request.transactionId()));
+              "node %d is short of disk space for %s; add space before it stops logging"
+                  .formatted(
+                      stream.followerId,
+                      request.transactionId() == TransactionIds.NONE
+                          ? "a bulk load"
+                          : "the log of open transaction " + request.transactionId()));
         }
         return;
       }

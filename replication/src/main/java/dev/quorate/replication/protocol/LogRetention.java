@@ -4,6 +4,7 @@ import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.Effects;
 import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.TransactionIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,12 +69,9 @@ final class LogRetention {
 
   /** Returns a request for each active transaction that the applier has no space for. */
   List<AbortRequest> listShortageRequests() {
-    if (idsShortOfSpace.isEmpty()) {
-      return List.of();
-    }
-    return log.getIndex().transactions.listActive().stream()
-        .filter(entry -> idsShortOfSpace.contains(entry.transactionId()))
-        .map(entry -> new AbortRequest(entry.transactionId(), true))
+    return idsShortOfSpace.stream()
+        .filter(id -> id == TransactionIds.NONE || log.getIndex().transactions.isActive(id))
+        .map(id -> new AbortRequest(id, true))
         .toList();
   }
 

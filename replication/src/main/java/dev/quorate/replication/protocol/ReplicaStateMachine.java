@@ -401,7 +401,7 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onSpaceShortage(Set<Long> transactionIds) {
     node.retention.onSpaceShortage(transactionIds);
-    nextTrimMillis = node.nowMillis;
+    node.retention.listShortageRequests().forEach(this::requestAbort);
   }
 
   @Override

@@ -21,12 +21,14 @@ final class TransactionTable {
   /** A smaller transaction is applied in a negligible part of any timeout. */
   private static final long LARGE_COMMIT_BYTES = 1 << 20;
 
-  private record Row(TransactionEntry entry, long bytes) {
+  /** {@code commitBytes} is the part of {@code bytes} that the commit record may have to apply. */
+  private record Row(TransactionEntry entry, long bytes, long commitBytes) {
     Row extend(EventStatus status, long lsn, int eventBytes) {
       return new Row(
           new TransactionEntry(
               entry.transactionId(), status, entry.firstLsn(), lsn, entry.eventCount() + 1),
-          bytes + eventBytes);
+          bytes + eventBytes,
+          commitBytes + eventBytes);
     }
   }
 
@@ -60,6 +62,21 @@ final class TransactionTable {
     return Objects.requireNonNull(active.get(transactionId)).bytes();
   }
 
+  boolean isActive(long transactionId) {
+    return active.containsKey(transactionId);
+  }
+
+  /** Only the coordinator knows this, and only its own timeouts use the sizes of commits. */
+  void excludeLastEventFromCommitSize() {
+    Change last = changes.peekLast();
+    if (last != null) {
+      long commitBytes = last.previous() == null ? 0 : last.previous().commitBytes();
+      active.computeIfPresent(
+          last.current().transactionId(),
+          (_, row) -> new Row(row.entry(), row.bytes(), commitBytes));
+    }
+  }
+
   void record(LogEvent event) {
     update(event.getTransactionId(), event.getStatus(), event.getLsn(), event.getEncodedSize());
   }
@@ -90,12 +107,13 @@ final class TransactionTable {
     Row previous = status == EventStatus.ACTIVE ? active.get(key) : active.remove(key);
     Row current =
         previous == null
-            ? new Row(new TransactionEntry(transactionId, status, lsn, lsn, 1), eventBytes)
+            ? new Row(
+                new TransactionEntry(transactionId, status, lsn, lsn, 1), eventBytes, eventBytes)
             : previous.extend(status, lsn, eventBytes);
     if (status == EventStatus.ACTIVE) {
       active.put(key, current);
-    } else if (status == EventStatus.COMMITTED && current.bytes() >= LARGE_COMMIT_BYTES) {
-      largeCommitBytesByLsn.put(lsn, current.bytes());
+    } else if (status == EventStatus.COMMITTED && current.commitBytes() >= LARGE_COMMIT_BYTES) {
+      largeCommitBytesByLsn.put(lsn, current.commitBytes());
     }
     changes.addLast(new Change(previous, current.entry()));
   }

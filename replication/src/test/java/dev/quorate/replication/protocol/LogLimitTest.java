@@ -4,6 +4,7 @@ import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.protocol.Scenario.Transaction;
 import java.util.List;
 import java.util.Map;
@@ -177,6 +178,15 @@ class LogLimitTest {
 
     scenario.getNode(5).submit(replica -> replica.onSpaceShortage(Set.of(large.id)));
     assertThat(getAbortRequesterIds()).containsOnlyKeys(large.id);
+  }
+
+  @Test
+  void shortageRequestsTheAbortOfBulkLoadsButNotOfAnEndedTransaction() {
+    scenario
+        .getNode(1)
+        .submit(replica ->
+            replica.onSpaceShortage(Set.of(TransactionIds.NONE, TransactionIds.of(1, 999))));
+    assertThat(getAbortRequesterIds()).containsOnlyKeys(TransactionIds.NONE);
   }
 
   private void reportFullDisk(int nodeId) {

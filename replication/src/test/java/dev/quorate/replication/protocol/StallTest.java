@@ -83,6 +83,20 @@ class StallTest {
   }
 
   @Test
+  void eventsThatAreAppliedOnTheirOwnDoNotExtendTimeoutOfRowStore() {
+    Scenario.Transaction large = scenario.begin(1);
+    for (int index = 0; index < 100_000; index++) {
+      large.write();
+      scenario.getProcess(1).getReplica().addApplyCost(1, true);
+    }
+    scenario.waitUntil(() -> scenario.getStatus(1).appliedLsn() == scenario.getStatus(1).lastLsn());
+    scenario.getNode(1).setApplierStalled(true);
+    large.commit();
+    scenario.runFor(2_500);
+    assertThat(scenario.getProcess(1).getReadyTerm()).isZero();
+  }
+
+  @Test
   void coordinatorThatCannotShipEventsResigns() {
     startLoad();
     scenario.network.addCut((from, _, bulk) -> from == 1 && bulk);

@@ -82,6 +82,7 @@ final class ApplyThread implements AutoCloseable {
 
   private void applyBatch() {
     if (batch.isEmpty()) {
+      reportSpaceShortage();
       return;
     }
     database.apply(batch);
@@ -97,7 +98,7 @@ final class ApplyThread implements AutoCloseable {
 
   /** It precedes the report of progress, which lets the coordinator log more. */
   private void reportSpaceShortage() {
-    Set<Long> transactionIds = database.getIdsShortOfSpace();
+    Set<Long> transactionIds = database.pollIdsShortOfSpace();
     if (!transactionIds.equals(reportedIdsShortOfSpace)) {
       reportedIdsShortOfSpace = transactionIds;
       protocolThread.submitInput(replica -> replica.onSpaceShortage(transactionIds));

@@ -12,6 +12,7 @@ import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.SwitchoverReason;
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.peer.PeerDirectory;
@@ -330,21 +331,25 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
 
   @Override
   public void requestAbort(MessageBody.AbortRequest request, int requesterId) {
+    if (coordinator == null) {
+      return;
+    }
+    TransactionException reason =
+        new TransactionException(
+            TransactionException.Reason.LOG_FULL,
+            ("the transaction was rolled back, because %s reached the limit of node %d;"
+                    + " commit sooner, or %s")
+                .formatted(
+                    request.exceedsDiskLimit()
+                        ? "its rows and the log since its first write have"
+                        : "the log since its first write has",
+                    requesterId,
+                    request.exceedsDiskLimit() ? "add disk space" : "raise --max-log-size"));
     // The batches of a bulk load have other IDs, but are the transaction's own events.
-    if (coordinator != null
-        && (request.exceedsDiskLimit() || !coordinator.hasBulkLoad(request.transactionId()))) {
-      coordinator.shedTransaction(
-          request.transactionId(),
-          new TransactionException(
-              TransactionException.Reason.LOG_FULL,
-              ("the transaction was rolled back, because %s reached the limit of node %d;"
-                      + " commit sooner, or %s")
-                  .formatted(
-                      request.exceedsDiskLimit()
-                          ? "its rows and the log since its first write have"
-                          : "the log since its first write has",
-                      requesterId,
-                      request.exceedsDiskLimit() ? "add disk space" : "raise --max-log-size")));
+    if (request.transactionId() == TransactionIds.NONE) {
+      coordinator.shedBulkLoads(reason);
+    } else if (request.exceedsDiskLimit() || !coordinator.hasBulkLoad(request.transactionId())) {
+      coordinator.shedTransaction(request.transactionId(), reason);
     }
   }
 

@@ -220,6 +220,12 @@ public final class RowStore extends ReferenceCounted {
     return new SortedFiles(this, allocateTemporaryPath());
   }
 
+  /** Returns the size, before compression, of the written batches that are not in files yet. */
+  public long getUnflushedBytes() {
+    return pipeline.getBufferedBytes()
+        + StoredSnapshot.getProperty(rocksDb, "rocksdb.cur-size-all-mem-tables");
+  }
+
   public long getUsableDiskBytes() {
     return temporaryDirectory.resolveSibling(".").toFile().getUsableSpace();
   }

@@ -160,6 +160,15 @@ final class WritePipeline implements AutoCloseable {
     return sealedCount;
   }
 
+  long getBufferedBytes() {
+    lock.lock();
+    try {
+      return sealedBytes + active.getSizeBytes();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Returns the runs of all buffers, oldest first. */
   SortedRun[] getRuns() {
     lock.lock();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +150,32 @@ class BlockSeparatorsTest {
       assertThat(iterator.key())
           .isEqualTo(BlockSeparators.encodeRowKey(Keys.getTablePrefix(encodePrefix(1)), true));
     }
+  }
+
+  @Test
+  void seriesOfSmallDeletedRangesGetsSomeSeparatorRows() {
+    int[] tableIds = IntStream.range(1, 50).map(index -> 2 * index).toArray();
+    RowBatch rows = new RowBatch();
+    RowBatch drop = new RowBatch();
+    for (int tableId : tableIds) {
+      IntStream.range(0, 2_000).forEach(id -> rows.put(encodeKey(tableId, id), new byte[0]));
+      drop.deleteRange(encodePrefix(tableId), encodePrefix(tableId + 1));
+    }
+    try (RowStore store = RowStore.open(directory, MEMORY_BYTES)) {
+      store.enableSeparatorRows();
+      store.write(rows);
+      store.flush();
+      store.write(drop);
+      store.flush();
+    }
+
+    long separatorCount =
+        IntStream.of(tableIds)
+            .mapToObj(
+                id -> BlockSeparators.encodeRowKey(Keys.getTablePrefix(encodePrefix(id)), true))
+            .filter(key -> RowStore.getFromCheckpoint(directory, key) != null)
+            .count();
+    assertThat(separatorCount).isBetween(1L, 20L);
   }
 
   private long countStoredSeparatorRows() {

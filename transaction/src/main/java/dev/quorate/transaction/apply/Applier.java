@@ -2,6 +2,7 @@ package dev.quorate.transaction.apply;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowBatch;
 import dev.quorate.storage.rows.RowSnapshot;
@@ -17,7 +18,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +59,7 @@ public final class Applier {
 
   private final RowStore store;
   private final long maxUnstagedCost;
-  private final LongSupplier usableDiskBytes;
-  private final Set<Long> idsShortOfSpace = new HashSet<>();
+  private final SpaceShortages shortages;
   private final OutcomeBitmaps outcomes = new OutcomeBitmaps();
   private final DeletionStamps deletions = new DeletionStamps();
   private final Consumer<Change> changeWriter = this::writeChange;
@@ -101,7 +100,7 @@ public final class Applier {
 
   Applier(RowStore store, long maxUnstagedCost, LongSupplier usableDiskBytes) {
     this.store = store;
-    this.usableDiskBytes = usableDiskBytes;
+    shortages = new SpaceShortages(store, usableDiskBytes);
     this.maxUnstagedCost = maxUnstagedCost;
     AppliedState state = AppliedState.decode(store.getFlushed(ReservedKeys.APPLIED_STATE));
     deletions.addUnknownDeletions(state.appliedLsn());
@@ -139,9 +138,12 @@ public final class Applier {
     return taken;
   }
 
-  /** Returns the undecided transactions whose table files are about to fill the disk, or have. */
-  public Set<Long> getIdsShortOfSpace() {
-    return idsShortOfSpace.isEmpty() ? Set.of() : Set.copyOf(idsShortOfSpace);
+  /**
+   * Returns the undecided transactions whose rows may not fit the disk. {@link TransactionIds#NONE}
+   * stands for the bulk loads, if one has committed a batch since the last call.
+   */
+  public Set<Long> pollIdsShortOfSpace() {
+    return shortages.pollTransactionIds();
   }
 
   public DeletionStamps getDeletionStamps() {
@@ -249,18 +251,9 @@ public final class Applier {
       buffer.abandonSortedFiles(
           new IllegalStateException("transaction " + buffer.transactionId + " commits twice"));
     }
-    buffer.addSorted(payload, store, usableDiskBytes.getAsLong());
-    if (buffer.isShortOfSpace()) {
-      idsShortOfSpace.add(buffer.transactionId);
-    } else {
-      idsShortOfSpace.remove(buffer.transactionId);
-    }
-  }
-
-  private void forgetShortage(ChangeBuffer buffer) {
-    if (buffer.isShortOfSpace()) {
-      idsShortOfSpace.remove(buffer.transactionId);
-    }
+    long usableBytes = shortages.getUsableDiskBytes();
+    buffer.addSorted(payload, store, usableBytes);
+    shortages.checkSortedChanges(buffer, usableBytes);
   }
 
   /** Returns whether {@code buffer} is being replayed, and the store holds its commit. */
@@ -324,6 +317,9 @@ public final class Applier {
     buffer.forEachUnstagedChange(changeWriter);
     Payload.decodeChanges(payload, Payload.isLoaded(payload) ? this::writeLoaded : changeWriter);
     batch.endTransaction(firstWriteIndex);
+    if (Payload.isLoaded(payload)) {
+      shortages.onLoadedBatch();
+    }
     if (!commitMessages.isEmpty()) {
       messages.addAll(commitMessages.values());
       commitMessages.clear();
@@ -373,6 +369,7 @@ public final class Applier {
       unstagedCost -= buffer.getUnstagedCost();
       buffer.add(payload);
       unstagedCost += buffer.getUnstagedCost();
+      shortages.checkBufferedChanges(buffer);
       stageIfOverLimit(buffer);
     }
 
@@ -387,7 +384,7 @@ public final class Applier {
     public void commitBuffer(ChangeBuffer buffer, LogEvent commit) {
       if (isUnapplied(commit)) {
         unstagedCost -= buffer.getUnstagedCost();
-        forgetShortage(buffer);
+        shortages.onDecided(buffer);
         redo(commit, buffer);
       } else {
         discardBuffer(buffer);
@@ -397,7 +394,7 @@ public final class Applier {
     @Override
     public void discardBuffer(ChangeBuffer buffer) {
       buffer.discardSortedFiles();
-      forgetShortage(buffer);
+      shortages.onDecided(buffer);
       unstagedCost -= buffer.getUnstagedCost();
     }
   }

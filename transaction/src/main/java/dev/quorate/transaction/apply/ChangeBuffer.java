@@ -22,9 +22,6 @@ final class ChangeBuffer {
   /** Sorting one change takes about as long as copying this many bytes of it. */
   private static final int CHANGE_COST_BYTES = 128;
 
-  /** Leaves space for the events in flight, which may still commit, and for their flush. */
-  static final long ABORT_THRESHOLD_BYTES = 128 << 20;
-
   /** Keeps the row store and the metadata writable. */
   static final long MIN_FREE_BYTES = 16 << 20;
 
@@ -44,7 +41,7 @@ final class ChangeBuffer {
 
   private @Nullable SortedFiles sortedFiles;
   private @Nullable RuntimeException sortedFilesFailure;
-  private boolean isShortOfSpace;
+  private long decodedBytes;
   private @Nullable StagedWrites staged;
   private int stagedChangeCount;
   private int stagedEventCount;
@@ -63,6 +60,7 @@ final class ChangeBuffer {
     payloads.add(payload);
     logged.add(payload);
     unstagedCost += getCost(payload);
+    decodedBytes += Payload.getDecodedSize(payload);
   }
 
   /**
@@ -71,15 +69,14 @@ final class ChangeBuffer {
    */
   void addSorted(ByteBuffer payload, RowStore store, long usableBytes) {
     logged.add(payload);
+    decodedBytes += Payload.getDecodedSize(payload);
     if (sortedFiles == null) {
       sortedFiles = store.createSortedFiles();
     }
     if (sortedFilesFailure != null) {
       return;
     }
-    long remainingBytes = usableBytes - Payload.getDecodedSize(payload);
-    isShortOfSpace = remainingBytes < ABORT_THRESHOLD_BYTES;
-    if (remainingBytes < MIN_FREE_BYTES) {
+    if (usableBytes - Payload.getDecodedSize(payload) < MIN_FREE_BYTES) {
       abandonSortedFiles(
           RowStoreException.createOutOfSpace(
               "the table files of transaction %d have left only %d MiB of disk space"
@@ -100,7 +97,6 @@ final class ChangeBuffer {
       if (!e.isOutOfSpace()) {
         throw e;
       }
-      isShortOfSpace = true;
       abandonSortedFiles(e);
     }
   }
@@ -118,9 +114,13 @@ final class ChangeBuffer {
     }
   }
 
-  /** Returns whether the disk may not hold the rest of the transaction, which should abort. */
-  boolean isShortOfSpace() {
-    return isShortOfSpace;
+  boolean hasRunOutOfSpace() {
+    return sortedFilesFailure instanceof RowStoreException;
+  }
+
+  /** Returns the size of all changes that were added, rolled back or not. */
+  long getDecodedBytes() {
+    return decodedBytes;
   }
 
   @Nullable SortedFiles getSortedFiles() {

@@ -306,6 +306,13 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
+  /** Applies {@link #shedTransaction} to each transaction that has created a loader. */
+  public void shedBulkLoads(TransactionException reason) {
+    transactions.keySet().stream()
+        .filter(this::hasBulkLoad)
+        .forEach(transactionId -> shedTransaction(transactionId, reason));
+  }
+
   public Set<Long> listOpenTransactionIds() {
     return Set.copyOf(transactions.keySet());
   }

@@ -243,9 +243,9 @@ public final class Database implements AutoCloseable {
     writeBatch();
   }
 
-  /** Returns {@link Applier#getIdsShortOfSpace}. It waits for the apply thread. */
-  public synchronized Set<Long> getIdsShortOfSpace() {
-    return applier.getIdsShortOfSpace();
+  /** Returns {@link Applier#pollIdsShortOfSpace}. It waits for the apply thread. */
+  public synchronized Set<Long> pollIdsShortOfSpace() {
+    return applier.pollIdsShortOfSpace();
   }
 
   /** Starts accepting writes. The term's opening event must have been applied. */

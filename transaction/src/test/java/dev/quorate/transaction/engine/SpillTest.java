@@ -7,11 +7,14 @@ import dev.quorate.replication.EventStatus;
 import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.storage.rows.RowStore;
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.MemoryBudget;
+import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.StorageLoader;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
@@ -36,7 +39,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -343,6 +348,84 @@ class SpillTest extends TransactionFixture {
     database.waitUntilApplied();
     assertThat(readCommittedRows()).isEmpty();
     waitUntilFilesAreRemoved();
+  }
+
+  @Test
+  void shortageOfSpaceEndsOnlyBulkLoads() {
+    Transaction loader = begin();
+    Transaction writer = begin();
+    putRows(writer, 0, 1, 1);
+    Runnable load =
+        () -> {
+          StorageLoader batches = loader.createLoader();
+          database
+              .getCoordinator()
+              .shedBulkLoads(new TransactionException(Reason.LOG_FULL, "full"));
+          for (int id = 1; id < 50_000; id++) {
+            batches.put(encodeKey(id), encodeValue(1));
+          }
+        };
+    assertFails(Reason.LOG_FULL, () -> run(loader, load));
+    loader.rollback();
+    writer.commit().join();
+    assertThat(readCommittedRows()).containsKey(0).doesNotContainKey(49_999);
+  }
+
+  /** Reserved keys stay on the heap, so each cursor finds their index to rebuild. */
+  @Test
+  void forksAdvanceTogetherAfterASpill() throws Exception {
+    int messageCount = 300;
+    Transaction writer = begin();
+    IntFunction<byte[]> encodeMessageKey = id -> ReservedKeys.forMessage(encodeKey(id));
+    run(
+        writer,
+        () ->
+            IntStream.range(0, messageCount)
+                .forEach(
+                    id -> writer.put(encodeMessageKey.apply(id), new byte[1], ColumnMasks.ALL)));
+    try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+      Runnable statement =
+          () -> {
+            try (ForkedReader first = writer.fork();
+                ForkedReader second = writer.fork()) {
+              List<KeyCursor> cursors =
+                  Stream.of(first, second)
+                      .map(fork ->
+                          fork.scanWithoutValidation(
+                              encodeMessageKey.apply(0),
+                              encodeMessageKey.apply(messageCount),
+                              false))
+                      .toList();
+              IntStream.range(0, 600)
+                  .forEach(id -> writer.put(encodeKey(id), encodeValue(1), ColumnMasks.ALL));
+              AtomicInteger startedCount = new AtomicInteger();
+              List<CompletableFuture<Integer>> counts =
+                  cursors.stream()
+                      .map(cursor ->
+                          CompletableFuture.supplyAsync(
+                              () -> countKeysTogether(cursor, startedCount), threads))
+                      .toList();
+              assertThat(counts).extracting(CompletableFuture::join).containsOnly(messageCount);
+            }
+          };
+      for (int round = 0; round < 40; round++) {
+        run(writer, statement);
+      }
+    } finally {
+      writer.rollback();
+    }
+  }
+
+  private static int countKeysTogether(KeyCursor cursor, AtomicInteger startedCount) {
+    startedCount.incrementAndGet();
+    while (startedCount.get() < 2) {
+      Thread.onSpinWait();
+    }
+    int keyCount = 0;
+    while (cursor.next()) {
+      keyCount++;
+    }
+    return keyCount;
   }
 
   @Test

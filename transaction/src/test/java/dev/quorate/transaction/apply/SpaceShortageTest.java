@@ -21,8 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The table files of a spilled transaction, on a disk that fills. */
-class SortedChangesSpaceTest {
+/** Each form of a large transaction, on a disk that fills. */
+class SpaceShortageTest {
   private record TestPut(Change.Kind kind, byte[] key, byte[] value) implements Change {}
 
   private static final long FIRST_ID = TransactionIds.of(1, 1);
@@ -52,14 +52,14 @@ class SortedChangesSpaceTest {
 
   @Test
   void requestsAnAbortBeforeTheDiskIsFullAndCanStillCommit() {
+    usableBytes = SpaceShortages.ABORT_THRESHOLD_BYTES - 1;
     addRow(FIRST_ID, 1);
-    assertThat(applier.getIdsShortOfSpace()).isEmpty();
-    usableBytes = ChangeBuffer.ABORT_THRESHOLD_BYTES;
-    addRow(FIRST_ID, 2);
-    assertThat(applier.getIdsShortOfSpace()).containsExactly(FIRST_ID);
+    assertThat(applier.pollIdsShortOfSpace()).isEmpty();
+    addSorted(FIRST_ID, createWidePut(2));
+    assertThat(applier.pollIdsShortOfSpace()).containsExactly(FIRST_ID);
 
     commit(FIRST_ID);
-    assertThat(applier.getIdsShortOfSpace()).isEmpty();
+    assertThat(applier.pollIdsShortOfSpace()).isEmpty();
     assertThat(List.of(hasRow(1), hasRow(2))).containsOnly(true);
   }
 
@@ -68,7 +68,7 @@ class SortedChangesSpaceTest {
   void passesTheEndOfATransactionThatDidNotFit(EventStatus end) {
     addRowsBeyondTheDisk();
     append(FIRST_ID, end, Payload.EMPTY);
-    assertThat(applier.getIdsShortOfSpace()).isEmpty();
+    assertThat(applier.pollIdsShortOfSpace()).isEmpty();
 
     addRow(SECOND_ID, 4);
     commit(SECOND_ID);
@@ -94,22 +94,47 @@ class SortedChangesSpaceTest {
     commit(FIRST_ID);
     close();
 
-    usableBytes = 0;
     open();
-    for (LogEvent event : log) {
-      applyEvent(event);
-      assertThat(applier.getIdsShortOfSpace()).isEmpty();
-    }
+    log.subList(0, 2).forEach(this::applyEvent);
+    assertThat(directory.resolve("undecided")).doesNotExist();
+    applyEvent(log.getLast());
     assertThat(hasRow(1)).isTrue();
+  }
+
+  @Test
+  void requestsTheAbortOfALargeTransactionInMemory() {
+    Change wide = createWidePut(1);
+    usableBytes = SpaceShortages.ABORT_THRESHOLD_BYTES + SpaceShortages.MIN_CHECKED_BYTES * 3 / 2;
+    append(FIRST_ID, EventStatus.ACTIVE, Payload.encodeChanges(List.of(wide)));
+    assertThat(applier.pollIdsShortOfSpace()).isEmpty();
+    append(FIRST_ID, EventStatus.ACTIVE, Payload.encodeChanges(List.of(wide)));
+    usableBytes = 0;
+    append(SECOND_ID, EventStatus.ACTIVE, Payload.encodeChanges(List.of(createPut(2))));
+    assertThat(applier.pollIdsShortOfSpace()).containsExactly(FIRST_ID);
+  }
+
+  @Test
+  void requestsTheAbortOfBulkLoadsWhileTheirBatchesArrive() {
+    byte[] batch =
+        Payload.encodeCommit(
+            Payload.COMMIT, new LoggedChanges(), List.of(createPut(1)), Payload.NO_TIME);
+    Payload.markAsLoaded(batch);
+    append(FIRST_ID, EventStatus.COMMITTED, batch);
+    assertThat(applier.pollIdsShortOfSpace()).isEmpty();
+
+    usableBytes = SpaceShortages.ABORT_THRESHOLD_BYTES;
+    append(SECOND_ID, EventStatus.COMMITTED, batch);
+    assertThat(applier.pollIdsShortOfSpace()).containsExactly(TransactionIds.NONE);
+    assertThat(applier.pollIdsShortOfSpace()).isEmpty();
   }
 
   private void addRowsBeyondTheDisk() {
     addRow(FIRST_ID, 1);
     usableBytes = ChangeBuffer.MIN_FREE_BYTES;
-    addRow(FIRST_ID, 2);
+    addSorted(FIRST_ID, createWidePut(2));
     usableBytes = AMPLE_BYTES;
     addRow(FIRST_ID, 3);
-    assertThat(applier.getIdsShortOfSpace()).containsExactly(FIRST_ID);
+    assertThat(applier.pollIdsShortOfSpace()).containsExactly(FIRST_ID);
   }
 
   private void restart() {
@@ -123,12 +148,21 @@ class SortedChangesSpaceTest {
     return new TestPut(Change.Kind.PUT, new byte[] {1, 0, 0, 0, 1, (byte) number}, new byte[1]);
   }
 
+  private static Change createWidePut(int number) {
+    return new TestPut(
+        Change.Kind.PUT, createPut(number).key(), new byte[(int) SpaceShortages.MIN_CHECKED_BYTES]);
+  }
+
   private boolean hasRow(int number) {
     return applier.getSnapshot().rows().get(createPut(number).key()) != null;
   }
 
   private void addRow(long transactionId, int number) {
-    byte[] payload = Payload.encodeSortedChanges(List.of(createPut(number)));
+    addSorted(transactionId, createPut(number));
+  }
+
+  private void addSorted(long transactionId, Change change) {
+    byte[] payload = Payload.encodeSortedChanges(List.of(change));
     loggedById
         .computeIfAbsent(transactionId, _ -> new LoggedChanges())
         .add(ByteBuffer.wrap(payload));

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogLookups;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
  * @param inlineExpression see {@link NestedStatement#findInlineExpression}
  * @param sizeBytes what planning allocated, which bounds what the plan retains
+ * @param addedBytes the same for the parts that executions have compiled, as for partitions
  * @param lookups what planning has read of the catalog
  */
 record CompiledStatement(
@@ -41,6 +43,7 @@ record CompiledStatement(
     StatementPlan plan,
     NestedStatement.@Nullable InlineExpression inlineExpression,
     long sizeBytes,
+    AtomicLong addedBytes,
     CatalogLookups lookups) {
   /** Returns this plan for {@code other}, or null unless it is known to be valid there. */
   @Nullable CompiledStatement tryReuseIn(Catalog other) {
@@ -63,6 +66,7 @@ record CompiledStatement(
         plan,
         inlineExpression,
         sizeBytes,
+        addedBytes,
         lookups);
   }
 }

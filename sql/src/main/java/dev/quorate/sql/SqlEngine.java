@@ -448,6 +448,7 @@ public final class SqlEngine {
     CompiledStatement compiled = prepareExecution(statement, context);
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;
+    long outerPlanBytes = session.getActiveStatements().exchangePlanBytes(0);
     session
         .getActiveStatements()
         .enter(compiled.tableOids(), statement.getSyntacticEffects().contains(Effect.WRITES_ROWS));
@@ -482,6 +483,10 @@ public final class SqlEngine {
       throw rerunForNewLabel(error, context);
     } finally {
       session.getActiveStatements().leave();
+      long addedPlanBytes = session.getActiveStatements().exchangePlanBytes(outerPlanBytes);
+      if (addedPlanBytes > 0) {
+        statementCache.growPlan(statement, compiled, addedPlanBytes);
+      }
       if (!hasSucceeded) {
         session.setSessionSettings(
             Objects.requireNonNullElse(context.findCommittedSettings(), settingsBefore));

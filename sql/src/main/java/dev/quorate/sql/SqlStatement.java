@@ -283,6 +283,10 @@ public final class SqlStatement {
         Stream.concat(Stream.of(plan), kept)
             .limit(MAX_PLAN_COUNT)
             .toArray(CompiledStatement[]::new);
-    return Arrays.stream(plans).mapToLong(CompiledStatement::sizeBytes).sum();
+    return getPlanBytes();
+  }
+
+  long getPlanBytes() {
+    return Arrays.stream(plans).mapToLong(plan -> plan.sizeBytes() + plan.addedBytes().get()).sum();
   }
 }

@@ -71,6 +71,14 @@ final class StatementCache {
     }
   }
 
+  /** Records that {@code plan} of {@code statement} has grown, which may evict it or others. */
+  void growPlan(SqlStatement statement, CompiledStatement plan, long addedBytes) {
+    plan.addedBytes().addAndGet(addedBytes);
+    planBytesByStatement
+        .asMap()
+        .computeIfPresent(statement, (_, plans) -> new Plans(plans.catalog(), statement.getPlanBytes()));
+  }
+
   private void evictObsoletePlans(SqlStatement statement) {
     planBytesByStatement
         .asMap()

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
@@ -129,6 +130,7 @@ final class StatementCompiler {
         HeapMonitor.getAllocatedBytes()
             - startBytes
             + context.getSession().getSessionSettings().temporaryObjects().getSizeBytes(),
+new AtomicLong(),
         recorder.getLookups());
   }
 

@@ -15,6 +15,28 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StatementCacheTest {
   @Test
+  void partsForPartitionsAddToTheWeightOfAPlan(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect()) {
+      session.execute("CREATE TABLE parcel (code int CHECK (code >= 0)) PARTITION BY LIST (code)");
+      for (int code = 0; code < 50; code++) {
+        session.execute("CREATE TABLE parcel_%d PARTITION OF parcel FOR VALUES IN (%<d)".formatted(code));
+      }
+      session.execute("CREATE TABLE source AS SELECT 0 AS code");
+      SqlStatement insert = database.getEngine().parse("INSERT INTO parcel TABLE source").getFirst();
+      session.execute(insert);
+      long firstBytes = insert.getPlanBytes();
+
+      session.execute("INSERT INTO source SELECT generate_series(1, 49)");
+      session.execute(insert);
+      long fullBytes = insert.getPlanBytes();
+      assertThat(fullBytes).isGreaterThan(firstBytes + 49 * 1_000);
+      session.execute(insert);
+      assertThat(insert.getPlanBytes()).isEqualTo(fullBytes);
+    }
+  }
+
+  @Test
   void plansOfShortStatementsOverALargeViewAreEvictedBySize(@TempDir Path directory) {
     try (TestDatabase database = new TestDatabase(directory);
         TestSession session = database.connect()) {

@@ -10,11 +10,14 @@ import org.pcollections.TreePMap;
 /**
  * Identifies the stored records of one catalog by their keys, without retaining them.
  *
- * @param sizeBytes the size of those records
- * @param writtenBytes that, and the size of all the records that they replaced
+ * @param sizeBytes the size of those records, each counted as at least {@link #MIN_RECORD_BYTES}
+ * @param writtenBytes the encoded size of those records, and of all that they replaced
  */
 record RecordDigests(PMap<ByteBuffer, Digest> byKey, long sizeBytes, long writtenBytes) {
   static final RecordDigests EMPTY = new RecordDigests(TreePMap.empty(), 0, 0);
+
+  /** The heap of even the smallest object, with its entries here and in the catalog's maps. */
+  static final int MIN_RECORD_BYTES = 768;
 
   /** {@code databaseOid} is that of {@link StoredRecord}. */
   record Digest(int databaseOid, int sizeBytes, ByteBuffer hash) {
@@ -36,7 +39,11 @@ record RecordDigests(PMap<ByteBuffer, Digest> byKey, long sizeBytes, long writte
     int addedBytes = digest == null ? 0 : digest.sizeBytes();
     return new RecordDigests(
         digest == null ? byKey.minus(key) : byKey.plus(key, digest),
-        sizeBytes + addedBytes - (old == null ? 0 : old.sizeBytes()),
+        sizeBytes + countBytes(digest) - countBytes(old),
         writtenBytes + addedBytes);
+  }
+
+  private static int countBytes(@Nullable Digest digest) {
+    return digest == null ? 0 : Math.max(MIN_RECORD_BYTES, digest.sizeBytes());
   }
 }

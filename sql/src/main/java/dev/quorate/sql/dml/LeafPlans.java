@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.transaction.HeapMonitor;
 import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Table;
@@ -33,6 +34,7 @@ final class LeafPlans<T> {
   T getPlan(ExecutionContext context, PartitionTree leaf) {
     T plan = plansByLeaf.get(leaf);
     if (plan == null) {
+      long startBytes = HeapMonitor.getAllocatedBytes();
       // Not computeIfAbsent: compiling can be abandoned, and must not block another event loop.
       plan =
           compiler.apply(
@@ -43,6 +45,7 @@ final class LeafPlans<T> {
                   .setChecks(checks),
               leaf);
       plansByLeaf.put(leaf, plan);
+      context.getSession().getActiveStatements().addPlanBytes(HeapMonitor.getAllocatedBytes() - startBytes);
     }
     return plan;
   }

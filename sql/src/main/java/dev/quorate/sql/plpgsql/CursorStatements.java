@@ -151,7 +151,7 @@ final class CursorStatements {
       String name = (String) activation.values[variable.slot()];
       if (name == null) {
         Target.requireAssignable(variable);
-        name = cursors.generateName(context.getSession());
+        name = cursors.generateName(context);
       }
       RoutineCursor cursor =
           cursors.open(

@@ -1,5 +1,7 @@
 package dev.quorate.sql.plpgsql;
 
+import java.util.Iterator;
+import java.lang.ref.WeakReference;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -15,19 +17,30 @@ final class RoutineCursors implements SessionState.Resource {
   private static final int MAX_COUNT = 1_000;
 
   /** {@code opener} is the outermost statement that opened {@code cursor}. */
-  private record Entry(RoutineCursor cursor, ExecutionContext opener) {}
+  private record Entry(RoutineCursor cursor, ExecutionContext opener, Runnable undoAction) {}
 
   private final Map<String, Entry> entriesByName = new HashMap<>();
   private long lastUnnamedNumber;
+
+  /** The last outermost statement that has registered how to restore {@link #lastUnnamedNumber}. */
+  private WeakReference<ExecutionContext> namingStatement = new WeakReference<>(null);
 
   static RoutineCursors get(ExecutionContext context) {
     return context.getSession().getResource(RoutineCursors.class, RoutineCursors::new);
   }
 
   /** Returns a name for a cursor whose variable is null. A discarded attempt uses up none. */
-  String generateName(SessionState session) {
-    long previous = lastUnnamedNumber;
-    session.addUndoAction(() -> lastUnnamedNumber = previous);
+  String generateName(ExecutionContext context) {
+    if (!namingStatement.refersTo(context.getOutermost())) {
+      namingStatement = new WeakReference<>(context.getOutermost());
+      long previous = lastUnnamedNumber;
+      context
+          .getSession()
+          .addUndoAction(() -> {
+            lastUnnamedNumber = previous;
+            namingStatement.clear();
+          });
+    }
     String name;
     do {
       name = "<unnamed portal " + ++lastUnnamedNumber + ">";
@@ -41,16 +54,15 @@ final class RoutineCursors implements SessionState.Resource {
     context.forbidReplay();
     checkCapacity(name);
     RoutineCursor cursor = opening.get();
-    Entry entry = new Entry(cursor, context.getOutermost());
-    context
-        .getSession()
-        .addUndoAction(() -> {
-          entriesByName.remove(name, entry);
+    Runnable undoAction =
+        () -> {
+          entriesByName.computeIfPresent(name, (_, entry) -> entry.cursor().equals(cursor) ? null : entry);
           cursor.close();
-        });
+        };
+    context.getSession().addUndoAction(undoAction);
     // The query may have opened cursors too.
     checkCapacity(name);
-    entriesByName.put(name, entry);
+    entriesByName.put(name, new Entry(cursor, context.getOutermost(), undoAction));
     return cursor;
   }
 
@@ -92,7 +104,14 @@ final class RoutineCursors implements SessionState.Resource {
       throw new SqlException(
           SqlState.INVALID_CURSOR_STATE, "cannot close the cursor of a running FOR loop");
     }
-    entriesByName.values().removeIf(entry -> entry.cursor().equals(cursor));
+    for (Iterator<Entry> entries = entriesByName.values().iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      if (entry.cursor().equals(cursor)) {
+        entries.remove();
+        // No rollback reopens a cursor, and a loop can open millions.
+        entry.opener().getSession().cancelUndoAction(entry.undoAction());
+      }
+    }
     cursor.close();
   }
 

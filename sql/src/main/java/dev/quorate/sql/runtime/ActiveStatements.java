@@ -38,6 +38,20 @@ public final class ActiveStatements {
   /** Has the bit of each table that nested statements have written; see {@link #trackWrites}. */
   private long writtenTableMask;
 
+  private long addedPlanBytes;
+
+  /** Records that the innermost statement has compiled a further part of its plan. */
+  public void addPlanBytes(long sizeBytes) {
+    addedPlanBytes += sizeBytes;
+  }
+
+  /** Returns the sum of {@link #addPlanBytes}, and restarts it at {@code newBytes}. */
+  public long exchangePlanBytes(long newBytes) {
+    long sizeBytes = addedPlanBytes;
+    addedPlanBytes = newBytes;
+    return sizeBytes;
+  }
+
   public void enter(Set<Integer> tableOids, boolean writesRows) {
     writers.set(tableOidSets.size(), writesRows);
     tableOidSets.add(tableOids);

@@ -36,7 +36,10 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
 
   /** A value of all the state that statements change, for {@link #restore}. */
   public record Checkpoint(
-      SessionSettings settings, SequenceValues sequenceValues, int undoCount) {}
+      SessionSettings settings, SequenceValues sequenceValues, long undoPosition) {}
+
+  /** {@code position} orders it with the checkpoints, also after earlier actions are canceled. */
+  private record UndoAction(long position, Runnable action) {}
 
   private final int databaseOid;
   private final int processId;
@@ -48,10 +51,12 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private final List<Resource> resources = new CopyOnWriteArrayList<>();
 
   /** Reverts the changes of the running transaction to {@link #resources}, oldest first. */
-  private final List<Runnable> undoActions = new ArrayList<>();
+  private final List<UndoAction> undoActions = new ArrayList<>();
 
-  /** The size of {@link #undoActions} at savepoint 1, 2 and so on. */
-  private final List<Integer> savepointUndoCounts = new ArrayList<>();
+  private long nextUndoPosition;
+
+  /** The value of {@link #nextUndoPosition} at savepoint 1, 2 and so on. */
+  private final List<Long> savepointUndoPositions = new ArrayList<>();
 
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
@@ -152,7 +157,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   }
 
   public Checkpoint createCheckpoint() {
-    return new Checkpoint(settings, sequenceValues, undoActions.size());
+    return new Checkpoint(settings, sequenceValues, nextUndoPosition);
   }
 
   /**
@@ -167,25 +172,39 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   /** Is {@link #restore} for a failed subtransaction, whose sequence values are kept. */
   public void rollBackTo(Checkpoint checkpoint) {
     settings = checkpoint.settings();
-    undoTo(checkpoint.undoCount());
+    undoTo(checkpoint.undoPosition());
   }
 
   /** Registers how to revert a change that the running statement has made to a resource. */
   public void addUndoAction(Runnable action) {
-    undoActions.add(action);
+    undoActions.add(new UndoAction(nextUndoPosition++, action));
+  }
+
+  /** Removes {@code action}, if it is still registered, because its change no longer exists. */
+  public void cancelUndoAction(Runnable action) {
+    for (int index = undoActions.size() - 1; index >= 0; index--) {
+      if (undoActions.get(index).action().equals(action)) {
+        undoActions.remove(index);
+        return;
+      }
+    }
+  }
+
+  int countUndoActions() {
+    return undoActions.size();
   }
 
   /** Records {@code savepoint}, a result of {@code Transaction.createSavepoint}. */
   public void recordSavepoint(int savepoint) {
-    if (savepoint > savepointUndoCounts.size()) {
-      savepointUndoCounts.add(undoActions.size());
+    if (savepoint > savepointUndoPositions.size()) {
+      savepointUndoPositions.add(nextUndoPosition);
     }
   }
 
   /** Reverts the changes to resources since {@code savepoint}. The caller restores the settings. */
   public void rollBackToSavepoint(int savepoint) {
-    undoTo(savepoint == 0 ? 0 : savepointUndoCounts.get(savepoint - 1));
-    savepointUndoCounts.subList(savepoint, savepointUndoCounts.size()).clear();
+    undoTo(savepoint == 0 ? 0 : savepointUndoPositions.get(savepoint - 1));
+    savepointUndoPositions.subList(savepoint, savepointUndoPositions.size()).clear();
   }
 
   /** Declares that the transaction had an effect that no rollback undoes, such as setval's. */
@@ -304,7 +323,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     statementTimestamp = timestamp;
     hasIrreversibleEffect = false;
     undoActions.clear();
-    savepointUndoCounts.clear();
+    savepointUndoPositions.clear();
     for (int index = 0; index < resources.size(); index++) {
       resources.get(index).resetTransactionState();
     }
@@ -423,9 +442,9 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     return settings.current().getExtraFloatDigits();
   }
 
-  private void undoTo(int undoCount) {
-    while (undoActions.size() > undoCount) {
-      undoActions.removeLast().run();
+  private void undoTo(long position) {
+    while (!undoActions.isEmpty() && undoActions.getLast().position() >= position) {
+      undoActions.removeLast().action().run();
     }
   }
 }

@@ -36,6 +36,16 @@ class CatalogMemoryTest extends DatabaseTest {
   }
 
   @Test
+  void smallDefinitionsCountTheirHeapTowardTheLimit() {
+    long emptyBytes = readCatalog().getDigests().sizeBytes();
+    session.execute("CREATE SCHEMA s; COMMENT ON SCHEMA s IS 'x'");
+    assertThat(readCatalog().getDigests().sizeBytes() - emptyBytes).isGreaterThan(2 * 700);
+
+    session.execute("DROP SCHEMA s");
+    assertThat(readCatalog().getDigests().sizeBytes()).isEqualTo(emptyBytes);
+  }
+
+  @Test
   void newProcessReadsALongString() {
     session.execute("CREATE TABLE note (); " + createComment("note"));
     database.failOver();

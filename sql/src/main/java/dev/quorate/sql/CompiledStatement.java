@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogLookups;
@@ -11,6 +10,7 @@ import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**

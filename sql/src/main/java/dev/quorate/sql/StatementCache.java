@@ -76,7 +76,8 @@ final class StatementCache {
     plan.addedBytes().addAndGet(addedBytes);
     planBytesByStatement
         .asMap()
-        .computeIfPresent(statement, (_, plans) -> new Plans(plans.catalog(), statement.getPlanBytes()));
+        .computeIfPresent(
+            statement, (_, plans) -> new Plans(plans.catalog(), statement.getPlanBytes()));
   }
 
   private void evictObsoletePlans(SqlStatement statement) {

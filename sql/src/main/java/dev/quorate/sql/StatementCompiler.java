@@ -1,6 +1,5 @@
 package dev.quorate.sql;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
@@ -44,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement. A plan keeps no reference to the context that it was made in. */
@@ -130,7 +130,7 @@ final class StatementCompiler {
         HeapMonitor.getAllocatedBytes()
             - startBytes
             + context.getSession().getSessionSettings().temporaryObjects().getSizeBytes(),
-new AtomicLong(),
+        new AtomicLong(),
         recorder.getLookups());
   }
 

@@ -20,10 +20,12 @@ class StatementCacheTest {
         TestSession session = database.connect()) {
       session.execute("CREATE TABLE parcel (code int CHECK (code >= 0)) PARTITION BY LIST (code)");
       for (int code = 0; code < 50; code++) {
-        session.execute("CREATE TABLE parcel_%d PARTITION OF parcel FOR VALUES IN (%<d)".formatted(code));
+        session.execute(
+            "CREATE TABLE parcel_%d PARTITION OF parcel FOR VALUES IN (%<d)".formatted(code));
       }
       session.execute("CREATE TABLE source AS SELECT 0 AS code");
-      SqlStatement insert = database.getEngine().parse("INSERT INTO parcel TABLE source").getFirst();
+      SqlStatement insert =
+          database.getEngine().parse("INSERT INTO parcel TABLE source").getFirst();
       session.execute(insert);
       long firstBytes = insert.getPlanBytes();
 

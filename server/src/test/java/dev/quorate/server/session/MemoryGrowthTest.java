@@ -45,12 +45,12 @@ class MemoryGrowthTest {
   private static final String ARRAY_TEXT = "{" + "a,".repeat(199) + "a}";
 
   @FunctionalInterface
-  private interface Load {
+  interface Load {
     String run(WireClient client, int count) throws IOException;
   }
 
   /** {@code load} fits with a count of 1, and not with {@code refusedCount}. */
-  private record Growth(String name, String setup, int refusedCount, Load load) {
+  record Growth(String name, String setup, int refusedCount, Load load) {
     static Growth ofQuery(String name, String setup, int refusedCount, IntFunction<String> sql) {
       return new Growth(
           name, setup, refusedCount, (client, count) -> client.query(sql.apply(count)));

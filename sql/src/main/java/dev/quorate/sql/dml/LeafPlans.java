@@ -1,11 +1,11 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.transaction.HeapMonitor;
 import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionTree;
+import dev.quorate.transaction.HeapMonitor;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -45,7 +45,10 @@ final class LeafPlans<T> {
                   .setChecks(checks),
               leaf);
       plansByLeaf.put(leaf, plan);
-      context.getSession().getActiveStatements().addPlanBytes(HeapMonitor.getAllocatedBytes() - startBytes);
+      context
+          .getSession()
+          .getActiveStatements()
+          .addPlanBytes(HeapMonitor.getAllocatedBytes() - startBytes);
     }
     return plan;
   }

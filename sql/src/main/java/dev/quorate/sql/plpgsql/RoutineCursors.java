@@ -1,12 +1,12 @@
 package dev.quorate.sql.plpgsql;
 
-import java.util.Iterator;
-import java.lang.ref.WeakReference;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -56,7 +56,8 @@ final class RoutineCursors implements SessionState.Resource {
     RoutineCursor cursor = opening.get();
     Runnable undoAction =
         () -> {
-          entriesByName.computeIfPresent(name, (_, entry) -> entry.cursor().equals(cursor) ? null : entry);
+          entriesByName.computeIfPresent(
+              name, (_, entry) -> entry.cursor().equals(cursor) ? null : entry);
           cursor.close();
         };
     context.getSession().addUndoAction(undoAction);

@@ -13,7 +13,8 @@ class RoutineCursorMemoryTest extends DatabaseTest {
         """
         DO $$ DECLARE c refcursor; BEGIN
           FOR n IN 1..1000 LOOP c := NULL; OPEN c FOR SELECT n; CLOSE c; END LOOP;
-        END $$""");
+        END $$\
+        """);
 
     assertThat(session.getState().countUndoActions()).isEqualTo(1);
   }
@@ -32,7 +33,8 @@ class RoutineCursorMemoryTest extends DatabaseTest {
           MOVE later;
           RETURN 'open';
         EXCEPTION WHEN invalid_cursor_name THEN RETURN 'closed';
-        END $$""");
+        END $$\
+        """);
 
     assertThat(session.query("SELECT probe()")).containsExactly("closed");
   }

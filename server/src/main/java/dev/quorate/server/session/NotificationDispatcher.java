@@ -121,7 +121,7 @@ final class NotificationDispatcher implements Database.MessageListener {
 
   private void announceChanges() {
     isAnnouncementScheduled.set(false);
-    for (NotificationChannel channel : unannouncedChannels) {
+    for (NotificationChannel channel : List.copyOf(unannouncedChannels)) {
       unannouncedChannels.remove(channel);
       channel.queues.forEach(NotificationQueue::scheduleDelivery);
     }

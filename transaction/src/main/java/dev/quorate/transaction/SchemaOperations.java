@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The table locks and the schema version of a running statement. */
@@ -16,6 +17,19 @@ public interface SchemaOperations {
    * node. It is negative, and private to the transaction, after {@link #markSchemaEdited}.
    */
   long getSchemaVersion();
+
+  /**
+   * Returns the newest schema version that this node has, if the snapshot is from an earlier
+   * statement and may have privileges that were withdrawn since, and otherwise {@link #getSchemaVersion}.
+   */
+  default long getLaterSchemaVersion() {
+    return getSchemaVersion();
+  }
+
+  /** Runs {@code reader}, which only reads the catalog, at or after {@link #getLaterSchemaVersion}. */
+  default <T> T readLaterSchema(Supplier<T> reader) {
+    return reader.get();
+  }
 
   /**
    * Takes {@link TableLockMode#WRITE} on a partition of a table that the statement has locked so.

@@ -66,6 +66,20 @@ public record Acl(
     };
   }
 
+  /** Returns {@code object} with this ACL, or null if its kind has no privileges. */
+  public @Nullable CatalogObject tryAttachTo(CatalogObject object) {
+    return switch (object) {
+      case Table table -> table.withAcl(this);
+      case ViewDefinition view -> view.withAcl(this);
+      case CompositeType type -> type.withAcl(this);
+      case Sequence sequence -> sequence.withAcl(this);
+      case RoutineDefinition routine -> routine.withAcl(this);
+      case Schema schema -> new Schema(schema.oid(), schema.name(), this);
+      case DatabaseDefinition database -> database.withAcl(this);
+      default -> null;
+    };
+  }
+
   /** Returns whether nothing has been granted or revoked. */
   public boolean hasDefaultPrivileges() {
     return grants.isEmpty() && revokedFromOwner.isEmpty();

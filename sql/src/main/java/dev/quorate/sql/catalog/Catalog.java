@@ -61,7 +61,18 @@ public final class Catalog {
   /** Null unless this is a session's overlay of temporary objects. */
   private final @Nullable Catalog permanent;
 
+  /** Null unless this is the result of {@link LaterPrivileges}. */
+  private final @Nullable Catalog stored;
+
+  /** The last result of {@link LaterPrivileges}: plans are cached by the identity of a catalog. */
+  volatile @Nullable LaterPrivileges laterPrivileges;
+
   Catalog(CatalogVersion version, int databaseOid, @Nullable Catalog permanent) {
+    this(version, databaseOid, permanent, null);
+  }
+
+  private Catalog(CatalogVersion version, int databaseOid, @Nullable Catalog permanent, @Nullable Catalog stored) {
+    this.stored = stored;
     this.version = version;
     this.databaseOid = databaseOid;
     this.permanent = permanent;
@@ -189,6 +200,11 @@ public final class Catalog {
   /** Returns the version that this one overlays with temporary objects, or else this one. */
   public Catalog getPermanent() {
     return permanent == null ? this : permanent;
+  }
+
+  /** Returns this catalog with the privileges of its own snapshot, as the system tables show it. */
+  public Catalog getStored() {
+    return stored == null ? this : stored;
   }
 
   public List<Relation> listTemporaryRelations() {
@@ -706,6 +722,10 @@ public final class Catalog {
 
   Catalog asOverlayOf(Catalog base) {
     return new Catalog(version, databaseOid, base);
+  }
+
+  Catalog asSubstituteFor(Catalog original) {
+    return new Catalog(version, databaseOid, original.permanent, original);
   }
 
   Catalog withComments(int objectOid, List<Comment> comments) {

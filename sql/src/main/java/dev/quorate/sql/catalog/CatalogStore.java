@@ -173,8 +173,9 @@ public final class CatalogStore {
   }
 
   public Catalog getCatalog(Transaction transaction, int databaseOid, TemporaryObjects objects) {
-    return addOverlay(
-        LaterLabels.apply(getCatalog(transaction, databaseOid), transaction), objects);
+    Catalog catalog =
+        addOverlay(LaterLabels.apply(getCatalog(transaction, databaseOid), transaction), objects);
+    return LaterPrivileges.apply(catalog, transaction, () -> getCatalog(transaction));
   }
 
   /** See {@link LaterLabels#tryRerun}. */

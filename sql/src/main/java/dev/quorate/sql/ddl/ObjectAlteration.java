@@ -181,17 +181,12 @@ final class ObjectAlteration {
 
   /** Stores {@code object} with the ACL that {@code change} derives from its own. */
   static void changeAcl(DdlContext context, CatalogObject object, UnaryOperator<Acl> change) {
-    context.editor.put(
-        switch (object) {
-          case Table table -> table.withAcl(change.apply(table.acl()));
-          case ViewDefinition view -> view.withAcl(change.apply(view.acl()));
-          case CompositeType type -> type.withAcl(change.apply(type.acl()));
-          case Sequence sequence -> sequence.withAcl(change.apply(sequence.acl()));
-          case RoutineDefinition routine -> routine.withAcl(change.apply(routine.acl()));
-          case Schema schema -> new Schema(schema.oid(), schema.name(), change.apply(schema.acl()));
-          case DatabaseDefinition database -> database.withAcl(change.apply(database.acl()));
-          default -> throw createWrongKindError(object);
-        });
+    Acl acl = Acl.findFor(object);
+    CatalogObject changed = acl == null ? null : change.apply(acl).tryAttachTo(object);
+    if (changed == null) {
+      throw createWrongKindError(object);
+    }
+    context.editor.put(changed);
   }
 
   static SqlException createWrongKindError(CatalogObject object) {

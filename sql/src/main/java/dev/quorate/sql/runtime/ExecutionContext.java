@@ -466,10 +466,11 @@ public final class ExecutionContext implements QueryContext {
 
   /** Returns the context for a scan of a system table, which reads the query's snapshot. */
   public ExecutionContext forSystemTableScan() {
-    if (openingCatalog == null) {
+    Catalog stored = getOpeningCatalog().getStored();
+    if (stored.equals(catalog)) {
       return this;
     }
-    ExecutionContext derived = withCatalog(openingCatalog);
+    ExecutionContext derived = withCatalog(stored);
     derived.reader = reader;
     derived.security = getSecurity();
     return derived;

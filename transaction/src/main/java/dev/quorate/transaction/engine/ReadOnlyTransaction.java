@@ -39,6 +39,9 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   private @Nullable AppliedSnapshot snapshot;
   private boolean needsSnapshot = true;
 
+  /** Whether a statement has ended since the snapshot was taken. */
+  private boolean isSnapshotReused;
+
   /** Each snapshot is taken when a new future of {@code readBarrier} has completed. */
   ReadOnlyTransaction(
       Database database, Isolation isolation, Supplier<CompletableFuture<?>> readBarrier) {
@@ -90,11 +93,13 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
     releaseSnapshot();
     snapshot = applied;
     needsSnapshot = false;
+    isSnapshotReused = false;
   }
 
   private void endStatement() {
     control.endStatement();
     pendingReadIndex = null;
+    isSnapshotReused = true;
     needsSnapshot |= isolation == Isolation.READ_COMMITTED;
   }
 
@@ -180,13 +185,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
     return new SuspendedFrame(this) {
       @Override
       <T extends @Nullable Object> T runAtSnapshot(Supplier<T> continuation) {
-        AppliedSnapshot outer = snapshot;
-        snapshot = fixed;
-        try {
-          return continuation.get();
-        } finally {
-          snapshot = outer;
-        }
+        return runAt(fixed, continuation);
       }
 
       @Override
@@ -194,6 +193,16 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
         fixed.rows().close();
       }
     };
+  }
+
+  private <T extends @Nullable Object> T runAt(AppliedSnapshot other, Supplier<T> task) {
+    AppliedSnapshot outer = snapshot;
+    snapshot = other;
+    try {
+      return task.get();
+    } finally {
+      snapshot = outer;
+    }
   }
 
   @Override
@@ -221,6 +230,21 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   @Override
   public long getSchemaVersion() {
     return getSnapshot().schemaVersion();
+  }
+
+  @Override
+  public long getLaterSchemaVersion() {
+    return isSnapshotReused ? readLaterSchema(this::getSchemaVersion) : getSchemaVersion();
+  }
+
+  @Override
+  public <T> T readLaterSchema(Supplier<T> reader) {
+    AppliedSnapshot newest = database.acquireSnapshot();
+    try {
+      return runAt(newest, reader);
+    } finally {
+      newest.rows().close();
+    }
   }
 
   @Override

@@ -322,6 +322,21 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public long getLaterSchemaVersion() {
+    if (!statements.getMovingSnapshot().hasObsoletePrivileges() || schema.isChanged()) {
+      return getSchemaVersion();
+    }
+    Commit last = coordinator.history.getLast();
+    statements.getSnapshot().dependOn(last);
+    return last.schemaVersion;
+  }
+
+  @Override
+  public <T> T readLaterSchema(Supplier<T> reader) {
+    return statements.runAtNewestCommit(reader);
+  }
+
+  @Override
   public void lockSchema() {
     replies.noteLock(schema.lockSchema(LockModes.EXCLUSIVE).key);
     statements.getMovingSnapshot().advance();

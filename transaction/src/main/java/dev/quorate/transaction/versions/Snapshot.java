@@ -624,6 +624,10 @@ public final class Snapshot {
     startPlan();
   }
 
+  public boolean hasObsoletePrivileges() {
+    return hasObsoletePrivileges;
+  }
+
   public boolean keepsPlan() {
     return keepsPlan;
   }

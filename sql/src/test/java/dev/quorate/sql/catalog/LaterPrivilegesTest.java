@@ -1,0 +1,168 @@
+package dev.quorate.sql.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.TestSession;
+import dev.quorate.transaction.Isolation;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A privilege is withdrawn while a transaction that has used it is open. */
+class LaterPrivilegesTest extends DatabaseTest {
+  private static final String READ_ONLY = "BEGIN READ ONLY";
+
+  /** The grant, a query that needs it, and its withdrawal. */
+  private static final List<String> CASES =
+      List.of(
+          "GRANT SELECT ON salary TO analyst | TABLE salary | REVOKE SELECT ON salary FROM analyst",
+          "GRANT SELECT ON salary TO PUBLIC | TABLE salary | REVOKE SELECT ON salary FROM PUBLIC",
+          "GRANT SELECT (amount) ON salary TO analyst | TABLE salary | REVOKE SELECT (amount) ON salary FROM analyst",
+          "GRANT pg_read_all_data TO analyst | TABLE salary | REVOKE pg_read_all_data FROM analyst",
+          "ALTER ROLE analyst SUPERUSER | TABLE salary | ALTER ROLE analyst NOSUPERUSER",
+          "ALTER TABLE salary OWNER TO analyst | TABLE salary | CREATE ROLE heir; ALTER TABLE salary OWNER TO heir",
+          "GRANT SELECT ON report TO analyst | TABLE report | REVOKE SELECT ON report FROM analyst",
+          "GRANT SELECT ON salary TO analyst | SELECT sum_salary() | REVOKE SELECT ON salary FROM analyst",
+          "GRANT SELECT ON salary TO analyst | SELECT sum_salary() | REVOKE EXECUTE ON FUNCTION sum_salary FROM PUBLIC",
+          "GRANT SELECT ON counter TO analyst | TABLE counter | REVOKE SELECT ON counter FROM analyst",
+          "GRANT USAGE ON SCHEMA hidden TO analyst | TABLE hidden.note | REVOKE USAGE ON SCHEMA hidden FROM analyst");
+
+  @BeforeEach
+  void createSchema() {
+    session.execute(
+        """
+        CREATE ROLE analyst LOGIN;
+        CREATE TABLE salary AS SELECT 7 AS amount;
+        CREATE VIEW report AS TABLE salary;
+        CREATE SEQUENCE counter;
+        CREATE SCHEMA hidden;
+        CREATE TABLE hidden.note (id int);
+        CREATE TABLE journal (id int);
+        GRANT ALL ON hidden.note, journal TO PUBLIC;
+        CREATE FUNCTION sum_salary() RETURNS bigint LANGUAGE plpgsql STABLE
+          AS 'BEGIN RETURN (SELECT sum(amount) FROM salary); END'
+        """);
+  }
+
+  static Stream<Arguments> listWithdrawals() {
+    return Stream.of(READ_ONLY, "BEGIN", "BEGIN; INSERT INTO journal VALUES (1)")
+        .flatMap(begin ->
+            CASES.stream()
+                .map(line -> line.split(" \\| ", -1))
+                .map(fields -> Arguments.of(begin, fields[0], fields[1], fields[2])));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWithdrawals")
+  void nextStatementLacksThePrivilege(String begin, String grant, String query, String withdrawal) {
+    session.execute(grant);
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, begin);
+      analyst.execute("TABLE journal");
+      analyst.execute(query);
+      // The write keeps the snapshot from moving.
+      applyChange("INSERT INTO journal VALUES (2); " + withdrawal);
+
+      assertThat(analyst.getSqlState(query)).isEqualTo("42501");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ_ONLY, "BEGIN"})
+  void rowsAndSystemTablesKeepTheSnapshot(String begin) {
+    session.execute("GRANT SELECT ON salary TO analyst; CREATE ROLE retired; ALTER VIEW report OWNER TO retired");
+    String query =
+        "SELECT amount, relacl::text, (SELECT count(*) FROM pg_roles) FROM salary, pg_class WHERE relname = 'salary'";
+    try (TestSession analyst = database.connect("analyst")) {
+      analyst.execute("CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id");
+      beginTransaction(analyst, begin);
+      List<String> expectedRows = analyst.query(query);
+      applyChange(
+          """
+          UPDATE salary SET amount = 8;
+          DROP OWNED BY retired;
+          DROP ROLE retired;
+          CREATE ROLE retired;
+          CREATE ROLE auditor;
+          GRANT SELECT ON salary TO auditor;
+          ALTER TABLE salary ENABLE ROW LEVEL SECURITY
+          """);
+
+      assertThat(analyst.query(query)).isEqualTo(expectedRows);
+      assertThat(analyst.query("TABLE scratch")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ_ONLY, "BEGIN"})
+  void droppedRoleCannotContinue(String begin) {
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, begin);
+      analyst.execute("TABLE journal");
+      applyChange("DROP ROLE analyst");
+
+      assertThat(analyst.getSqlState("TABLE journal")).isEqualTo("22023");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "analyst | GRANT SELECT ON salary TO staff",
+        "PUBLIC | GRANT SELECT ON salary TO analyst",
+        "analyst | GRANT SELECT (amount) ON salary TO analyst"
+      })
+  void privilegeThatAnotherGrantReplacesIsKept(String grantee, String replacement) {
+    session.execute("CREATE ROLE staff; GRANT staff TO analyst; GRANT SELECT ON salary TO " + grantee);
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, READ_ONLY);
+      analyst.execute("TABLE salary");
+      applyChange("REVOKE SELECT ON salary FROM " + grantee + "; " + replacement);
+
+      assertThat(analyst.query("TABLE salary")).containsExactly("7");
+    }
+  }
+
+  /** Each change relies on a definition that the snapshot lacks. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE salary ENABLE ROW LEVEL SECURITY; GRANT SELECT ON salary TO analyst",
+        "ALTER TABLE salary ENABLE ROW LEVEL SECURITY; GRANT pg_read_all_data TO analyst",
+        "CREATE OR REPLACE VIEW report AS TABLE salary LIMIT 0; ALTER VIEW report OWNER TO quorate"
+      })
+  void laterGrantDoesNotApplyToEarlierDefinitions(String change) {
+    session.execute("GRANT SELECT ON report TO PUBLIC; ALTER VIEW report OWNER TO analyst");
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, READ_ONLY);
+      analyst.execute("TABLE journal");
+      applyChange(change);
+
+      assertThat(analyst.getSqlState("TABLE report")).isEqualTo("42501");
+    }
+  }
+
+  /** A {@code READ ONLY} transaction runs on the replica, as in the server. */
+  private void beginTransaction(TestSession analyst, String begin) {
+    if (begin.equals(READ_ONLY)) {
+      analyst.setTransactionDecorator(writer -> {
+        var _ = writer.rollback();
+        return database.getStorage().beginReadOnly(Isolation.SERIALIZABLE);
+      });
+    }
+    analyst.execute(begin);
+  }
+
+  private void applyChange(String script) {
+    session.execute(script);
+    // A read waits until the replica has applied every commit.
+    session.execute("TABLE journal");
+  }
+}

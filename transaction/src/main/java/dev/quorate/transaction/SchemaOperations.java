@@ -20,13 +20,16 @@ public interface SchemaOperations {
 
   /**
    * Returns the newest schema version that this node has, if the snapshot is from an earlier
-   * statement and may have privileges that were withdrawn since, and otherwise {@link #getSchemaVersion}.
+   * statement and may have privileges that were withdrawn since, and otherwise {@link
+   * #getSchemaVersion}.
    */
   default long getLaterSchemaVersion() {
     return getSchemaVersion();
   }
 
-  /** Runs {@code reader}, which only reads the catalog, at or after {@link #getLaterSchemaVersion}. */
+  /**
+   * Runs {@code reader}, which only reads the catalog, at or after {@link #getLaterSchemaVersion}.
+   */
   default <T> T readLaterSchema(Supplier<T> reader) {
     return reader.get();
   }

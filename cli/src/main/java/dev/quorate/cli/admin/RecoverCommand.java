@@ -1,6 +1,7 @@
 package dev.quorate.cli.admin;
 
 import dev.quorate.replication.Configuration;
+import dev.quorate.replication.LogPosition;
 import dev.quorate.server.archive.CommitTimes;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.DisasterRecovery;
@@ -82,9 +83,15 @@ public final class RecoverCommand implements Callable<Integer> {
       if (summary.clusterId() == Configuration.NO_CLUSTER && !createsCluster) {
         throw new IOException(dataDirectory + " belongs to no cluster, so it has nothing to trust");
       }
+      // An election ranks logs, but a new cluster also keeps the rows that are ahead of its log.
+      LogPosition end = createsCluster ? summary.getDataEnd() : summary.logEnd();
       System.out.printf(
-          "Cluster %016x, current term %d; the log ends in term %d at LSN %d.%n",
-          summary.clusterId(), summary.term(), summary.logEnd().term(), summary.logEnd().lsn());
+          "Cluster %016x, current term %d; the %s ends in term %d at LSN %d.%n",
+          summary.clusterId(),
+          summary.term(),
+          end.equals(summary.logEnd()) ? "log" : "data",
+          end.term(),
+          end.lsn());
       if (createsCluster) {
         createCluster(directory);
       } else {

@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +41,18 @@ public record Verification(long lsn, List<ReplicaChecksum> replicas) {
         > 1;
   }
 
-  /** Returns the nodes whose checksum differs from one that a majority of the replicas has. */
-  List<Integer> findOutvotedNodeIds() {
-    for (ReplicaChecksum candidate : replicas) {
+  /**
+   * Returns the nodes whose checksum differs from one that a majority of {@code voterIds} has.
+   * Learners have no say, since any number of them can be copies of one divergent replica.
+   */
+  List<Integer> findOutvotedNodeIds(Collection<Integer> voterIds) {
+    List<ReplicaChecksum> voters =
+        replicas.stream().filter(replica -> voterIds.contains(replica.nodeId())).toList();
+    for (ReplicaChecksum candidate : voters) {
       String expected = candidate.checksum();
       if (expected != null
-          && replicas.stream().filter(replica -> expected.equals(replica.checksum())).count()
-              > replicas.size() / 2) {
+          && voters.stream().filter(voter -> expected.equals(voter.checksum())).count()
+              > voterIds.size() / 2) {
         return replicas.stream()
             .filter(
                 replica -> replica.state() == State.DONE && !expected.equals(replica.checksum()))

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares the replicas' rows. The coordinator starts a comparison on demand and periodically.
  * Every replica follows it to its end, since a scan can outlast the coordinator's process. One of
- * them reports it, and makes a replica that a majority contradicts rebuild its rows.
+ * them reports it, and makes a replica that a majority of the voters contradicts rebuild its rows.
  */
 final class Verifier implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Verifier.class);
@@ -72,10 +72,7 @@ final class Verifier implements AutoCloseable {
 
   Verification collectChecksums(long lsn, boolean urgent) {
     List<ReplicaChecksum> results = new ArrayList<>();
-    for (Member member :
-        awaitResult(replica.requestReplicaStatus(), TIMEOUT, "the status")
-            .configuration()
-            .members()) {
+    for (Member member : listMembers()) {
       AdminRequest request = new AdminRequest.GetChecksum(lsn, urgent);
       try {
         results.add(router.sendToNode(member.nodeId(), request, ReplicaChecksum.class));
@@ -84,6 +81,12 @@ final class Verifier implements AutoCloseable {
       }
     }
     return new Verification(lsn, results);
+  }
+
+  private List<Member> listMembers() {
+    return awaitResult(replica.requestReplicaStatus(), TIMEOUT, "the status")
+        .configuration()
+        .members();
   }
 
   private void runVerifications() {
@@ -146,7 +149,9 @@ final class Verifier implements AutoCloseable {
     } else {
       mismatchCounter.increment();
       LOGGER.error("the replicas' rows differ: {}", verification);
-      for (int nodeId : verification.findOutvotedNodeIds()) {
+      List<Integer> voterIds =
+          listMembers().stream().filter(Member::voter).map(Member::nodeId).toList();
+      for (int nodeId : verification.findOutvotedNodeIds(voterIds)) {
         try {
           router.sendToNode(
               nodeId, new AdminRequest.RebuildRows(verification.lsn()), Boolean.class);

@@ -62,7 +62,8 @@ final class ConnectionLimiter {
   }
 
   private void startWaiting(SocketChannel channel, int timeoutSeconds) {
-    Future<?> timeout = channel.eventLoop().schedule(() -> channel.close(), timeoutSeconds, SECONDS);
+    Future<?> timeout =
+        channel.eventLoop().schedule(() -> channel.close(), timeoutSeconds, SECONDS);
     waitingConnections.put(channel, new Connection(channel.remoteAddress().getAddress(), timeout));
   }
 
@@ -76,7 +77,9 @@ final class ConnectionLimiter {
   /** Returns the oldest connection of the busiest address, so that a flood displaces its own. */
   private Channel chooseEviction() {
     Map<InetAddress, Integer> countsByAddress = new HashMap<>();
-    waitingConnections.values().forEach(each -> countsByAddress.merge(each.address(), 1, Integer::sum));
+    waitingConnections
+        .values()
+        .forEach(each -> countsByAddress.merge(each.address(), 1, Integer::sum));
     return waitingConnections.entrySet().stream()
         .reduce((older, newer) ->
             countsByAddress.getOrDefault(newer.getValue().address(), 0)

@@ -82,7 +82,8 @@ public final class StatusServer implements AutoCloseable {
     if (!bound.isSuccess()) {
       close();
       throw new IOException(
-          "cannot listen for HTTP on " + address + ": " + bound.cause().getMessage(), bound.cause());
+          "cannot listen for HTTP on " + address + ": " + bound.cause().getMessage(),
+          bound.cause());
     }
   }
 

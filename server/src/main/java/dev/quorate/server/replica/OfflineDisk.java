@@ -43,15 +43,28 @@ public final class OfflineDisk {
     return term;
   }
 
-  /** What a data directory holds; disks rank by {@code logEnd}. */
-  public record Summary(long clusterId, long term, LogPosition logEnd) {}
+  /**
+   * What a data directory holds. After a snapshot or a cut of the log, the rows can be ahead of it.
+   */
+  public record Summary(long clusterId, long term, LogPosition logEnd, LogPosition appliedEnd) {
+    /** Returns the position by which the survivors of a disaster rank. */
+    public LogPosition getDataEnd() {
+      return logEnd.compareTo(appliedEnd) >= 0 ? logEnd : appliedEnd;
+    }
+  }
 
   /** Opens the storage as a start would, and reads its positions. */
   public static Summary readSummary(DataDirectory directory) throws IOException {
     return readStorage(
         directory,
-        (metadata, _, log) ->
-            new Summary(metadata.clusterId(), metadata.term(), log.getEndPosition()));
+        (metadata, database, log) -> {
+          AppliedState state = database.getAppliedState();
+          return new Summary(
+              metadata.clusterId(),
+              metadata.term(),
+              log.getEndPosition(),
+              new LogPosition(state.appliedTerm(), state.appliedLsn()));
+        });
   }
 
   /** Reads a node's storage, whose log continues its rows. */

@@ -36,6 +36,7 @@ public final class ClusterUpgrader implements AutoCloseable {
   private final SqlEngine engine;
   private final CompletableFuture<Void> versionBarrier;
   private final Thread thread = Thread.ofPlatform().name("upgrader").daemon().unstarted(this::run);
+  private final RaiseBackoff backoff = new RaiseBackoff(System::nanoTime);
   private long lastNanosWithoutCoordinator = System.nanoTime();
   private volatile boolean closed;
 
@@ -57,7 +58,7 @@ public final class ClusterUpgrader implements AutoCloseable {
       try {
         advanceUpgrade(replica.requestNodeStatus().join());
       } catch (TransactionException | CompletionException e) {
-        LOGGER.debug("the cluster version was not raised; the next attempt follows", e);
+        LOGGER.debug("cannot read the state of the upgrade; the next attempt follows", e);
       } catch (IOException | RuntimeException e) {
         if (!closed) {
           replica.reportFailure(e);
@@ -80,7 +81,7 @@ public final class ClusterUpgrader implements AutoCloseable {
             : ClusterVersion.OLDEST_SERVED;
     Coordinator coordinator = replica.getTracker().getView().localCoordinator();
     if (coordinator != null && !version.isAtLeast(target)) {
-      raiseVersion(coordinator, target);
+      backoff.runIfDue(() -> raiseVersion(coordinator, target));
     }
   }
 

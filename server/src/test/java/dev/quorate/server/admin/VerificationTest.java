@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VerificationTest {
+  private static final List<Integer> FIVE_VOTERS = List.of(1, 2, 3, 4, 5);
+
   @Test
   void passesOnlyIfEveryReplicaHasTheSameChecksum() {
     assertThat(createVerification("a", "a", "a").hasPassed()).isTrue();
@@ -18,10 +20,23 @@ class VerificationTest {
 
   @Test
   void rebuildsOnlyReplicasThatAMajorityContradicts() {
-    assertThat(createVerification("b", "a", "a", null, "a").findOutvotedNodeIds())
+    assertThat(createVerification("b", "a", "a", null, "a").findOutvotedNodeIds(FIVE_VOTERS))
         .containsExactly(1);
-    assertThat(createVerification("b", "a", "a", null, null).findOutvotedNodeIds()).isEmpty();
-    assertThat(createVerification("a", "a", "b", "b").findOutvotedNodeIds()).isEmpty();
+    assertThat(createVerification("b", "a", "a", null, null).findOutvotedNodeIds(FIVE_VOTERS))
+        .isEmpty();
+    assertThat(createVerification("a", "a", "b", "b").findOutvotedNodeIds(List.of(1, 2, 3, 4)))
+        .isEmpty();
+  }
+
+  @Test
+  void learnersOutvoteNoVoter() {
+    assertThat(
+            createVerification("a", "a", "a", "a", "b", "b", "b", "b", "b")
+                .findOutvotedNodeIds(FIVE_VOTERS))
+        .containsExactly(5, 6, 7, 8, 9);
+    assertThat(
+            createVerification("a", "a", null, "b", "b", "b", "b").findOutvotedNodeIds(FIVE_VOTERS))
+        .isEmpty();
   }
 
   private static Verification createVerification(String... checksums) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.transaction.Outcome;
 import dev.quorate.transaction.Transaction;
@@ -98,6 +99,28 @@ class DisasterRecoveryTest {
 
     assertThat(plan).isEqualTo(new DisasterRecovery.Plan(4, null, 1, 1));
     assertThat(readOutcome(1, 3)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void survivorRanksByRowsThatAreAheadOfItsLog() throws IOException {
+    addOpening(1);
+    addWrite(1, 1);
+    writeLog();
+    assertThat(OfflineDisk.readSummary(directory).getDataEnd()).isEqualTo(new LogPosition(1, 2));
+    addCommit(1, 2, 1_000);
+    addCommit(1, 3, 2_000);
+    OfflineDisk.readStorage(
+        directory,
+        (_, database, _) -> {
+          database.apply(events);
+          database.flush();
+          return true;
+        });
+
+    OfflineDisk.Summary summary = OfflineDisk.readSummary(directory);
+
+    assertThat(summary.logEnd()).isEqualTo(new LogPosition(1, 2));
+    assertThat(summary.getDataEnd()).isEqualTo(new LogPosition(1, 4));
   }
 
   @Test

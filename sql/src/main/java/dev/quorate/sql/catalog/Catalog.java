@@ -71,7 +71,11 @@ public final class Catalog {
     this(version, databaseOid, permanent, null);
   }
 
-  private Catalog(CatalogVersion version, int databaseOid, @Nullable Catalog permanent, @Nullable Catalog stored) {
+  private Catalog(
+      CatalogVersion version,
+      int databaseOid,
+      @Nullable Catalog permanent,
+      @Nullable Catalog stored) {
     this.stored = stored;
     this.version = version;
     this.databaseOid = databaseOid;

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog of a statement whose snapshot precedes a schema change: that of the snapshot, without
- * the privileges that have been withdrawn since. Every check reads them from the statement's catalog, so none needs to know of this.
+ * the privileges that have been withdrawn since. Every check reads them from the statement's
+ * catalog, so none needs to know of this.
  *
  * @param schemaVersion the version that has the later privileges
  * @param merged null if none was withdrawn
@@ -22,14 +23,17 @@ record LaterPrivileges(long schemaVersion, @Nullable Catalog merged) {
     if (cached == null || cached.schemaVersion != schemaVersion) {
       cached =
           transaction.readLaterSchema(() ->
-              new LaterPrivileges(transaction.getSchemaVersion(), merge(original, catalogReader.get())));
+              new LaterPrivileges(
+                  transaction.getSchemaVersion(), merge(original, catalogReader.get())));
       original.laterPrivileges = cached;
     }
     return cached.merged == null ? original : cached.merged;
   }
 
   private static @Nullable Catalog merge(Catalog original, Catalog later) {
-    Catalog merged = new PrivilegeIntersection(original, later.inDatabase(original.getDatabaseOid())).createCatalog();
+    Catalog merged =
+        new PrivilegeIntersection(original, later.inDatabase(original.getDatabaseOid()))
+            .createCatalog();
     return merged.equals(original) ? null : merged.asSubstituteFor(original);
   }
 }

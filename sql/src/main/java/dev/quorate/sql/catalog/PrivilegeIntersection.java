@@ -33,7 +33,9 @@ record PrivilegeIntersection(Catalog original, Catalog later) {
       if (successor == null) {
         // The objects of a dropped role still need an owner.
         boolean isOwner = ownerOids.contains(role.oid());
-        result = result.withObject(role.oid(), isOwner ? Role.createGroup(role.oid(), role.name()) : null);
+        result =
+            result.withObject(
+                role.oid(), isOwner ? Role.createGroup(role.oid(), role.name()) : null);
       } else if (!role.equals(successor)) {
         result = result.withObject(role.oid(), intersectRoles(role, successor));
       }
@@ -53,7 +55,8 @@ record PrivilegeIntersection(Catalog original, Catalog later) {
         role.passwordVerifier(),
         role.memberOf().stream().filter(laterMemberships::contains).toList(),
         Arrays.stream(Role.Attribute.values())
-            .filter(each -> (role.hasAttribute(each) && successor.hasAttribute(each)) != isBootstrap)
+            .filter(
+                each -> (role.hasAttribute(each) && successor.hasAttribute(each)) != isBootstrap)
             .toList());
   }
 
@@ -83,9 +86,10 @@ record PrivilegeIntersection(Catalog original, Catalog later) {
                   && !common.isHeldBy(oid, privilege);
           if (isKept != acl.getColumnAcl(position).getGranted(oid).contains(privilege)) {
             common =
-              common.changeColumns(
-                  List.of(position),
-                  column -> isKept ? column.grant(oid, privileges) : column.revoke(oid, privileges));
+                common.changeColumns(
+                    List.of(position),
+                    column ->
+                        isKept ? column.grant(oid, privileges) : column.revoke(oid, privileges));
           }
         }
       }
@@ -96,17 +100,25 @@ record PrivilegeIntersection(Catalog original, Catalog later) {
     // The former owner is no longer exempt from the policies.
     Set<Acl.RowSecurity> rowSecurity = new HashSet<>(acl.rowSecurity());
     rowSecurity.add(Acl.RowSecurity.FORCED);
-    return new Acl(acl.ownerOid(), common.grants(), common.revokedFromOwner(), rowSecurity, common.columnGrants());
+    return new Acl(
+        acl.ownerOid(),
+        common.grants(),
+        common.revokedFromOwner(),
+        rowSecurity,
+        common.columnGrants());
   }
 
   private static boolean isHeld(Catalog catalog, int granteeOid, Acl acl, Privilege privilege) {
-    return collectGrantees(catalog, granteeOid).stream().anyMatch(oid -> acl.isHeldBy(oid, privilege));
+    return collectGrantees(catalog, granteeOid).stream()
+        .anyMatch(oid -> acl.isHeldBy(oid, privilege));
   }
 
-  private static boolean isHeldOnColumn(Catalog catalog, int granteeOid, Acl acl, Privilege privilege, int position) {
+  private static boolean isHeldOnColumn(
+      Catalog catalog, int granteeOid, Acl acl, Privilege privilege, int position) {
     Acl column = acl.getColumnAcl(position);
     return collectGrantees(catalog, granteeOid).stream()
-        .anyMatch(oid -> acl.isHeldBy(oid, privilege) || column.getGranted(oid).contains(privilege));
+        .anyMatch(
+            oid -> acl.isHeldBy(oid, privilege) || column.getGranted(oid).contains(privilege));
   }
 
   /** Returns the grantees whose privileges {@code granteeOid} and all of its members inherit. */

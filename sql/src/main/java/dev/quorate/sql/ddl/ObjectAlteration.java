@@ -19,7 +19,6 @@ import dev.quorate.sql.catalog.Policy;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Sequence;
 import dev.quorate.sql.catalog.Subscription;

@@ -76,7 +76,8 @@ class LaterPrivilegesTest extends DatabaseTest {
   @ParameterizedTest
   @ValueSource(strings = {READ_ONLY, "BEGIN"})
   void rowsAndSystemTablesKeepTheSnapshot(String begin) {
-    session.execute("GRANT SELECT ON salary TO analyst; CREATE ROLE retired; ALTER VIEW report OWNER TO retired");
+    session.execute(
+        "GRANT SELECT ON salary TO analyst; CREATE ROLE retired; ALTER VIEW report OWNER TO retired");
     String query =
         "SELECT amount, relacl::text, (SELECT count(*) FROM pg_roles) FROM salary, pg_class WHERE relname = 'salary'";
     try (TestSession analyst = database.connect("analyst")) {
@@ -120,7 +121,8 @@ class LaterPrivilegesTest extends DatabaseTest {
         "analyst | GRANT SELECT (amount) ON salary TO analyst"
       })
   void privilegeThatAnotherGrantReplacesIsKept(String grantee, String replacement) {
-    session.execute("CREATE ROLE staff; GRANT staff TO analyst; GRANT SELECT ON salary TO " + grantee);
+    session.execute(
+        "CREATE ROLE staff; GRANT staff TO analyst; GRANT SELECT ON salary TO " + grantee);
     try (TestSession analyst = database.connect("analyst")) {
       beginTransaction(analyst, READ_ONLY);
       analyst.execute("TABLE salary");

@@ -362,10 +362,12 @@ final class StatementRunner {
 
   /** Runs {@code reader} at the newest commit. Its reads are not validated. */
   <T> T runAtNewestCommit(Supplier<T> reader) {
-    Snapshot newest = new Snapshot(coordinator.history, coordinator.rows, Isolation.READ_COMMITTED, control);
+    Snapshot newest =
+        new Snapshot(coordinator.history, coordinator.rows, Isolation.READ_COMMITTED, control);
     try {
       newest.startAttempt(false, false);
-      return runInFrame(new StatementFrame(newest, newest, writes.size()), writes.getExposedCount(), reader);
+      return runInFrame(
+          new StatementFrame(newest, newest, writes.size()), writes.getExposedCount(), reader);
     } finally {
       newest.close();
       getSnapshot().dependOn(coordinator.history.getLast());

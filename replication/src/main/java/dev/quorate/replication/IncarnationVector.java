@@ -12,6 +12,12 @@ import java.util.TreeMap;
 public record IncarnationVector(SortedMap<Integer, Long> incarnations) {
   public static final IncarnationVector EMPTY = new IncarnationVector(new TreeMap<>());
 
+  /**
+   * No entry can be dropped, since a former voter may return. The high-water mark has room for 337,
+   * and the metadata for about 1,360. The slack is for nodes that appear at the same time.
+   */
+  public static final int MAX_NODE_COUNT = 300;
+
   public IncarnationVector {
     incarnations = Collections.unmodifiableSortedMap(new TreeMap<>(incarnations));
   }
@@ -19,6 +25,11 @@ public record IncarnationVector(SortedMap<Integer, Long> incarnations) {
   /** Returns 0 for a node that has no known incarnation. */
   public long getIncarnation(int nodeId) {
     return incarnations.getOrDefault(nodeId, 0L);
+  }
+
+  /** Returns whether {@code nodeId} has an entry, or may get one. */
+  public boolean hasRoomFor(int nodeId) {
+    return incarnations.size() < MAX_NODE_COUNT || incarnations.containsKey(nodeId);
   }
 
   public IncarnationVector withIncarnation(int nodeId, long incarnation) {

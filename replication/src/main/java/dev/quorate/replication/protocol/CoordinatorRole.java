@@ -3,6 +3,7 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
@@ -361,6 +362,12 @@ final class CoordinatorRole implements ReplicaRole {
     }
     if (handover != null) {
       throw new RequestRefusedException("a handover is in progress");
+    }
+    if (change instanceof MembershipChange.AddLearner(int nodeId, String _)
+        && !node.state.getIncarnations().hasRoomFor(nodeId)) {
+      throw new RequestRefusedException(
+          "the cluster has had %d node IDs, which is the limit; use the ID of a removed member instead of %d"
+              .formatted(IncarnationVector.MAX_NODE_COUNT, nodeId));
     }
     return MembershipRules.applyChange(
         node.getConfiguration(), change, node.nodeId, this::isCurrent);

@@ -160,6 +160,11 @@ public final class ReplicaStateMachine implements Replica {
 
   private void onFencedMessage(PeerMessage message) {
     int senderId = message.senderId();
+    if (!node.state.getIncarnations().hasRoomFor(senderId)
+        && node.getConfiguration().findMember(senderId) == null) {
+      // It cannot be added. If it is a member after all, the coordinator's vector will name it.
+      return;
+    }
     if (node.recovery != null) {
       node.recovery.recordEvidence(message);
     }

@@ -4,7 +4,10 @@ import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.MessageBody;
+import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.MembershipChange.AddLearner;
 import dev.quorate.replication.MembershipChange.Promote;
 import dev.quorate.replication.MembershipChange.Remove;
@@ -139,6 +142,24 @@ class MembershipTest {
     commitChange(new Remove(nodeId));
     scenario.runFor(1_200);
     assertThat(scenario.getStatus(nodeId).waitReason()).contains("removed");
+  }
+
+  @Test
+  void limitsTheNodeIdsButReusesThoseOfRemovedMembers() throws RequestRefusedException {
+    addCurrentLearner();
+    commitChange(new Remove(6));
+    node6.cutPower();
+    node6.wipeDisk();
+    for (int nodeId = 100; nodeId < 500; nodeId++) {
+      IncarnationVector vector = IncarnationVector.EMPTY.withIncarnation(nodeId, 1);
+      PeerMessage request = new PeerMessage(nodeId, 0, vector, new MessageBody.StaleNotice());
+      scenario.getNode(1).submit(replica -> replica.onMessage(request));
+    }
+    scenario.runFor(500);
+
+    assertRefused(1, new AddLearner(499, "host:1"), "the ID of a removed member");
+    addCurrentLearner();
+    commitChange(new Promote(6));
   }
 
   private void addCurrentLearner() throws RequestRefusedException {

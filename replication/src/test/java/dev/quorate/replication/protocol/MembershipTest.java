@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.MembershipChange;
-import dev.quorate.replication.MessageBody;
-import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.MembershipChange.AddLearner;
 import dev.quorate.replication.MembershipChange.Promote;
 import dev.quorate.replication.MembershipChange.Remove;
+import dev.quorate.replication.MessageBody;
+import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.protocol.Scenario.Transaction;

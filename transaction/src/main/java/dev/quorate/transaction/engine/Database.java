@@ -276,6 +276,10 @@ public final class Database implements AutoCloseable {
     return snapshot.state();
   }
 
+  long getAppliedSchemaVersion() {
+    return snapshot.schemaVersion();
+  }
+
   /** Returns the applied value of one of the {@link ReservedKeys}. It may read the disk. */
   public byte @Nullable [] readReservedKey(byte[] key) {
     try (RowSnapshot rows = acquireSnapshot().rows()) {

@@ -234,7 +234,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
 
   @Override
   public long getLaterSchemaVersion() {
-    return isSnapshotReused ? readLaterSchema(this::getSchemaVersion) : getSchemaVersion();
+    return isSnapshotReused ? database.getAppliedSchemaVersion() : getSchemaVersion();
   }
 
   @Override

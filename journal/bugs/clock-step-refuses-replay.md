@@ -10,7 +10,7 @@ Status: fixed
 earlier start time counted as revoked.
 
 **Fix.** `RevokedTransactions` logs the process ID and the start time of each session's last revoked transaction, and compares them for
-equality. They follow the old fields, which earlier releases still read and write, so no cluster version is needed.
+equality. They follow the old fields, and are written from cluster version 5.
 
 **Other attempts.** One entry for each process ID was rejected: the late loss of an old channel could replace the session's newer
 revocation. Entries are kept by lock group.

@@ -11,8 +11,7 @@ temporary tables were gone.
 
 **Fix.** Each commit that changes that state sends it with its announcement, and is confirmed by a second intermediate reply. After a loss,
 `ProcedureCommits` restores the last confirmed state. If the unconfirmed commit changed temporary definitions, either version may name freed
-storage, so the session ends with 57P01, as after any such commit in doubt. Earlier releases read both replies correctly, so no cluster
-version is needed.
+storage, so the session ends with 57P01, as after any such commit in doubt. Both replies need cluster version 5.
 
 **Cost.** Two round trips to the session's node for each commit of a procedure that changes a setting or a temporary definition.
 

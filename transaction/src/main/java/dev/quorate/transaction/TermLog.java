@@ -15,6 +15,11 @@ public interface TermLog {
   /** Returns whether every replica can read a compressed payload, as from cluster version 4. */
   boolean acceptsCompressedPayloads();
 
+  /** Returns whether a lock revocation may list its transactions, as from cluster version 5. */
+  default boolean acceptsRevocationLists() {
+    return true;
+  }
+
   /** Appends an event that nobody waits for. */
   void append(long transactionId, EventStatus status, byte[] payload);
 

@@ -142,7 +142,9 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   /** It also sends the notices so far, which show the progress of a long procedure. */
   @Override
   public void announceCommit(boolean changesSettings) {
-    if (!isCommitAnnounced || changesSettings || unsentNotices != null) {
+    if (!isCommitAnnounced
+        || (changesSettings && reportsCommittedSettings())
+        || unsentNotices != null) {
       running.forbidRefusal();
       running.announceCommit(takeOutput(), Reply.COMMITTING_TAG);
     }
@@ -151,7 +153,13 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   @Override
   public void confirmCommit() {
-    running.announceCommit(Reply.NO_OUTPUT, Reply.COMMITTED_TAG);
+    if (reportsCommittedSettings()) {
+      running.announceCommit(Reply.NO_OUTPUT, Reply.COMMITTED_TAG);
+    }
+  }
+
+  private boolean reportsCommittedSettings() {
+    return clusterVersion.isAtLeast(ClusterVersion.V5);
   }
 
   @Override

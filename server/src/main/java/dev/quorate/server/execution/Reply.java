@@ -73,7 +73,7 @@ public record Reply(
    */
   public static final String COMMITTING_TAG = "COMMITTING";
 
-  /** The tag of the next one, if that part has changed the settings. Earlier releases ignore it. */
+  /** The tag of the next one, if that part has changed the settings. It needs cluster version 5. */
   public static final String COMMITTED_TAG = "COMMITTED";
 
   /** What only some kinds of request return. */

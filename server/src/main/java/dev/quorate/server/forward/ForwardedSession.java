@@ -273,7 +273,8 @@ final class ForwardedSession {
     frames.writeBoolean(backend.holdsSessionLocks());
     frames.writeLong(isAutocommit ? backend.reserveNextTransactionId() : 0);
     // No worker runs between the announcement of a commit and the next request.
-    if (reply.isIntermediate() && !reply.tag().equals(Reply.COMMITTING_TAG)) {
+    if (reply.isIntermediate()
+        && !(reply.tag().equals(Reply.COMMITTING_TAG) && routes.supportsCommitAnnouncements())) {
       StateSynchronizer.writeNoChanges(frames);
     } else {
       state.writeChanges(frames);

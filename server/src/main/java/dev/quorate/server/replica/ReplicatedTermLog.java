@@ -94,6 +94,11 @@ final class ReplicatedTermLog implements TermLog {
   }
 
   @Override
+  public boolean acceptsRevocationLists() {
+    return versions.getClusterVersion().isAtLeast(ClusterVersion.V5);
+  }
+
+  @Override
   public void append(long transactionId, EventStatus status, byte[] payload) {
     if (endReason == null) {
       queue.add(new Append(transactionId, status, payload, null));

@@ -116,7 +116,7 @@ public final class Coordinator implements AutoCloseable {
     sequences = new Sequences(history, change -> commitInternal(Payload.COMMIT, List.of(change)));
     lostLocks =
         new LostLocks(
-            term,
+            log,
             previousTerm,
             applied.rows(),
             rows.lockHistory,

@@ -3,6 +3,7 @@ package dev.quorate.transaction.engine;
 import dev.quorate.storage.rows.RowSnapshot;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.locks.LockHistory;
 import dev.quorate.transaction.locks.LockOwner;
@@ -25,6 +26,7 @@ final class LostLocks {
    */
   private static final int BUCKET_COUNT = 256;
 
+  private final TermLog log;
   private final long term;
   private final long previousTerm;
   private final int previousTermEpoch;
@@ -41,12 +43,13 @@ final class LostLocks {
    * {@code previousTerm} is that of the event before this term's opening event, or 0 if unknown.
    */
   LostLocks(
-      long term,
+      TermLog log,
       long previousTerm,
       RowSnapshot rows,
       LockHistory history,
       Consumer<Change> committer) {
-    this.term = term;
+    this.log = log;
+    term = log.getTerm();
     this.previousTerm = previousTerm;
     this.committer = committer;
     previousTermEpoch = previousTerm == 0 ? LockHistory.UNKNOWN_EPOCH : history.endEpoch();
@@ -76,7 +79,9 @@ final class LostLocks {
     int bucket = locks.getGroup().processId % BUCKET_COUNT;
     if (revoked[bucket].add(locks.getGroup(), startMicros)) {
       committer.accept(
-          Change.put(ReservedKeys.forLockRevocation(bucket), revoked[bucket].encode(term)));
+          Change.put(
+              ReservedKeys.forLockRevocation(bucket),
+              revoked[bucket].encode(term, log.acceptsRevocationLists())));
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.SequencedMap;
  * wall clocks of many nodes, so they are compared for equality, and by order only past the limit.
  *
  * <p>The stored form is the term, the latest of all start times, the latest evicted one, and pairs
- * of a process ID and a start time. Earlier releases write and read only the first two fields.
+ * of a process ID and a start time. Before cluster version 5, it has only the first two fields.
  */
 final class RevokedTransactions {
   static final int MAX_ENTRY_COUNT = 32;
@@ -34,7 +34,10 @@ final class RevokedTransactions {
     return previous == null || previous != startMicros;
   }
 
-  byte[] encode(long term) {
+  byte[] encode(long term, boolean listsTransactions) {
+    if (!listsTransactions) {
+      return ByteBuffer.allocate(2 * Long.BYTES).putLong(term).putLong(maxStartMicros).array();
+    }
     ByteBuffer output =
         ByteBuffer.allocate(3 * Long.BYTES + startMicrosByGroup.size() * ENTRY_BYTES);
     output.putLong(term).putLong(maxStartMicros).putLong(maxEvictedStartMicros);

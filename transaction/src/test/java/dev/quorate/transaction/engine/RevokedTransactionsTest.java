@@ -3,7 +3,6 @@ package dev.quorate.transaction.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.transaction.locks.LockGroup;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class RevokedTransactionsTest {
@@ -14,7 +13,7 @@ class RevokedTransactionsTest {
   }
 
   private boolean mayContain(int processId, long startMicros) {
-    return RevokedTransactions.mayContain(revoked.encode(1), processId, startMicros);
+    return RevokedTransactions.mayContain(revoked.encode(1, true), processId, startMicros);
   }
 
   @Test
@@ -53,7 +52,7 @@ class RevokedTransactionsTest {
   void formOfEarlierReleasesHasEveryStartTimeUpToItsLatest() {
     revoked.add(createGroup(1), 200);
     revoked.add(createGroup(2), 100);
-    byte[] prefix = Arrays.copyOf(revoked.encode(1), 2 * Long.BYTES);
+    byte[] prefix = revoked.encode(1, false);
     assertThat(RevokedTransactions.mayContain(prefix, 3, 200)).isTrue();
     assertThat(RevokedTransactions.mayContain(prefix, 3, 201)).isFalse();
   }

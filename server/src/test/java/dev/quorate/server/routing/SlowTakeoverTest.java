@@ -109,6 +109,8 @@ class SlowTakeoverTest {
     long term = cluster.database.getCoordinator().getTerm();
     for (int nodeId : List.of(COORDINATOR, FOLLOWER)) {
       cluster.getNode(nodeId).setView(new CoordinatorView(term, COORDINATOR, null, false));
+      // A request could otherwise take the route of the previous term.
+      cluster.getNode(nodeId).awaitViewRefresh();
     }
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscribes a cluster to a PostgreSQL server. */
 @Timeout(180)
@@ -239,6 +242,36 @@ final class SubscriptionIT {
     waitForRows(
         target, "SELECT last_error ~ '23505.* finished at' FROM pg_stat_subscription_stats", "t");
     assertThat(queryRows(target, "SELECT id FROM line WHERE first = 10")).containsExactly("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defaultsOfTheDatabaseDoNotChangePublishedValues(boolean isBinary) throws Exception {
+    executeOnBoth(
+        "CREATE TABLE item (id int PRIMARY KEY, name text, day date, booked timestamptz, term interval, rate float8)");
+    String insert =
+        "INSERT INTO item VALUES (%d, 'Müller', '0012-03-04', '2026-03-04 05:06+07', '-1 day +2:00', 0.1::float8 + 0.2)";
+    execute(source, insert.formatted(1));
+    for (String setting :
+        List.of(
+            "client_encoding = LATIN1",
+            "DateStyle = 'German, DMY'",
+            "TimeZone = 'Asia/Tokyo'",
+            "IntervalStyle = iso_8601",
+            "extra_float_digits = -15",
+            "default_transaction_read_only = on",
+            "row_security = off")) {
+      execute(target, "ALTER DATABASE quorate SET " + setting);
+    }
+    try {
+      subscribe("FOR ALL TABLES", "WITH (binary = " + isBinary + ")");
+      waitUntilCaughtUp();
+      execute(source, insert.formatted(2));
+      waitUntilCaughtUp();
+    } finally {
+      execute(target, "ALTER DATABASE quorate RESET ALL");
+    }
+    assertEqualTables("item");
   }
 
   @Test

@@ -45,8 +45,14 @@ final class WorkerSession implements AutoCloseable {
   record Scope(
       SqlEngine engine, Coordinator coordinator, int databaseOid, Cancellation cancellation) {}
 
+  /** No default overrides these. The publisher sends UTF-8, in copies and in binary values too. */
   private static final Map<String, String> FIXED_SETTINGS =
-      Map.of("session_replication_role", "replica", "search_path", "", "role", "none");
+      Map.ofEntries(
+          Map.entry("client_encoding", "UTF8"),
+          Map.entry("role", "none"),
+          Map.entry("row_security", "on"),
+          Map.entry("search_path", ""),
+          Map.entry("session_replication_role", "replica"));
 
   private final Scope scope;
   private final SessionSettings settings;

@@ -156,6 +156,10 @@ public final class Binder {
   public QueryPlan planInsertSource(Query query, Scope scope, List<Column> targets) {
     BoundQuery bound = QueryBinder.bindQuery(query, scope);
     List<Scalar> values = bound.getValues();
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordValueCount(values.size());
+    }
     for (int i = 0; i < Math.min(values.size(), targets.size()); i++) {
       values.set(
           i, statement.coercions.coerceAssignment(values.get(i), targets.get(i), "expression"));

@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.ArrayValue;
@@ -15,10 +16,15 @@ import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +40,21 @@ public final class BindingTrace {
    */
   private static final Object ANONYMOUS = new Object();
 
+  /** The columns of a star. If it {@code isLastOutput}, new columns may follow the others. */
+  private record Expansion(List<String> names, boolean isLastOutput) {
+    /** No statement both renames and adds a column, and none may drop one under a star. */
+    boolean keepsPositionsOf(Expansion old) {
+      int count = old.names.size();
+      return names.size() == count
+          || (isLastOutput
+              && names.size() > count
+              && names.subList(0, count).equals(old.names)
+              && Collections.disjoint(names.subList(count, names.size()), old.names));
+    }
+  }
+
   private final List<Object> entries = new ArrayList<>();
+  private final Map<Integer, List<String>> starColumnsByOffset = new HashMap<>();
   private final Set<Integer> parameterOffsets = new HashSet<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
 
@@ -45,14 +65,23 @@ public final class BindingTrace {
     var _ = new ResolvedNames(Parser.parseQuery(view.query()), scope, null);
   }
 
+  /** Returns whether the text still means what it did in the earlier trace {@code other}. */
   public boolean hasSameMeaning(BindingTrace other) {
     return entries.size() == other.entries.size()
         && IntStream.range(0, entries.size())
             .allMatch(index -> matches(entries.get(index), other.entries.get(index)));
   }
 
-  private static boolean matches(Object first, Object second) {
-    return first.equals(second) || ANONYMOUS.equals(first) || ANONYMOUS.equals(second);
+  private static boolean matches(Object entry, Object oldEntry) {
+    if (entry instanceof Expansion expansion && oldEntry instanceof Expansion old) {
+      return expansion.keepsPositionsOf(old);
+    }
+    return entry.equals(oldEntry) || ANONYMOUS.equals(entry) || ANONYMOUS.equals(oldEntry);
+  }
+
+  /** Returns references to the columns of each star of a body, as SQL, by the star's offset. */
+  public Map<Integer, List<String>> getStarColumnsByOffset() {
+    return starColumnsByOffset;
   }
 
   /** Returns the offsets of the names that denote a routine's parameters. */
@@ -86,6 +115,34 @@ public final class BindingTrace {
     }
     namedColumns.add(List.of(column.relationOid(), column.position()));
     entries.add(List.of(depth, column.relationOid(), column.position()));
+  }
+
+  void recordExpansion(Expr expr, List<BoundColumn> columns, boolean isLastOutput, Scope scope) {
+    entries.add(new Expansion(columns.stream().map(BoundColumn::name).toList(), isLastOutput));
+    if (expr instanceof Expr.Star star) {
+      starColumnsByOffset.put(
+          star.position().offset(),
+          columns.stream().map(column -> formatReference(star, column, scope)).toList());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The columns of two sources can have equal values.
+  private static String formatReference(Expr.Star star, BoundColumn column, Scope scope) {
+    List<String> names = new ArrayList<>(star.qualifier());
+    if (names.isEmpty()) {
+      scope.sources.stream()
+          .filter(source -> source.columns().stream().anyMatch(member -> member == column))
+          .flatMap(source -> Stream.ofNullable(source.name()))
+          .findFirst()
+          .ifPresent(names::add);
+    }
+    names.add(column.name());
+    return names.stream().map(Identifiers::quote).collect(Collectors.joining("."));
+  }
+
+  /** Records how many of its target columns an INSERT fills. */
+  void recordValueCount(int count) {
+    entries.add(count);
   }
 
   void recordJoinColumns(List<String> names) {

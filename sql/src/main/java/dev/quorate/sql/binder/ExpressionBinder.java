@@ -91,6 +91,21 @@ final class ExpressionBinder {
 
   /** Binds an element of a select list or of a row, which a star expands to several columns. */
   List<BoundColumn> bindColumns(Expr expr) {
+    return bindColumns(expr, false);
+  }
+
+  /** With {@code isLastOutput}, no value follows {@code expr} that a new column would shift. */
+  List<BoundColumn> bindColumns(Expr expr, boolean isLastOutput) {
+    List<BoundColumn> columns = expandColumns(expr);
+    BindingTrace trace = scope.statement.findTrace();
+    // A view's stars keep their columns.
+    if (trace != null && expr.expandsInList() && scope.resolver.isForStandardBody()) {
+      trace.recordExpansion(expr, columns, isLastOutput, scope);
+    }
+    return columns;
+  }
+
+  private List<BoundColumn> expandColumns(Expr expr) {
     try {
       recordNames(expr, true);
       return switch (expr) {

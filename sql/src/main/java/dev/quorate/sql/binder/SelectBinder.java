@@ -133,8 +133,10 @@ final class SelectBinder {
   static List<BoundColumn> bindItems(List<SelectItem> items, Scope scope) {
     ExpressionBinder expressions = new ExpressionBinder(scope);
     List<BoundColumn> columns = new ArrayList<>();
-    for (SelectItem item : items) {
-      List<BoundColumn> bound = expressions.bindColumns(item.expression());
+    for (int index = 0; index < items.size(); index++) {
+      SelectItem item = items.get(index);
+      List<BoundColumn> bound =
+          expressions.bindColumns(item.expression(), index == items.size() - 1);
       if (item.alias() != null && !(item.expression() instanceof Expr.Star) && bound.size() == 1) {
         columns.add(bound.getFirst().withName(item.alias()));
       } else {

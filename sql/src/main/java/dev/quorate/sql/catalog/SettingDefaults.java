@@ -1,7 +1,12 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.sql.parser.Identifiers;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +40,41 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
   }
 
   /**
-   * Returns the search path of a new session in the database of {@code catalog}, for most roles.
+   * Returns the search path for code that runs as the role {@code ownerOid} outside its sessions:
+   * that of new sessions in the database of {@code catalog}. The database's owner chooses that
+   * path. Unless it is a member of that role, only the schemas that no other role can create
+   * objects in are kept, followed by {@code public}.
    */
-  public static String resolveSearchPath(Catalog catalog) {
-    return resolveValues(catalog, ANY).getOrDefault("search_path", "\"$user\", public");
+  public static String resolveSearchPath(Catalog catalog, int ownerOid) {
+    String path = resolveValues(catalog, ANY).getOrDefault("search_path", "\"$user\", public");
+    if (isMember(catalog, catalog.getDatabase().acl().ownerOid(), ownerOid)) {
+      return path;
+    }
+    String ownerName = catalog.get(Role.class, ownerOid).name();
+    List<String> names =
+        new ArrayList<>(
+            Objects.requireNonNullElse(Identifiers.splitIdentifiers(path, ','), List.of()));
+    names.add("$user");
+    return names.stream()
+        .map(name -> name.equals("$user") ? ownerName : name)
+        .filter(name -> isWritableOnlyByMembers(catalog, catalog.findSchema(name), ownerOid))
+        .map(name -> Identifiers.quote(name) + ", ")
+        .collect(Collectors.joining("", "", "public"));
+  }
+
+  private static boolean isWritableOnlyByMembers(
+      Catalog catalog, @Nullable Schema schema, int roleOid) {
+    return schema != null
+        && !schema.isTemporary()
+        && isMember(catalog, schema.acl().ownerOid(), roleOid)
+        && schema.acl().listGranteeOids().stream()
+            .filter(granteeOid -> schema.acl().isHeldBy(granteeOid, Privilege.CREATE))
+            .allMatch(granteeOid -> isMember(catalog, granteeOid, roleOid));
+  }
+
+  private static boolean isMember(Catalog catalog, int granteeOid, int roleOid) {
+    return granteeOid != Acl.PUBLIC
+        && catalog.isMember(catalog.get(Role.class, granteeOid), roleOid);
   }
 
   @Override

@@ -35,8 +35,12 @@ public final class BulkLoad {
     transaction.exposeWrites();
     output = BulkWriter.forTable(ddl, StorageBuilder.assignNewStorage(ddl, table));
     // Other sessions may have inserted some of these rows, which the index functions get.
-    ddl.runActionAsOwner(
-        table, () -> TableSweep.visitAllColumns(ddl, table, (_, row) -> output.addRow(row, 0)));
+    TableSweep.visitRows(
+        ddl,
+        table,
+        TableSweep.getLiveColumns(table),
+        TableSweep.EncodedPart.NONE,
+        (_, row) -> output.addRow(row, 0));
     ddl.discardStorage(table);
   }
 

@@ -38,7 +38,7 @@ final class ConstraintValidation {
             table,
             constraint,
             key -> context.transaction.get(key, ColumnMasks.NONE) != null);
-    TableSweep.visitRows(
+    TableSweep.visitRowsAsCaller(
         context, table, check.columns(), EncodedPart.NONE, (_, row) -> check.action().accept(row));
   }
 

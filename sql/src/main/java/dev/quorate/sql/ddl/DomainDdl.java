@@ -188,7 +188,7 @@ final class DomainDdl {
         }
         BitSet columns = new BitSet();
         columns.set(position);
-        TableSweep.visitRows(
+        TableSweep.visitRowsAsCaller(
             context,
             table,
             columns,

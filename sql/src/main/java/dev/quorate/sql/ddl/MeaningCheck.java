@@ -228,15 +228,11 @@ final class MeaningCheck {
       return;
     }
     if (object instanceof RoutineDefinition routine && old.part().equals(StoredDefinitions.BODY)) {
-      RoutineDefinition adapted =
-          StandardBodies.qualifyCapturedParameters(routine, expected, actual);
-      BindingTrace adaptedMeaning = new BindingTrace();
-      if (findError(
-                  after,
-                  trace -> SqlLanguage.bindStandardBody(adapted, after, trace, false),
-                  adaptedMeaning)
-              == null
-          && adaptedMeaning.hasSameMeaning(expected)) {
+      RoutineDefinition adapted = adaptBody(routine);
+      if (adapted == null) {
+        adapted = adaptBody(StandardBodies.expandChangedStars(routine, expected, actual));
+      }
+      if (adapted != null) {
         context.editor.put(adapted);
         return;
       }
@@ -251,6 +247,32 @@ final class MeaningCheck {
             error == null
                 ? "A name or a literal in it would get another meaning."
                 : String.valueOf(error.getMessage()));
+  }
+
+  /** Returns {@code routine} with a body that means what its text did before, or null. */
+  private @Nullable RoutineDefinition adaptBody(RoutineDefinition routine) {
+    BindingTrace expected = new BindingTrace();
+    RoutineDefinition old = before.getCatalog().get(RoutineDefinition.class, routine.oid());
+    if (!bindsBody(before, old.withCode(old.parameters(), routine.body()), expected)) {
+      return null;
+    }
+    BindingTrace actual = new BindingTrace();
+    var _ = bindsBody(after, routine, actual);
+    RoutineDefinition adapted = StandardBodies.qualifyCapturedParameters(routine, expected, actual);
+    BindingTrace adaptedMeaning = new BindingTrace();
+    return bindsBody(after, adapted, adaptedMeaning) && adaptedMeaning.hasSameMeaning(expected)
+        ? adapted
+        : null;
+  }
+
+  /** Returns whether the body of {@code routine} is valid, and records it in {@code meaning}. */
+  static boolean bindsBody(
+      ExecutionContext bindingContext, RoutineDefinition routine, BindingTrace meaning) {
+    return findError(
+            bindingContext,
+            trace -> SqlLanguage.bindStandardBody(routine, bindingContext, trace, false),
+            meaning)
+        == null;
   }
 
   /**

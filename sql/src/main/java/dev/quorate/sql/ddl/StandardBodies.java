@@ -42,6 +42,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  * the user's, with a schema inserted before each name that the search path resolved.
  */
 final class StandardBodies {
+  private static final Pattern STAR =
+      Pattern.compile("(?:(?:\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)\\s*\\.\\s*)*\\*");
+
   private final ExecutionContext context;
   private final SqlParameters parameters;
   private final Set<Integer> usedOids = new TreeSet<>();
@@ -92,15 +97,38 @@ final class StandardBodies {
    */
   static RoutineDefinition qualifyCapturedParameters(
       RoutineDefinition routine, BindingTrace expected, BindingTrace actual) {
-    RoutineDefinition.Body body = routine.body();
-    StringBuilder source = new StringBuilder(body.source());
+    StringBuilder source = new StringBuilder(routine.body().source());
     expected.getParameterOffsets().stream()
         .filter(offset -> !actual.getParameterOffsets().contains(offset))
         .sorted(Comparator.reverseOrder())
         .forEach(offset -> source.insert(offset, Identifiers.quote(routine.name()) + "."));
+    return replaceSource(routine, source.toString());
+  }
+
+  /**
+   * Returns {@code routine} with the columns of {@code expected} in place of each star of its body
+   * that has others in {@code actual}. PostgreSQL does that for every star, at creation.
+   */
+  static RoutineDefinition expandChangedStars(
+      RoutineDefinition routine, BindingTrace expected, BindingTrace actual) {
+    StringBuilder source = new StringBuilder(routine.body().source());
+    new TreeMap<>(expected.getStarColumnsByOffset())
+        .reversed()
+        .forEach((offset, columns) -> {
+          Matcher star = STAR.matcher(source).region(offset, source.length());
+          // The star of TABLE is not in the text.
+          if (!columns.equals(actual.getStarColumnsByOffset().get(offset)) && star.lookingAt()) {
+            source.replace(offset, star.end(), " " + String.join(", ", columns) + " ");
+          }
+        });
+    return replaceSource(routine, source.toString());
+  }
+
+  private static RoutineDefinition replaceSource(RoutineDefinition routine, String source) {
+    RoutineDefinition.Body body = routine.body();
     return routine.withCode(
         routine.parameters(),
-        new RoutineDefinition.Body(body.language(), source.toString(), true, body.usedOids()));
+        new RoutineDefinition.Body(body.language(), source, true, body.usedOids()));
   }
 
   /**
@@ -149,11 +177,7 @@ final class StandardBodies {
     BindingTrace meaning = new BindingTrace();
     return routine.body().isStandard()
         && routine.body().usedOids().contains(item.oid())
-        && MeaningCheck.findError(
-                binding,
-                trace -> SqlLanguage.bindStandardBody(routine, binding, trace, false),
-                meaning)
-            == null
+        && MeaningCheck.bindsBody(binding, routine, meaning)
         && meaning.namesColumn(item.oid(), item.partId());
   }
 
@@ -163,11 +187,7 @@ final class StandardBodies {
     ExecutionContext binding = MeaningCheck.createBindingContext(context, catalog);
     BindingTrace expected = new BindingTrace();
     BindingTrace actual = new BindingTrace();
-    return MeaningCheck.findError(
-                binding,
-                trace -> SqlLanguage.bindStandardBody(routine, binding, trace, false),
-                expected)
-            == null
+    return MeaningCheck.bindsBody(binding, routine, expected)
         && MeaningCheck.findError(
                 binding,
                 trace -> SqlLanguage.bindStandardBody(routine, binding, trace, true),

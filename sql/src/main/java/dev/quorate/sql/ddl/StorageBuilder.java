@@ -70,9 +70,11 @@ final class StorageBuilder {
 
     ExecutionContext execution = context.createExecutionContext();
     BulkWriter output = BulkWriter.forTable(context, assignNewStorage(context, newTable));
-    TableSweep.visitAllColumns(
+    TableSweep.visitRowsAsCaller(
         context,
         oldTable,
+        TableSweep.getLiveColumns(oldTable),
+        EncodedPart.NONE,
         (_, oldRow) -> {
           Object[] row = transform.apply(oldRow);
           for (int position = 0; position < row.length; position++) {

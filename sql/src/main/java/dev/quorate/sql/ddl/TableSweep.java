@@ -73,13 +73,24 @@ final class TableSweep {
 
   private TableSweep() {}
 
-  static void visitAllColumns(DdlContext context, Table table, Visitor visitor) {
+  static BitSet getLiveColumns(Table table) {
     BitSet columns = new BitSet();
     table.getLivePositions().forEach(columns::set);
-    visitRows(context, table, columns, EncodedPart.NONE, visitor);
+    return columns;
   }
 
+  /** Runs {@code visitor} as the owner of {@code table}, so it may evaluate stored expressions. */
   static void visitRows(
+      DdlContext context, Table table, BitSet columns, EncodedPart part, Visitor visitor) {
+    context.runActionAsOwner(
+        table, () -> visitRowsAsCaller(context, table, columns, part, visitor));
+  }
+
+  /**
+   * Runs {@code visitor} as the statement's role. It may evaluate only the expressions that the
+   * statement has written or named, which must not get the privileges of the table's owner.
+   */
+  static void visitRowsAsCaller(
       DdlContext context, Table table, BitSet columns, EncodedPart part, Visitor visitor) {
     if (context.isKnownEmpty(table)) {
       return;
@@ -106,7 +117,8 @@ final class TableSweep {
 
   /**
    * Passes the entries of all rows to {@code output}, as {@link EntryBlock}s. If {@code
-   * isParallelSafe}, the threads that read the rows also compute and sort the entries.
+   * isParallelSafe}, the threads that read the rows also compute and sort the entries. The caller
+   * must be in {@link DdlContext#runAsOwner}.
    */
   static void computeEntries(
       DdlContext context,
@@ -121,6 +133,9 @@ final class TableSweep {
       return;
     }
     ExecutionContext execution = context.createExecutionContext();
+    if (!execution.isInRestrictedOperation()) {
+      throw new IllegalStateException("entries of " + table.name() + " need its owner's role");
+    }
     Object[] frame = createFrame(table);
     TableScan scan = planScan(table, columns, part);
     BlockScan blocks =

@@ -5,6 +5,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.PartitionMap;
 import dev.quorate.sql.table.PartitionTree;
@@ -16,7 +17,7 @@ import java.util.List;
 /** Tests whether a row belongs in a partition: each table above it must route the row toward it. */
 public final class PartitionConstraint {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Level(Scalar[] key, PartitionMap map, int expectedOid) {}
+  private record Level(Table parent, Scalar[] key, PartitionMap map, int expectedOid) {}
 
   private final Table table;
   private final List<Level> levels = new ArrayList<>();
@@ -28,6 +29,7 @@ public final class PartitionConstraint {
       Table parent = ancestry.get(index);
       levels.add(
           new Level(
+              parent,
               PartitionRouter.compileKey(expressions, parent),
               PartitionTree.of(expressions.getCatalog(), parent).getMap(),
               ancestry.get(index - 1).oid()));
@@ -41,12 +43,22 @@ public final class PartitionConstraint {
 
   public boolean test(ExecutionContext context, Object[] row) {
     for (Level level : levels) {
-      if (level.map.findPartition(PartitionRouter.evaluateKey(context, level.key, row))
-          != level.expectedOid) {
+      if (level.map.findPartition(evaluateKey(context, level, row)) != level.expectedOid) {
         return false;
       }
     }
     return true;
+  }
+
+  /** In maintenance, a key gets no privilege from a partition that has another owner. */
+  private static Object[] evaluateKey(ExecutionContext context, Level level, Object[] row) {
+    return context.isInRestrictedOperation()
+            && context.getCurrentRole().oid() != level.parent.acl().ownerOid()
+            && !Arrays.stream(level.key).allMatch(Slot.class::isInstance)
+        ? context
+            .getSecurity()
+            .runRestricted(level.parent, () -> PartitionRouter.evaluateKey(context, level.key, row))
+        : PartitionRouter.evaluateKey(context, level.key, row);
   }
 
   SqlException createViolation(ExecutionContext context, Object[] row) {

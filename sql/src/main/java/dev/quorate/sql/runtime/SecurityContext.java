@@ -104,7 +104,7 @@ public final class SecurityContext {
     int ownerOid = table.acl().ownerOid();
     if (caller.oid() != ownerOid && !catalog.isMember(caller, ownerOid)) {
       // Otherwise the caller would choose what the names in the owner's routines denote.
-      String path = SettingDefaults.resolveSearchPath(catalog);
+      String path = SettingDefaults.resolveSearchPath(catalog, ownerOid);
       session.setSessionSettings(
           settings.set("search_path", path.isBlank() ? "pg_temp" : path + ", pg_temp", true));
     }

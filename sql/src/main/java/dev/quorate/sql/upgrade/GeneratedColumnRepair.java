@@ -36,7 +36,7 @@ final class GeneratedColumnRepair {
       hasProgressed = false;
       lastError = null;
       try {
-        transactions.read(this::runPass);
+        transactions.readTable(table.oid(), this::runPass);
       } catch (SqlException e) {
         lastError = e;
       }

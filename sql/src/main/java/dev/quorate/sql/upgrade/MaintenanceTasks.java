@@ -1,6 +1,7 @@
 package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.catalog.SettingDefaults;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.MaintenanceTimeout;
 import dev.quorate.sql.runtime.SessionState;
@@ -13,15 +14,16 @@ final class MaintenanceTasks {
   private MaintenanceTasks() {}
 
   /**
-   * Runs {@code task} under {@code timeout}, with the search path that new sessions of the database
-   * have: the functions' bodies resolved their names by it when the rows were written.
+   * Runs {@code task} under {@code timeout}, with the database's search path, as far as the owner
+   * of {@code table} can trust it: the functions' bodies resolved their names by it when the rows
+   * were written.
    */
   static <T extends @Nullable Object> T run(
-      ExecutionContext context, MaintenanceTimeout timeout, Supplier<T> task) {
+      ExecutionContext context, Table table, MaintenanceTimeout timeout, Supplier<T> task) {
     SessionState session = context.getSession();
     SessionSettings original = session.getSessionSettings();
-    session.setSessionSettings(
-        original.set("search_path", SettingDefaults.resolveSearchPath(context.getCatalog()), true));
+    String path = SettingDefaults.resolveSearchPath(context.getCatalog(), table.acl().ownerOid());
+    session.setSessionSettings(original.set("search_path", path, true));
     try {
       return timeout.runTask(session, task);
     } finally {

@@ -230,10 +230,12 @@ public final class Migration {
   private @Nullable String readIndex(
       Index index, BiFunction<ExecutionContext, Index, @Nullable String> check) {
     try {
-      return transactions.<@Nullable String>read(snapshot -> {
-        Index current = findCurrent(snapshot.getCatalog(), index);
-        return current == null ? null : check.apply(snapshot, current);
-      });
+      return transactions.<@Nullable String>readTable(
+          index.tableOid(),
+          snapshot -> {
+            Index current = findCurrent(snapshot.getCatalog(), index);
+            return current == null ? null : check.apply(snapshot, current);
+          });
     } catch (SqlException e) {
       if (e.getState().describesAttempt()) {
         throw e;
@@ -248,12 +250,14 @@ public final class Migration {
       new GeneratedColumnRepair(transactions, table).run(log);
     }
     Set<Constraint.Check> violated =
-        transactions.read(snapshot -> {
-          Table current = snapshot.getCatalog().find(Table.class, table.oid());
-          return current == null || !mayViolateChecks(current)
-              ? Set.of()
-              : new TableVerifier(snapshot, current).findViolatedChecks();
-        });
+        transactions.readTable(
+            table.oid(),
+            snapshot -> {
+              Table current = snapshot.getCatalog().find(Table.class, table.oid());
+              return current == null || !mayViolateChecks(current)
+                  ? Set.of()
+                  : new TableVerifier(snapshot, current).findViolatedChecks();
+            });
     recordRepair(
         version,
         editor -> {

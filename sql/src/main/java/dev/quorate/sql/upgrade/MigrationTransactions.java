@@ -69,10 +69,18 @@ public final class MigrationTransactions {
   <T extends @Nullable Object> T read(Function<ExecutionContext, T> query) {
     Transaction transaction = readers.get();
     try {
-      return transaction.runStatement(() -> runWithTimeout(createContext(transaction), query));
+      return transaction.runStatement(() -> query.apply(createContext(transaction)));
     } finally {
       SideTransactions.abandon(transaction);
     }
+  }
+
+  /** Is {@link #read} for a {@code query} that evaluates expressions of a table. */
+  <T extends @Nullable Object> T readTable(int tableOid, Function<ExecutionContext, T> query) {
+    return read(context -> {
+      Table table = context.getCatalog().find(Table.class, tableOid);
+      return table == null ? query.apply(context) : runWithTimeout(context, table, query);
+    });
   }
 
   /**
@@ -89,7 +97,7 @@ public final class MigrationTransactions {
               ? change.apply(context)
               : context
                   .getSecurity()
-                  .<T>runRestricted(table, () -> runWithTimeout(context, change));
+                  .<T>runRestricted(table, () -> runWithTimeout(context, table, change));
         });
   }
 
@@ -153,8 +161,8 @@ public final class MigrationTransactions {
   }
 
   private <T extends @Nullable Object> T runWithTimeout(
-      ExecutionContext context, Function<ExecutionContext, T> task) {
-    return MaintenanceTasks.run(context, timeout, () -> task.apply(context));
+      ExecutionContext context, Table table, Function<ExecutionContext, T> task) {
+    return MaintenanceTasks.run(context, table, timeout, () -> task.apply(context));
   }
 
   private ExecutionContext createContext(Transaction transaction) {

@@ -71,7 +71,7 @@ public final class TableVerifier {
 
   /** Returns one line for each problem. It skips the index of an unfinished concurrent build. */
   public List<String> findProblems() {
-    return MaintenanceTasks.run(context, new MaintenanceTimeout(), this::listProblems);
+    return MaintenanceTasks.run(context, table, new MaintenanceTimeout(), this::listProblems);
   }
 
   private List<String> listProblems() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.upgrade.CatalogRecords;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,90 @@ class CodeRoleTest extends DatabaseTest {
         GRANT INSERT ON event TO tenant
         """);
     other.execute(sql);
+    assertNoForeignCall();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE FUNCTION get_bucket(value state) RETURNS int IMMUTABLE RETURN 0 + 1",
+        "ALTER TYPE state RENAME VALUE 'open' TO 'draft'",
+        "ALTER TYPE parcel ADD ATTRIBUTE depth int",
+        "ALTER TYPE parcel DROP ATTRIBUTE width",
+        "ALTER TYPE parcel RENAME ATTRIBUTE width TO depth",
+        "ALTER TABLE tenant.event ATTACH PARTITION detached FOR VALUES IN (2)",
+        "CREATE TABLE added PARTITION OF tenant.event FOR VALUES IN (2)"
+      })
+  void storedKeyRunsAsItsOwnerOverExistingRows(String change) {
+    session.execute(
+        """
+        CREATE TYPE state AS ENUM ('open');
+        CREATE TYPE parcel AS (state state, width int);
+        CREATE FUNCTION get_bucket(value state) RETURNS int IMMUTABLE RETURN 1
+        """);
+    other.execute(
+        """
+        CREATE OR REPLACE FUNCTION observe(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+        DECLARE unused public.parcel;
+        BEGIN IF current_user <> 'tenant' THEN RAISE 'called as %%', current_user; END IF; RETURN value; END $$;
+        CREATE TABLE event (id int, state state)
+          PARTITION BY LIST ((observe(get_bucket(state)) * observe(1) * %1$s * id));
+        CREATE TABLE own PARTITION OF event FOR VALUES IN (1);
+        CREATE INDEX ON own ((observe(get_bucket(state)) * observe(1) * %1$s))
+        """
+            .formatted(VALUE));
+    session.execute(
+        """
+        CREATE TABLE inherited PARTITION OF tenant.event DEFAULT;
+        CREATE TABLE detached (id int, state state);
+        INSERT INTO detached VALUES (2)
+        """);
+    other.execute("INSERT INTO event VALUES (1), (3)");
+    assertThat(session.getSqlState(change)).isEqualTo("00000");
+    assertThat(CatalogRecords.findProblems(database, "inherited")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tenant, pg_catalog, app",
+        "shared, pg_catalog, app",
+        "\"$user\", pg_catalog, app",
+        "pg_temp, app, tenant"
+      })
+  void ownersCodeIgnoresTheSchemasOfTheDatabasesOwner(String searchPath) {
+    session.execute(
+        """
+        ALTER DATABASE quorate OWNER TO tenant;
+        CREATE ROLE auditor;
+        CREATE SCHEMA app; CREATE SCHEMA shared; CREATE SCHEMA auditor AUTHORIZATION tenant;
+        GRANT USAGE ON SCHEMA app TO PUBLIC;
+        GRANT ALL ON SCHEMA shared TO PUBLIC;
+        GRANT ALL ON foreign_calls TO auditor;
+        GRANT USAGE ON SCHEMA tenant, auditor TO auditor
+        """);
+    other.execute("CREATE TYPE size AS (width int)");
+    session.execute(
+        """
+        SET search_path = app, public;
+        CREATE FUNCTION strip(text) RETURNS text IMMUTABLE RETURN btrim($1);
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN RETURN lower(strip(value)); END';
+        CREATE TABLE public.event (name text, size tenant.size) PARTITION BY LIST (fold(name || (size IS NULL)));
+        CREATE TABLE public.part PARTITION OF event DEFAULT;
+        CREATE INDEX ON part (size, fold(name));
+        INSERT INTO event VALUES ('a');
+        ALTER TABLE event OWNER TO auditor;
+        ALTER TABLE part OWNER TO auditor
+        """);
+    for (String schema : List.of("tenant", "shared", "auditor")) {
+      other.execute(
+          "CREATE FUNCTION %s.lower(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM tenant.count_call(); RETURN $1; END'"
+              .formatted(schema));
+    }
+    other.execute("ALTER DATABASE quorate SET search_path = " + searchPath);
+    assertThat(CatalogRecords.findProblems(database, "part")).isEmpty();
+    other.execute("ALTER TYPE size RENAME ATTRIBUTE width TO depth");
     assertNoForeignCall();
   }
 

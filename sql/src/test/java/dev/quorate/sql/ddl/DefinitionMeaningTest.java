@@ -309,6 +309,57 @@ class DefinitionMeaningTest extends DatabaseTest {
     assertThat(session.getSqlState(LABEL_SWAP.getFirst())).isEqualTo("0A000");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO history SELECT *, 'x' FROM item",
+        "INSERT INTO history SELECT*FROM item",
+        "INSERT INTO history SELECT \"a*\" . *, 'x' FROM item \"a*\"",
+        "INSERT INTO history SELECT * FROM item, (SELECT 'x') actor",
+        "INSERT INTO history SELECT * FROM item JOIN (SELECT 1 AS id, 'x' AS note) actor USING (id)",
+        "INSERT INTO history SELECT * FROM (SELECT *, 'x' FROM item) rows",
+        "INSERT INTO history SELECT a, b FROM (SELECT *, 'x' FROM item) rows (a, b)",
+        "INSERT INTO history SELECT column1, column2 FROM item, LATERAL (VALUES (item.*, 'x')) rows",
+        "INSERT INTO history SELECT id FROM (SELECT *, -id FROM item ORDER BY 2 LIMIT 1) rows",
+        "INSERT INTO history SELECT count(*) FROM (SELECT * FROM item a JOIN item b ON a.id = b.id) rows",
+        "INSERT INTO history SELECT *, 'x' FROM item WHERE id = length(note)",
+        "WITH moved AS (DELETE FROM item RETURNING *, 'x') INSERT INTO history SELECT * FROM moved"
+      })
+  void addedColumnShiftsNoValueOfABody(String statement) {
+    session.execute(
+        """
+        CREATE TABLE item (id int);
+        CREATE TABLE history (id int, actor text);
+        INSERT INTO item VALUES (1), (2);
+        CREATE FUNCTION archive(note text) RETURNS void BEGIN ATOMIC %s; END
+        """
+            .formatted(statement));
+    String query = "SELECT id, actor FROM history ORDER BY id";
+    session.execute("BEGIN; SELECT archive('a')");
+    List<String> expected = session.query(query);
+    session.execute(
+        """
+        ROLLBACK;
+        ALTER TABLE history ADD note text;
+        ALTER TABLE item ADD note text DEFAULT 'fragile';
+        SELECT archive('a')
+        """);
+    assertThat(session.query(query)).isNotEmpty().isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE item", "SELECT (item).*, 'x' FROM item"})
+  void addedColumnIsRefusedIfAStarCannotBeExpanded(String query) {
+    session.execute(
+        """
+        CREATE TABLE item (id int);
+        CREATE TABLE history (id int, actor text, note text);
+        CREATE FUNCTION archive() RETURNS void BEGIN ATOMIC INSERT INTO history %s; END
+        """
+            .formatted(query));
+    assertThat(session.getSqlState("ALTER TABLE item ADD note text")).isEqualTo("2BP01");
+  }
+
   @Test
   void parameterOfABodyIsNotCapturedByAnAddedColumn() {
     session.execute(

@@ -16,7 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Reads and edits the stored catalog, to simulate what another release wrote. */
-final class CatalogRecords {
+public final class CatalogRecords {
   private CatalogRecords() {}
 
   static Catalog readCatalog(TestDatabase database) {
@@ -27,7 +27,7 @@ final class CatalogRecords {
   }
 
   /** Returns what the verifier reports for {@code tableName} in the public schema. */
-  static List<String> findProblems(TestDatabase database, String tableName) {
+  public static List<String> findProblems(TestDatabase database, String tableName) {
     Transaction reader = database.getStorage().getDatabase().beginReadOnly(Isolation.SERIALIZABLE);
     try {
       return reader.runStatement(() -> {

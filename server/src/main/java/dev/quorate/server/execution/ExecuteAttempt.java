@@ -426,6 +426,8 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
                 : type.decodeValue(
                     values[index], request.parameters().formats().isBinary(index), context);
         parsedBytes = Values.reserveParsedRow(parsedBytes, parameters[index]);
+      } else {
+        var _ = types.get(index).checkDomain(null, context);
       }
     }
     return context;

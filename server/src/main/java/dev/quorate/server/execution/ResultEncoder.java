@@ -42,7 +42,7 @@ public class ResultEncoder implements ResultSink {
 
   public static Description toDescription(StatementDescription description) {
     int[] parameterTypeOids =
-        description.parameterTypes().stream().mapToInt(DataType::getOid).toArray();
+        description.parameterTypes().stream().mapToInt(DataType::getDeclaredOid).toArray();
     return new Description(parameterTypeOids, toWireColumns(description.columns()));
   }
 

@@ -2,14 +2,19 @@ package dev.quorate.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Request.Parameters;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.TypeCategory;
 import dev.quorate.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the literals and text parameters of a portal the time zone and DateStyle of its Bind. They
@@ -42,23 +47,48 @@ final class BoundTimeZone {
             .set(DataStatements.SEARCH_PATH, bound.get(DataStatements.SEARCH_PATH), true));
     return Steps.DONE
         .thenCompose(_ -> dispatcher.analyze(portal.prepared))
-        .thenAccept(analyzed -> {
+        .thenCompose(analyzed -> {
           portal.prepared = analyzed;
-          portal.parameters =
-              addOffsets(
-                  portal.parameters, requireNonNull(analyzed.getDescription()).parameterTypeOids());
+          return findTypes(requireNonNull(analyzed.getDescription()).parameterTypeOids());
         })
+        .thenAccept(types -> portal.parameters = addOffsets(portal.parameters, types))
         .whenComplete((_, _) -> session.state.setSessionSettings(current));
   }
 
-  private Parameters addOffsets(Parameters parameters, int[] typeOids) {
+  /** An entry is null for a type that is not committed. */
+  private CompletableFuture<List<@Nullable DataType>> findTypes(int[] typeOids) {
+    List<@Nullable DataType> builtInTypes = mapTypes(typeOids, Types::findByOid);
+    if (!builtInTypes.contains(null)) {
+      return CompletableFuture.completedFuture(builtInTypes);
+    }
+    ExecutionServices services = session.services.execution();
+    return services.readCurrentData(
+        session.eventLoop,
+        reader ->
+            mapTypes(
+                typeOids,
+                services.engine().createContext(session.state, reader).getCatalog()::findType));
+  }
+
+  private static List<@Nullable DataType> mapTypes(
+      int[] typeOids, IntFunction<@Nullable DataType> finder) {
+    List<@Nullable DataType> types = new ArrayList<>();
+    for (int oid : typeOids) {
+      types.add(finder.apply(oid));
+    }
+    return types;
+  }
+
+  private Parameters addOffsets(Parameters parameters, List<@Nullable DataType> types) {
     var values = parameters.values().clone();
-    for (int index = 0; index < Math.min(values.length, typeOids.length); index++) {
-      DataType type = Types.findByOid(typeOids[index]);
+    for (int index = 0; index < Math.min(values.length, types.size()); index++) {
+      DataType type = types.get(index);
       byte[] text = parameters.formats().isBinary(index) ? null : values[index];
       if (text != null
           && type != null
-          && type.contains(part -> part.getCategory() == TypeCategory.DATETIME)) {
+          && type.contains(part -> part.getCategory() == TypeCategory.DATETIME)
+          // The session cannot resolve the name in a field of such a type.
+          && !type.contains(Types::isOidAlias)) {
         Object value = type.decodeValue(text, false, session.state);
         values[index] = type.encodeValue(value, false, session.state);
       }

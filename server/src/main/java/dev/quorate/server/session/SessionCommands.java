@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
 import dev.quorate.server.execution.Description;
+import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Parameters;
@@ -14,7 +15,9 @@ import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.binder.ArgumentCasts;
 import dev.quorate.sql.builtin.Notifications;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -25,12 +28,16 @@ import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.system.TemporaryStorageFunctions;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** PREPARE, EXECUTE, DEALLOCATE, DISCARD, and the statements of cursors. */
@@ -108,12 +115,12 @@ final class SessionCommands {
     if (names.isEmpty()) {
       return completedFuture(NO_TYPES);
     }
+    // A parameter is described with its domain, and a result column with the base type.
     String sql =
-        names.stream()
-            .map(name -> "NULL::" + SqlPrinter.print(name))
+        IntStream.range(0, names.size())
+            .mapToObj(index -> "$" + (index + 1) + "::" + SqlPrinter.print(names.get(index)))
             .collect(Collectors.joining(", ", "SELECT ", ""));
-    return prepare(sql, NO_TYPES)
-        .thenApply(query -> Objects.requireNonNull(query.getResultSignature()).typeOids());
+    return prepare(sql, NO_TYPES).thenApply(query -> getDescription(query).parameterTypeOids());
   }
 
   private CompletableFuture<?> executePrepared(
@@ -157,10 +164,34 @@ final class SessionCommands {
     if (arguments.isEmpty()) {
       return completedFuture(Parameters.NONE);
     }
+    return (Arrays.stream(typeOids).allMatch(oid -> Types.findByOid(oid) != null)
+            ? completedFuture(false)
+            : supportsArgumentCasts())
+        .thenCompose(castsUserTypes -> queryArguments(arguments, typeOids, castsUserTypes));
+  }
+
+  /** Returns whether every node knows {@link ArgumentCasts}. The cluster version never falls. */
+  private CompletableFuture<Boolean> supportsArgumentCasts() {
+    ExecutionServices services = session.services.execution();
+    Function<Transaction, Boolean> query =
+        reader ->
+            services.engine().getCatalog(reader).getClusterVersion().isAtLeast(ClusterVersion.V5);
+    return Boolean.TRUE.equals(services.tryReadAppliedData(query))
+        ? completedFuture(true)
+        : services.readCurrentData(session.eventLoop, query);
+  }
+
+  private CompletableFuture<Parameters> queryArguments(
+      List<Expr> arguments, int[] typeOids, boolean castsUserTypes) {
     StringJoiner sql = new StringJoiner(", ", "SELECT ", "");
     boolean[] isBinary = new boolean[typeOids.length];
     for (int index = 0; index < typeOids.length; index++) {
       DataType type = Types.findByOid(typeOids[index]);
+      if (type == null && castsUserTypes) {
+        isBinary[index] = true;
+        sql.add(ArgumentCasts.formatCast(SqlPrinter.print(arguments.get(index)), typeOids[index]));
+        continue;
+      }
       // The text of a float or a date can be inexact, and the arguments can change the settings.
       isBinary[index] = type != null && (type.hasFloats() || ResultEncoder.hasDates(type));
       String cast = type == null ? "" : "::pg_catalog." + Identifiers.quote(type.getName());

@@ -10,6 +10,7 @@ import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
@@ -184,6 +185,26 @@ public final class Binder {
   /** Lets the text of the statement, unlike views and stored expressions, name its variables. */
   public void enableVariables() {
     statement.variables = statement.context.getVariables();
+  }
+
+  /**
+   * Binds writes without the unique indexes that ON CONFLICT infers and the triggers of views,
+   * which a dump creates after the routines. Such a plan must not run.
+   */
+  public void ignoreWriteMechanisms() {
+    statement.ignoresWriteMechanisms = true;
+  }
+
+  public boolean ignoresWriteMechanisms() {
+    return statement.ignoresWriteMechanisms;
+  }
+
+  /** Records that the statement is valid only while {@code key} exists. */
+  public void recordRequiredKey(Constraint.Unique key) {
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordKey(key);
+    }
   }
 
   /** Records the meaning of all that is bound from now on in {@code trace}. */

@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +59,7 @@ public final class BindingTrace {
   private final Map<Integer, List<String>> starColumnsByOffset = new HashMap<>();
   private final Set<Integer> parameterOffsets = new HashSet<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
+  private final Set<Integer> keyOids = new TreeSet<>();
 
   /** Binds the query of {@code view}, and records its meaning. */
   public void bindView(ViewDefinition view, ExecutionContext context) {
@@ -92,6 +95,15 @@ public final class BindingTrace {
   /** Returns whether an expression names the column at {@code position} of {@code relationOid}. */
   public boolean namesColumn(int relationOid, int position) {
     return namedColumns.contains(List.of(relationOid, position));
+  }
+
+  /** Returns the OIDs of the constraints that GROUP BY or ON CONFLICT ON CONSTRAINT needs. */
+  public Set<Integer> getKeyOids() {
+    return keyOids;
+  }
+
+  void recordKey(Constraint.Unique key) {
+    keyOids.add(key.oid());
   }
 
   void recordType(DataType type) {

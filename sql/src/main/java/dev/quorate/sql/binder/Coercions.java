@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -37,12 +38,12 @@ final class Coercions {
   /** Returns {@code value} as a {@code target}, or null if {@code context} allows no such cast. */
   @Nullable Scalar tryCoerce(Scalar value, DataType target, CastContext context) {
     DataType source = value.type();
-    // The input of a parameter checks its domain only if it is not null.
+    // A routine's parameter can be an unchecked null, and routing must see the routines of a check.
     if (source.equals(target) && !(target.isDomain() && value instanceof Parameter)) {
       return value;
     }
     if (target.isDomain()) {
-      Scalar base = tryCoerce(value, target.getBaseType(), context);
+      Scalar base = tryCoerce(inferDomain(value, target), target.getBaseType(), context);
       return base == null
           ? null
           : DomainRoutines.markChecks(Constructs.createDomainCheck(base, target), statement);
@@ -81,6 +82,18 @@ final class Coercions {
         ? new Relabel(target, value)
         : DomainRoutines.markChecks(
             Call.create(Routine.ofCast(cast, source, target, context), List.of(value)), statement);
+  }
+
+  /**
+   * Gives a parameter of unknown type the type {@code domain}, whose input applies its modifier
+   * without truncation. The sessions of earlier cluster versions expect the base type.
+   */
+  private Scalar inferDomain(Scalar value, DataType domain) {
+    return value instanceof Parameter parameter
+            && value.type().is(Types.UNKNOWN)
+            && statement.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? statement.inferParameter(parameter.index(), domain)
+        : value;
   }
 
   /** Returns {@code ROW(fields)}, which a later cast can still give other field types. */

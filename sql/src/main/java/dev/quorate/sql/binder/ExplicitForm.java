@@ -163,6 +163,11 @@ public final class ExplicitForm {
               expandList(casts, (Expr.InList) bound, list);
           case Expr.Binary _, Expr.QuantifiedArray _, Expr.IsDistinct _ ->
               adjustOperands((Expr) copy, casts);
+          case Expr.Conditional call when call.kind() == Expr.ConditionalKind.NULLIF ->
+              new Expr.Conditional(
+                  call.kind(),
+                  call.arguments().stream().map(value -> adjustOperand(value, "=", casts)).toList(),
+                  call.position());
           case Expr.Cast cast when isRedundant((Expr.Cast) bound, casts) -> cast.operand();
           case Expr.FunctionCall call
               when KEYWORD_FUNCTIONS.contains(call.name().name()) && call.name().schema() != null ->

@@ -381,6 +381,9 @@ final class FunctionBinder {
   /** Binds {@code pg_typeof(x)}, and {@code type(x)} if no function has the name of the type. */
   private @Nullable Scalar tryBindSpecialForm(Expr.FunctionCall call, List<Scalar> arguments) {
     String name = call.name().name();
+    if (name.equals(ArgumentCasts.FUNCTION_NAME)) {
+      return ArgumentCasts.tryBindCall(arguments, scope);
+    }
     if (arguments.size() != 1) {
       return null;
     }

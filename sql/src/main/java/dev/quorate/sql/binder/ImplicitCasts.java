@@ -10,7 +10,6 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.FunctionDefinition;
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -239,9 +238,6 @@ final class ImplicitCasts {
       // The names "character" and "bit" have the length 1.
       return new TypeName(QualifiedName.of(type.stripArray().getName()), List.of(), type.isArray());
     }
-    return Parser.parseTypeName(
-        Types.isBuiltIn(type)
-            ? type.toString()
-            : Types.REGTYPE.formatText((long) type.getDeclaredOid(), statement.context));
+    return NameTranslator.toTypeName(type, statement.context);
   }
 }

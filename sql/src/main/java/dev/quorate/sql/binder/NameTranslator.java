@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
@@ -100,6 +101,14 @@ public final class NameTranslator {
     return QualifiedName.of(
         isVisible ? null : context.getCatalog().get(Schema.class, routine.schemaOid()).name(),
         routine.name());
+  }
+
+  /** Returns the name of {@code type}, with its schema unless the search path finds it. */
+  public static TypeName toTypeName(DataType type, ExecutionContext context) {
+    return Parser.parseTypeName(
+        Types.isBuiltIn(type)
+            ? type.toString()
+            : Types.REGTYPE.formatText((long) type.getDeclaredOid(), context));
   }
 
   private TypeName translateType(TypeName typeName) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -153,6 +154,11 @@ final class PlanBuilder {
       if (isInRow && isPrimaryKeyGrouped(source, keys)) {
         if (scope.statement.resolvedNames != null) {
           scope.statement.resolvedNames.recordGroupedTable(source);
+        }
+        if (source.relation() instanceof Table table) {
+          table.getConstraints(Constraint.Unique.class).stream()
+              .filter(Constraint.Unique::primary)
+              .forEach(scope.statement.binder::recordRequiredKey);
         }
         return;
       }

@@ -95,6 +95,9 @@ final class StatementState {
   /** Whether parameters are bound as constants with the values of the running execution. */
   boolean inlinesParameters;
 
+  /** See {@link Binder#ignoreWriteMechanisms}. */
+  boolean ignoresWriteMechanisms;
+
   /** Null for a parameter that is neither declared nor referenced. */
   private final List<@Nullable DataType> parameterTypes = new ArrayList<>();
 
@@ -152,8 +155,11 @@ final class StatementState {
     Parameter parameter = referenceParameter(index);
     // A literal has the unknown type each time that it is bound.
     hasParameterUnlikeLiteral |= inferredParameters.get(index);
-    // A function call omits a void parameter, but no constant.
-    return inlinesParameters && !parameter.type().is(Types.VOID)
+    // A function call omits a void parameter, but no constant. A null constant of a domain would
+    // skip the check that a parameter gets.
+    return inlinesParameters
+            && !parameter.type().is(Types.VOID)
+            && !(parameter.type().isDomain() && context.getParameters()[index] == null)
         ? new Constant(parameter.type(), context.getParameters()[index])
         : parameter;
   }

@@ -75,7 +75,9 @@ public final class WriteTarget {
             scope.statement,
             new Level(relation, scope.resolver),
             event,
-            view -> ViewStack.hasInsteadTrigger(catalog, view, event));
+            view ->
+                scope.statement.ignoresWriteMechanisms
+                    || ViewStack.hasInsteadTrigger(catalog, view, event));
     for (Level level : stack.levels) {
       if (level.relation() instanceof ViewDefinition view) {
         scope.statement.writtenViewOids.add(view.oid());

@@ -150,7 +150,7 @@ final class AggregateCreation {
 
     Binder binder = DmlPlanner.createBinder(execution, execution.createResolver(), List.of());
     SupportFunction transition = resolveSupportFunction(binder, execution, transitionName, types);
-    if (!transition.resultType().is(PolymorphicTypes.instantiateSample(stateType))) {
+    if (!isStateType(transition.resultType(), PolymorphicTypes.instantiateSample(stateType))) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "return type of transition function " + transitionName.value() + " is not " + stateType);
@@ -159,7 +159,7 @@ final class AggregateCreation {
     String initialState = initialOption == null ? null : initialOption.value();
     if (initialState == null
         && transition.isStrict()
-        && (types.size() < 2 || !types.get(1).is(stateType))) {
+        && (types.size() < 2 || !isStateType(types.get(1), stateType))) {
       throw RoutineParameters.createError(
           "must not omit initial value when transition function is strict and transition type is not compatible with input type");
     }
@@ -221,6 +221,11 @@ final class AggregateCreation {
     return moving.aggregation();
   }
 
+  /** A value of {@code type} becomes the state without a check of the state's domain. */
+  private static boolean isStateType(DataType type, DataType stateType) {
+    return stateType.isDomain() ? type.equals(stateType) : type.is(stateType);
+  }
+
   private static int resolveInverse(
       Binder binder,
       ExecutionContext execution,
@@ -228,7 +233,7 @@ final class AggregateCreation {
       List<DataType> types,
       SupportFunction transition) {
     SupportFunction inverse = resolveSupportFunction(binder, execution, name, types);
-    if (!inverse.resultType().is(transition.resultType())) {
+    if (!isStateType(inverse.resultType(), transition.resultType())) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "return type of inverse transition function "

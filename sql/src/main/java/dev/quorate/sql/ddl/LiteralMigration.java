@@ -130,6 +130,7 @@ final class LiteralMigration {
         literalFinder.apply(split).stream()
             .filter(typed -> typed.dependsOnZoneOrClock(context))
             .toList(),
+        context,
         typed ->
             typed.types().size() > 1
                 ? typed.literal()

@@ -203,7 +203,10 @@ final class PublicationDdl {
           SqlState.WRONG_OBJECT_TYPE,
           "cannot use non-unique index \"" + name + "\" as replica identity");
     }
-    if (index.deferral() != null || !index.getExpressions().isEmpty() || !index.valid()) {
+    // A dump sets the identity of a partitioned table before it attaches the partitions' indexes.
+    if (index.deferral() != null
+        || !index.getExpressions().isEmpty()
+        || !(index.valid() || table.isPartitioned())) {
       throw SqlException.unsupported(
           "a deferrable, expression, partial or invalid index as replica identity");
     }

@@ -65,11 +65,13 @@ final class RoutineCreation {
     }
     routine = store(context, routine, statement.orReplace());
     ExecutionContext execution = context.createExecutionContext();
-    if (body.isStandard()
-        || execution.getSession().getSettings().get("check_function_bodies").equals("on")) {
+    if (execution.getSession().getSettings().get("check_function_bodies").equals("on")) {
       // The body may call the routine itself.
       context.editor.publish();
       validate(routine, context.createExecutionContext());
+    } else if (body.isStandard()) {
+      context.editor.publish();
+      StandardBodies.requireValid(routine, context.createExecutionContext());
     }
   }
 

@@ -44,6 +44,11 @@ public final class RoutineDependencies {
     return oids;
   }
 
+  /** Returns the OIDs of the primary keys and unique constraints that an unquoted body needs. */
+  public static Set<Integer> findKeyOids(RoutineDefinition routine, ExecutionContext context) {
+    return StandardBodies.findKeyOids(routine, context);
+  }
+
   /** Returns the routines that depend on each object, by its OID. A schema's members count. */
   static Map<Integer, List<RoutineDefinition>> indexDependents(ExecutionContext context) {
     Map<Integer, List<RoutineDefinition>> routinesByOid = new HashMap<>();

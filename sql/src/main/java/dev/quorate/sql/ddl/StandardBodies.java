@@ -54,6 +54,8 @@ import org.jspecify.annotations.Nullable;
 final class StandardBodies {
   private static final Pattern STAR =
       Pattern.compile("(?:(?:\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)\\s*\\.\\s*)*\\*");
+  private static final Pattern KEY_CLAUSE =
+      Pattern.compile("group|constraint", Pattern.CASE_INSENSITIVE);
 
   private final ExecutionContext context;
   private final SqlParameters parameters;
@@ -170,14 +172,36 @@ final class StandardBodies {
     }
   }
 
+  /** Checks the body of {@code routine} without the keys and triggers that only its runs need. */
+  static void requireValid(RoutineDefinition routine, ExecutionContext context) {
+    ExecutionContext binding = context.forBindingOnly();
+    SqlException error =
+        MeaningCheck.findError(
+            binding,
+            trace -> SqlLanguage.bindStandardBody(routine, binding, trace, false),
+            new BindingTrace());
+    if (error != null) {
+      throw error.without(SqlException.Field.POSITION);
+    }
+  }
+
+  /** Returns the OIDs of the constraints without which the body of {@code routine} is invalid. */
+  static Set<Integer> findKeyOids(RoutineDefinition routine, ExecutionContext context) {
+    BindingTrace meaning = new BindingTrace();
+    return routine.body().isStandard()
+            && KEY_CLAUSE.matcher(routine.body().source()).find()
+            && MeaningCheck.bindsBody(context.forBindingOnly(), routine, meaning)
+        ? meaning.getKeyOids()
+        : Set.of();
+  }
+
   /** Returns whether the body of {@code routine} reads the column {@code item} by its name. */
   static boolean namesColumn(
       RoutineDefinition routine, Dependencies.Item item, ExecutionContext context) {
-    ExecutionContext binding = context.forBindingOnly();
     BindingTrace meaning = new BindingTrace();
     return routine.body().isStandard()
         && routine.body().usedOids().contains(item.oid())
-        && MeaningCheck.bindsBody(binding, routine, meaning)
+        && MeaningCheck.bindsBody(context.forBindingOnly(), routine, meaning)
         && meaning.namesColumn(item.oid(), item.partId());
   }
 
@@ -246,6 +270,7 @@ final class StandardBodies {
     context.setVariables(parameters);
     Binder binder = DmlPlanner.createBinder(context, resolver, parameters.getTypes());
     binder.enableVariables();
+    binder.ignoreWriteMechanisms();
     binder.planStatement(statement);
     return binder;
   }

@@ -5,8 +5,8 @@ import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.TypedLiteral;
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
@@ -22,7 +22,10 @@ final class StoredLiterals {
   private final IdentityHashMap<String, TypedLiteral> literalsByText = new IdentityHashMap<>();
   private final Set<Expr> addedCasts = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private StoredLiterals(Function<TypedLiteral, Expr> replacer) {
+  private final ExecutionContext context;
+
+  private StoredLiterals(Function<TypedLiteral, Expr> replacer, ExecutionContext context) {
+    this.context = context;
     this.replacer = replacer;
   }
 
@@ -31,14 +34,18 @@ final class StoredLiterals {
    * The cast keeps the literal's type when ALTER TABLE changes that of a column.
    */
   static <T> T resolve(T tree, List<TypedLiteral> literals, ExecutionContext context) {
-    return replace(tree, literals, typed -> resolveLiteral(typed, context));
+    return replace(tree, literals, context, typed -> resolveLiteral(typed, context));
   }
 
   /**
    * Returns {@code tree} with each of {@code literals} as a cast of what {@code replacer} gives.
    */
-  static <T> T replace(T tree, List<TypedLiteral> literals, Function<TypedLiteral, Expr> replacer) {
-    StoredLiterals rewriter = new StoredLiterals(replacer);
+  static <T> T replace(
+      T tree,
+      List<TypedLiteral> literals,
+      ExecutionContext context,
+      Function<TypedLiteral, Expr> replacer) {
+    StoredLiterals rewriter = new StoredLiterals(replacer, context);
     literals.forEach(typed -> rewriter.literalsByText.put(typed.literal().text(), typed));
     return Trees.rewrite(tree, rewriter::rewriteNode);
   }
@@ -73,7 +80,8 @@ final class StoredLiterals {
       return value;
     }
     Expr cast =
-        new Expr.Cast(value, Parser.parseTypeName(types.getFirst().toString()), value.position());
+        new Expr.Cast(
+            value, NameTranslator.toTypeName(types.getFirst(), context), value.position());
     addedCasts.add(cast);
     return cast;
   }

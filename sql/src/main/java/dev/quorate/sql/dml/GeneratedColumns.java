@@ -1,12 +1,10 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.expression.Scalar;
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -35,10 +33,7 @@ public final class GeneratedColumns {
       if (column.generation() == Column.Generation.STORED
           && column.expression() != null
           && filter.test(column.expression())) {
-        valuesByPosition.put(
-            position,
-            expressions.compileDerivedValue(
-                Parser.parseExpression(column.expression()), column, Clause.GENERATED));
+        valuesByPosition.put(position, expressions.compileGeneratedValue(column));
         assignments.put(position, expressions.compileDefault(position));
       }
     }

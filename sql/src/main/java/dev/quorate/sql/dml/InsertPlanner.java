@@ -407,7 +407,8 @@ final class InsertPlanner {
       }
       Index index = table.getIndex(unique.indexOid());
       relation.recordConstraintRead(unique.columns());
-      if (table.isPartitioned() && !index.valid()) {
+      binder.recordRequiredKey(unique);
+      if (table.isPartitioned() && !index.valid() && !binder.ignoresWriteMechanisms()) {
         throw createNoArbiterError();
       }
       return requireImmediate(List.of(new IndexWriter(expressions, index)));
@@ -441,7 +442,7 @@ final class InsertPlanner {
                     && Implications.implies(
                         predicate, Objects.requireNonNullElse(index.getPredicate(), Constant.TRUE)))
             .toList();
-    if (arbiters.isEmpty()) {
+    if (arbiters.isEmpty() && !binder.ignoresWriteMechanisms()) {
       throw createNoArbiterError();
     }
     return requireImmediate(arbiters);

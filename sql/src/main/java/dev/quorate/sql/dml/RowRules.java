@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.binder.Clause;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Table;
@@ -10,7 +9,6 @@ import dev.quorate.sql.expression.DetachedContext;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
-import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The generated columns, NOT NULL and CHECK constraints that a set of written columns affects. */
 final class RowRules {
-  private record Generated(int position, Scalar value) {}
+  /** {@code domainCheck} reads the computed value, and has the settings of the session. */
+  private record Generated(int position, Scalar value, Scalar domainCheck) {}
 
   private record Check(String name, Scalar condition) {}
 
@@ -55,11 +54,9 @@ final class RowRules {
     for (int position = 0; position < table.columns().size(); position++) {
       Column column = table.columns().get(position);
       if (column.generation() == Column.Generation.STORED && column.expression() != null) {
-        Scalar value =
-            expressions.compileDerivedValue(
-                Parser.parseExpression(column.expression()), column, Clause.GENERATED);
+        Scalar value = expressions.compileGeneratedValue(column);
         if (assignedColumns.get(position) || Scalars.getSlots(value).intersects(assignedColumns)) {
-          generated.add(new Generated(position, value));
+          generated.add(new Generated(position, value, expressions.compileDomainCheck(position)));
           evaluatedExpressions.add(column.expression());
           changedColumns.set(position);
           value.collectSlots(readColumns);
@@ -125,7 +122,9 @@ final class RowRules {
   /** Returns whether {@link #completeAndTest} may run again for one row. */
   boolean isRepeatable() {
     return Arrays.stream(checks).allMatch(check -> Scalars.isRepeatable(check.condition()))
-        && Arrays.stream(generatedColumns).allMatch(column -> Scalars.isRepeatable(column.value()));
+        && Arrays.stream(generatedColumns)
+            .allMatch(column ->
+                Scalars.isRepeatable(column.value()) && Scalars.isRepeatable(column.domainCheck()));
   }
 
   /** Sets the generated columns of {@code row}, and returns whether it meets the constraints. */
@@ -136,6 +135,7 @@ final class RowRules {
     long rowBytes = 0;
     for (Generated generated : generatedColumns) {
       row[generated.position()] = generated.value().evaluate(row, context.forStoredExpressions());
+      var _ = generated.domainCheck().evaluate(row, context);
       rowBytes = Scalars.reserveRow(rowBytes, generated.value(), row[generated.position()]);
     }
     for (int position : notNullPositions) {

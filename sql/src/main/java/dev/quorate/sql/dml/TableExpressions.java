@@ -19,8 +19,10 @@ import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.function.Volatility;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
@@ -182,6 +184,21 @@ public final class TableExpressions {
   /** Compiles the generation expression or the USING clause that gives {@code column} its value. */
   public Scalar compileDerivedValue(Expr expression, Column column, Clause clause) {
     return binder.bindAssignment(expression, rowScope, clause, column);
+  }
+
+  /** Returns the value of a generated column, before {@link #compileDomainCheck}. */
+  Scalar compileGeneratedValue(Column column) {
+    return compileDerivedValue(
+        Parser.parseExpression(Objects.requireNonNull(column.expression())),
+        column.withType(column.type().getBaseType()),
+        Clause.GENERATED);
+  }
+
+  /** Returns the column at {@code position} of a row, after checking its domain if it has one. */
+  Scalar compileDomainCheck(int position) {
+    Column column = table.columns().get(position);
+    return binder.coerceAssignment(
+        new Slot(position, column.type().getBaseType(), column.name()), column);
   }
 
   /** Returns the value of {@code DEFAULT} for a column. It reads no slot of its frame. */

@@ -150,7 +150,7 @@ public final class Constructs {
     DataType type = equality.operandType();
     return createCall(
         "NULLIF",
-        equality.left().type(),
+        getNullIfType(equality.left()),
         equality.getChildren(),
         (_, values) -> Values.compareNullsLast(type, values[0], values[1]) == 0 ? null : values[0]);
   }
@@ -172,12 +172,18 @@ public final class Constructs {
         new Routine(
             "NULLIF",
             Scalars.getTypes(operands),
-            operands.getFirst().type(),
+            getNullIfType(operands.getFirst()),
             routine.volatility(),
             false,
             false,
             body),
         operands);
+  }
+
+  /** The domain of {@code operand} may exclude the null that NULLIF returns. */
+  private static DataType getNullIfType(Scalar operand) {
+    DataType type = operand.type();
+    return type.isDomain() ? type.getBaseType().withoutTypmod() : type;
   }
 
   /** Returns {@code IS DISTINCT FROM} for the operands of {@code equality}. */

@@ -58,6 +58,7 @@ public final class SqlLanguage implements RoutineLanguage {
                   : parameters.adaptResolver(resolver),
               parameters.getTypes());
       binder.enableVariables();
+      binder.ignoreWriteMechanisms();
       binder.setTrace(trace);
       columns = binder.planStatement((DataStatement) parsed.statement()).columns();
     }

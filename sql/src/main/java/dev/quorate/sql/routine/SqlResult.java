@@ -92,7 +92,10 @@ final class SqlResult {
         : null;
   }
 
-  /** A value of type {@code record} must have the very types that its caller expects. */
+  /**
+   * A value of type {@code record} must have the very types that its caller expects, or domains
+   * over them. Its fields get the expected modifiers.
+   */
   private static RecordValue relabelRow(RecordValue row, DataType target) {
     List<DataType.Field> expected = target.getFields();
     List<DataType.Field> actual = row.type().getFields();
@@ -101,12 +104,22 @@ final class SqlResult {
     }
     if (actual.size() != expected.size()
         || IntStream.range(0, actual.size())
-            .anyMatch(index -> !actual.get(index).type().is(expected.get(index).type()))) {
+            .anyMatch(index -> !isSubtype(actual.get(index).type(), expected.get(index).type()))) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "function return row and query-specified return row do not match");
     }
-    return new RecordValue(target, row.values());
+    Object[] values = row.values().clone();
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] != null) {
+        values[index] = expected.get(index).type().applyTypmod(values[index], false);
+      }
+    }
+    return new RecordValue(target, values);
+  }
+
+  private static boolean isSubtype(DataType actual, DataType expected) {
+    return expected.isDomain() ? actual.equals(expected) : actual.is(expected);
   }
 
   @Nullable Object convertRow(Object[] row, ExecutionContext context) {

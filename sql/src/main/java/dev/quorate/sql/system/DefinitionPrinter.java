@@ -252,6 +252,8 @@ final class DefinitionPrinter {
     return expression instanceof Expr.Cast cast
         ? isNamedAfterExtensionCall(cast.operand())
         : expression instanceof Expr.FunctionCall call
+            // With an empty search path, only a user's function of that name has a schema.
+            && call.name().schema() == null
             && call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION);
   }
 

@@ -166,6 +166,10 @@ final class DependencyRows {
           SystemOids.getClassOid(context.getCatalog(), oid),
           oid);
     }
+    // A dump adds keys last, and postpones a routine that needs one.
+    for (int oid : RoutineDependencies.findKeyOids(routine, context)) {
+      addDependency(SystemOids.PG_PROC, routine.oid(), NORMAL, PG_CONSTRAINT, oid);
+    }
   }
 
   private void writeRelation(Relation relation) {

@@ -237,9 +237,9 @@ final class RoutinePrinter {
     return Types.isBuiltIn(type) ? printer.printExpression(typed, null) : typed;
   }
 
-  /** The SQL name, character, would imply a length of 1. */
+  /** The SQL names character and bit would imply a length of 1. */
   private String printCastType(DataType type) {
-    return (type.isArray() ? type.getElementType() : type).is(Types.BPCHAR)
+    return type.stripArray().is(Types.BPCHAR) || type.stripArray().is(Types.BIT)
         ? SystemObjectNames.formatQualifiedType(context.getCatalog(), type)
         : SystemObjectNames.formatType(context, type);
   }

@@ -1,0 +1,173 @@
+package dev.quorate.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Every path that gives a value a domain or a user-defined type checks and converts it. */
+class DomainValueTest extends WireSessionTest {
+  @BeforeEach
+  void createTypes() throws IOException {
+    run(
+        """
+        CREATE DOMAIN amount AS numeric(12, 2) NOT NULL CHECK (VALUE > 0);
+        CREATE DOMAIN code AS varchar(3);
+        CREATE DOMAIN flags AS bit(4);
+        CREATE DOMAIN term AS interval day;
+        CREATE DOMAIN deadline AS timestamptz;
+        CREATE TYPE quote AS (quoted_at timestamptz, cents bigint, note text, currency code)
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          amount | -50                         | E(23514
+          amount | NULL                        | E(23502
+          amount | 1.005                       | D(1.01)
+          code   | 'USDT'                      | E(22001
+          code   | 'USDT'::text                | E(22001
+          code[] | ARRAY['USDT']               | E(22001
+          flags  | '1'                         | E(22026
+          term   | '30'                        | D(30 days)
+          quote  | ROW(NULL, 2.5 * 2, true, 1) | D((,5,true,1))
+          quote  | ROW(NULL, 1, '', 'USDT')    | E(22001
+          """)
+  void parameterIsAssignedToItsType(String type, String argument, String expected)
+      throws IOException {
+    run("CREATE TABLE target (value " + type + ")");
+    String[] definitions = {
+      "(" + type + ") AS SELECT $1",
+      "AS SELECT $1::" + type,
+      "AS INSERT INTO target VALUES ($1) RETURNING value",
+      "AS INSERT INTO target VALUES ($1::" + type + ") RETURNING value"
+    };
+    for (String definition : definitions) {
+      run("DEALLOCATE ALL; PREPARE prepared " + definition);
+      assertThat(client.query("EXECUTE prepared(" + argument + ")"))
+          .as(definition)
+          .contains(expected);
+    }
+  }
+
+  @Test
+  void argumentDoesNotPassThroughItsText() throws IOException {
+    run("PREPARE prepared (quote) AS SELECT extract(epoch FROM ($1).quoted_at)::int");
+    run("SET TimeZone = 'Asia/Kolkata'; SET DateStyle = 'SQL, DMY'");
+    assertThat(client.query("EXECUTE prepared(ROW(to_timestamp(0), 1, '', ''))")).contains("D(0)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE target SET value = $1 WHERE id + 0 = 2000",
+    "UPDATE target SET value = (SELECT $1) WHERE id = 1"
+  })
+  void nullForDeclaredDomainIsRefused(String sql) throws IOException {
+    run("CREATE TABLE target AS SELECT id, 1::amount AS value FROM generate_series(1, 2000) id");
+    int oid = Integer.parseInt(queryValue("SELECT 'amount'::regtype::oid"));
+    client.add('P', "", sql, (short) 1, oid).add('B', "", "", (short) 0, (short) 1, -1, (short) 0);
+    assertThat(client.execute("", 0).sync()).contains("E(23502)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"$1::deadline | 1970-01-01", "($1::quote).quoted_at | (1970-01-01,,,)"})
+  void parameterHasTimeZoneOfBind(String expression, String text) throws IOException {
+    run("SET TIME ZONE -1; BEGIN");
+    client.parse("", "SELECT extract(epoch FROM " + expression + ")::int");
+    // The terminator of the string is the first byte of the count of result formats.
+    client.add('B', "bound", "", (short) 0, (short) 1, text.length(), text, "").sync();
+    run("SET TIME ZONE -2");
+    assertThat(client.execute("bound", 0).sync()).contains("D(3600)");
+  }
+
+  @Test
+  void nullIfHasBaseType() throws IOException {
+    run("CREATE TABLE target AS SELECT 1::amount AS value");
+    assertThat(client.query("UPDATE target SET value = NULLIF(value, 1)")).contains("E(23502)");
+    assertThat(queryValue("SELECT pg_typeof(NULLIF(value, 1)) FROM target")).isEqualTo("numeric");
+  }
+
+  @Test
+  void recordResultNeedsDomainAndGetsModifier() throws IOException {
+    run("CREATE FUNCTION get_row() RETURNS record LANGUAGE sql AS 'SELECT ROW(-1.234)'");
+    assertThat(client.query("SELECT * FROM get_row() AS (value amount)")).contains("E(42804)");
+    assertThat(queryValue("SELECT * FROM get_row() AS (value numeric(5, 2))")).isEqualTo("-1.23");
+  }
+
+  @Test
+  void aggregateStateNeedsFunctionOfItsDomain() throws IOException {
+    run("CREATE FUNCTION subtract(numeric, numeric) RETURNS numeric RETURN $1 - $2");
+    String sql =
+        "CREATE AGGREGATE debit (numeric) (sfunc = subtract, stype = amount, initcond = 1)";
+    assertThat(client.query(sql)).contains("E(42804)");
+  }
+
+  @Test
+  void domainOfGeneratedColumnIsCheckedInSessionZone() throws IOException {
+    run(
+        """
+        CREATE DOMAIN morning AS timestamptz CHECK (extract(hour FROM VALUE) < 12);
+        CREATE TABLE shift (start timestamptz, checked morning GENERATED ALWAYS AS (start) STORED);
+        SET TimeZone = 'Asia/Tokyo';
+        INSERT INTO shift VALUES ('2026-01-01 08:00')
+        """);
+    assertThat(client.query("INSERT INTO shift VALUES ('2026-01-01 13:00')")).contains("E(23514)");
+  }
+
+  @Test
+  void storedLiteralKeepsSchemaOfItsType() throws IOException {
+    run(
+        """
+        CREATE SCHEMA billing;
+        CREATE DOMAIN billing.cutoff AS timestamp;
+        CREATE DOMAIN cutoff AS date;
+        CREATE TYPE "Term" AS RANGE (subtype = date);
+        CREATE TABLE lease (
+          cutoffs billing.cutoff[] DEFAULT '{2026-01-31 17:30}',
+          period "Term" CHECK (period <@ '[2026-01-01,)'))
+        """);
+    assertThat(queryValue("INSERT INTO lease DEFAULT VALUES RETURNING cutoffs[1]"))
+        .isEqualTo("2026-01-31 17:30:00");
+  }
+
+  @Test
+  void printedDefaultKeepsAllBits() throws IOException {
+    run("CREATE FUNCTION get_bits(bits bit(4) DEFAULT '0110') RETURNS text RETURN bits::text");
+    run(queryValue("SELECT pg_get_functiondef('get_bits'::regproc)"));
+    assertThat(queryValue("SELECT get_bits()")).isEqualTo("0110");
+  }
+
+  @Test
+  void printedNullIfKeepsItsType() throws IOException {
+    run("CREATE VIEW original AS SELECT NULLIF(current_date, to_timestamp(0)) AS day");
+    run("CREATE VIEW restored AS " + queryValue("SELECT pg_get_viewdef('original')"));
+    assertThat(queryValue("SELECT pg_typeof(day) FROM restored")).isEqualTo("date");
+  }
+
+  @Test
+  @ExpectedToFail("Stored index keys and generated values have the default collation's results")
+  void parameterOfFunctionHasCollationOfArgument() throws IOException {
+    run("CREATE FUNCTION fold_case(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'");
+    assertThat(queryValue("SELECT ascii(fold_case(chr(201) COLLATE \"C\"))")).isEqualTo("201");
+  }
+
+  private void run(String sql) throws IOException {
+    assertThat(client.query(sql)).as(sql).doesNotMatch("(?s)(.* )?E\\(.*");
+  }
+
+  private String queryValue(String sql) throws IOException {
+    String reply = client.query(sql);
+    assertThat(reply).startsWith("T D(");
+    return reply.substring("T D(".length(), reply.lastIndexOf(") C("));
+  }
+}

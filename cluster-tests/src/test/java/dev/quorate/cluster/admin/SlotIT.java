@@ -427,6 +427,22 @@ class SlotIT {
     }
   }
 
+  @Test
+  void replacementOfItsPublicationHidesNoChange() throws Exception {
+    createSlot("billing");
+    String query = "SELECT count(*) FROM " + formatChanges("get") + " WHERE get_byte(data, 0) = 73";
+    runSql(cluster, 1, "ALTER PUBLICATION everything RENAME TO replaced");
+    runSql(cluster, 1, "CREATE PUBLICATION empty");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    runSql(cluster, 1, "ALTER PUBLICATION empty RENAME TO everything");
+    assertThat(runSql(cluster, 1, query)).isEqualTo("1");
+
+    runSql(cluster, 1, "DROP PUBLICATION everything");
+    runSql(cluster, 1, "INSERT INTO item VALUES (2)");
+    runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item; DROP PUBLICATION replaced");
+    assertThatThrownBy(() -> runSql(cluster, 1, query)).hasMessageContaining("does not exist");
+  }
+
   private static String formatChanges(String verb) {
     return "pg_logical_slot_%s_binary_changes('billing', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')"
         .formatted(verb);

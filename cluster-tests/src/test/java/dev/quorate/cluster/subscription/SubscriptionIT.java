@@ -275,6 +275,34 @@ final class SubscriptionIT {
   }
 
   @Test
+  void copyKeepsItsTemporaryTableBesideAnotherCopy() throws Exception {
+    executeOnBoth("CREATE TABLE first (id int); CREATE TABLE second (id int)");
+    execute(source, "INSERT INTO first VALUES (1)", "INSERT INTO second VALUES (2)");
+    execute(
+        target,
+        """
+        ALTER TABLE first ADD row_count int8; ALTER TABLE second ADD row_count int8;
+        CREATE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF NEW.id = 2 THEN PERFORM pg_advisory_xact_lock(2); END IF;
+          CREATE TEMPORARY TABLE scratch AS SELECT n, repeat('x', 100) FROM generate_series(1, 50000) n;
+          IF NEW.id = 1 THEN PERFORM pg_advisory_xact_lock(1); END IF;
+          NEW.row_count := (SELECT count(n) FROM pg_temp.scratch); RETURN NEW; END $$;
+        CREATE TRIGGER counts BEFORE INSERT ON first FOR EACH ROW EXECUTE FUNCTION count_rows();
+        CREATE TRIGGER counts BEFORE INSERT ON second FOR EACH ROW EXECUTE FUNCTION count_rows();
+        ALTER TABLE first ENABLE ALWAYS TRIGGER counts; ALTER TABLE second ENABLE ALWAYS TRIGGER counts
+        """,
+        "SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+    subscribe("FOR ALL TABLES", "");
+    waitForRows(
+        target, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted", "2");
+    execute(target, "SELECT pg_advisory_unlock(2)");
+    waitForRows(target, "SELECT row_count FROM second", "50000");
+    execute(target, "SELECT pg_advisory_unlock(1)");
+    waitForRows(target, "SELECT count(*) FROM first", "1");
+    assertThat(queryRows(target, "SELECT row_count FROM first")).containsExactly("50000");
+  }
+
+  @Test
   void appliesBinaryArraysOfUserDefinedTypes() throws Exception {
     executeOnBoth(
         """

@@ -98,7 +98,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       replica.start();
       upgrader.start();
       migrator.start();
-      resources.add(subscriptions).start(server.getEngine());
+      resources.add(subscriptions).start(server.getEngine(), server.getBackgroundProcessIds());
       return runtime;
     } catch (IOException | RuntimeException e) {
       resources.close();

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of this node by process ID. It is thread-safe. */
-final class SessionRegistry implements SessionDirectory {
+final class SessionRegistry implements SessionDirectory, BackgroundProcessIds {
   /**
    * The ranges of all node IDs are disjoint, because a node frees the temporary storage of every
    * process ID in its range that has no session.
@@ -30,6 +30,7 @@ final class SessionRegistry implements SessionDirectory {
   private final AtomicInteger counter = new AtomicInteger();
   private final AtomicInteger avoidingSessionCount = new AtomicInteger();
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+  private final Set<Integer> backgroundIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Integer> sessionCountsByDatabase = new ConcurrentHashMap<>();
 
   /** The process IDs that had temporary storage before the first login, or null until then. */
@@ -55,7 +56,8 @@ final class SessionRegistry implements SessionDirectory {
    * Precedes each login. The storage of an earlier process would count as in use if a new session
    * got its process ID.
    */
-  void excludeInheritedIds(Transaction reader) {
+  @Override
+  public void excludeInheritedIds(Transaction reader) {
     if (inheritedIds.get() == null) {
       inheritedIds.compareAndSet(
           null,
@@ -70,8 +72,24 @@ final class SessionRegistry implements SessionDirectory {
     int processId;
     do {
       processId = firstProcessId + 1 + Math.floorMod(counter.getAndIncrement(), IDS_PER_NODE - 1);
-    } while (sessions.containsKey(processId) || excludedIds.contains(processId));
+    } while (isInUse(processId) || excludedIds.contains(processId));
     return processId;
+  }
+
+  @Override
+  public int reserveProcessId() {
+    int processId = allocateProcessId();
+    backgroundIds.add(processId);
+    return processId;
+  }
+
+  @Override
+  public void releaseProcessId(int processId) {
+    backgroundIds.remove(processId);
+  }
+
+  boolean isInUse(int processId) {
+    return sessions.containsKey(processId) || backgroundIds.contains(processId);
   }
 
   void add(Session session) {

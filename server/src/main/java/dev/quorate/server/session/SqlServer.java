@@ -148,6 +148,10 @@ public final class SqlServer implements AutoCloseable {
     return services.execution().engine();
   }
 
+  public BackgroundProcessIds getBackgroundProcessIds() {
+    return services.registry();
+  }
+
   /** Ends every session, and waits for their statements to stop. */
   @Override
   public void close() {

@@ -114,7 +114,7 @@ final class TemporaryStorageCollector implements AutoCloseable {
   private boolean isOrphan(Claim claim, Set<Integer> removedIds) {
     int nodeId = registry.getNodeId(claim.processId());
     return nodeId == node.getConfig().nodeId()
-        ? registry.find(claim.processId()) == null
+        ? !registry.isInUse(claim.processId())
         : removedIds.contains(nodeId);
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server.subscription;
 
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.server.session.BackgroundProcessIds;
 import dev.quorate.server.upgrade.ClusterUpgrader;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
@@ -41,8 +42,9 @@ public final class SubscriptionLauncher implements AutoCloseable {
   }
 
   /** Call this after the replica has started. */
-  public void start(SqlEngine engine) {
-    thread = Thread.ofPlatform().name("subscriptions").daemon().start(() -> run(engine));
+  public void start(SqlEngine engine, BackgroundProcessIds processIds) {
+    thread =
+        Thread.ofPlatform().name("subscriptions").daemon().start(() -> run(engine, processIds));
   }
 
   long getClusterId() {
@@ -61,10 +63,10 @@ public final class SubscriptionLauncher implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  private void run(SqlEngine engine) {
+  private void run(SqlEngine engine, BackgroundProcessIds processIds) {
     while (!isClosed) {
       try {
-        reconcileWorkers(engine);
+        reconcileWorkers(engine, processIds);
       } catch (RuntimeException e) {
         LOGGER.debug("the subscriptions could not be read; the next attempt follows", e);
       }
@@ -73,7 +75,7 @@ public final class SubscriptionLauncher implements AutoCloseable {
     workersByOid.values().forEach(SubscriptionWorker::cancel);
   }
 
-  private void reconcileWorkers(SqlEngine engine) {
+  private void reconcileWorkers(SqlEngine engine, BackgroundProcessIds processIds) {
     workersByOid.values().removeIf(worker -> !worker.isAlive());
     Coordinator coordinator = currentCoordinator;
     if (coordinator == null) {
@@ -87,15 +89,19 @@ public final class SubscriptionLauncher implements AutoCloseable {
         worker.cancel();
       }
     });
-    catalog.listDatabaseCatalogs().forEach(database -> startWorkers(engine, coordinator, database));
+    catalog
+        .listDatabaseCatalogs()
+        .forEach(database -> startWorkers(engine, processIds, coordinator, database));
   }
 
-  private void startWorkers(SqlEngine engine, Coordinator coordinator, Catalog catalog) {
+  private void startWorkers(
+      SqlEngine engine, BackgroundProcessIds processIds, Coordinator coordinator, Catalog catalog) {
     for (Subscription subscription : catalog.list(Subscription.class)) {
       if (subscription.enabled() && !workersByOid.containsKey(subscription.oid())) {
         SubscriptionWorker worker =
             new SubscriptionWorker(
                 engine,
+                processIds,
                 coordinator,
                 getClusterId(),
                 catalog.getDatabaseOid(),

@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.server.session.BackgroundProcessIds;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
@@ -68,6 +69,7 @@ final class SubscriptionWorker {
 
   SubscriptionWorker(
       SqlEngine engine,
+      BackgroundProcessIds processIds,
       Coordinator coordinator,
       long clusterId,
       int databaseOid,
@@ -77,7 +79,8 @@ final class SubscriptionWorker {
     this.definition = definition;
     this.errorCounter = errorCounter;
     state = new SubscriptionState(definition.oid());
-    scope = new WorkerSession.Scope(engine, coordinator, databaseOid, new Cancellation());
+    scope =
+        new WorkerSession.Scope(engine, processIds, coordinator, databaseOid, new Cancellation());
   }
 
   int getDatabaseOid() {
@@ -179,6 +182,8 @@ final class SubscriptionWorker {
         disableAfterRestore();
         return null;
       }
+      session.runStatement(
+          context -> scope.processIds().excludeInheritedIds(context.getTransaction()));
       StoredState stored =
           session.evaluateStatement(context ->
               new StoredState(
@@ -290,7 +295,11 @@ final class SubscriptionWorker {
   private void disableSubscription() {
     WorkerSession.Scope newScope =
         new WorkerSession.Scope(
-            scope.engine(), scope.coordinator(), scope.databaseOid(), new Cancellation());
+            scope.engine(),
+            scope.processIds(),
+            scope.coordinator(),
+            scope.databaseOid(),
+            new Cancellation());
     try (WorkerSession session = WorkerSession.createInternal(newScope)) {
       session.runStatement(context -> {
         Subscription current = context.getCatalog().find(Subscription.class, definition.oid());

@@ -1,10 +1,12 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.server.session.BackgroundProcessIds;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.dml.DeferredChecks;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -43,7 +45,11 @@ import org.jspecify.annotations.Nullable;
 final class WorkerSession implements AutoCloseable {
   /** What the threads of one worker share. */
   record Scope(
-      SqlEngine engine, Coordinator coordinator, int databaseOid, Cancellation cancellation) {}
+      SqlEngine engine,
+      BackgroundProcessIds processIds,
+      Coordinator coordinator,
+      int databaseOid,
+      Cancellation cancellation) {}
 
   /** No default overrides these. The publisher sends UTF-8, in copies and in binary values too. */
   private static final Map<String, String> FIXED_SETTINGS =
@@ -56,21 +62,25 @@ final class WorkerSession implements AutoCloseable {
 
   private final Scope scope;
   private final SessionSettings settings;
-  private final SessionState session;
   private final Runnable interruptAction = this::interruptStatement;
+  private SessionState session;
   private volatile @Nullable Transaction transaction;
 
   WorkerSession(Scope scope, SessionSettings settings) {
+    this(scope, settings, scope.processIds().reserveProcessId());
+  }
+
+  private WorkerSession(Scope scope, SessionSettings settings, int processId) {
     this.scope = scope;
     this.settings = settings;
-    session = new SessionState(scope.databaseOid(), 0, settings);
+    session = new SessionState(scope.databaseOid(), processId, settings);
     scope.cancellation().addAction(interruptAction);
   }
 
   /** Returns a session for the subscription's own state, which runs no code of users. */
   static WorkerSession createInternal(Scope scope) {
     return new WorkerSession(
-        scope, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, FIXED_SETTINGS));
+        scope, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, FIXED_SETTINGS), 0);
   }
 
   /** Returns the settings for changes, which have the defaults of the database and the owner. */
@@ -164,6 +174,12 @@ final class WorkerSession implements AutoCloseable {
 
   private Transaction beginTransaction() {
     session.releaseResources();
+    if (!session.getTemporaryObjects().equals(TemporaryObjects.NONE)) {
+      // Temporary tables end with their transaction, and the node frees those of a released ID.
+      scope.processIds().releaseProcessId(session.getProcessId());
+      session =
+          new SessionState(scope.databaseOid(), scope.processIds().reserveProcessId(), settings);
+    }
     session.setSessionSettings(settings);
     session.beginTransaction(DateTimes.readClock());
     session.setTransactionModes("read committed", false, true);
@@ -193,6 +209,7 @@ final class WorkerSession implements AutoCloseable {
     scope.cancellation().removeAction(interruptAction);
     rollback();
     session.releaseResources();
+    scope.processIds().releaseProcessId(session.getProcessId());
   }
 
   /** Discards all output. */

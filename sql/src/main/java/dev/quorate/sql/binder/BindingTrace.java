@@ -92,7 +92,7 @@ public final class BindingTrace {
     return parameterOffsets;
   }
 
-  /** Returns whether an expression names the column at {@code position} of {@code relationOid}. */
+  /** Returns whether the text names the column at {@code position} of {@code relationOid}. */
   public boolean namesColumn(int relationOid, int position) {
     return namedColumns.contains(List.of(relationOid, position));
   }
@@ -125,8 +125,12 @@ public final class BindingTrace {
         level = level.parent) {
       depth++;
     }
-    namedColumns.add(List.of(column.relationOid(), column.position()));
+    recordNamedColumn(column.relationOid(), column.position());
     entries.add(List.of(depth, column.relationOid(), column.position()));
+  }
+
+  void recordNamedColumn(int relationOid, int position) {
+    namedColumns.add(List.of(relationOid, position));
   }
 
   void recordExpansion(Expr expr, List<BoundColumn> columns, boolean isLastOutput, Scope scope) {

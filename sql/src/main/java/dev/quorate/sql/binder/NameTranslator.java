@@ -164,9 +164,29 @@ public final class NameTranslator {
         }
       }
     }
+    if (value instanceof Long oid && type.is(Types.REGPROC) && isOverloaded(oid.intValue())) {
+      return createCast(createConstant(Types.REGPROCEDURE, oid, literal, cast), type, cast);
+    }
+    return createConstant(type, value, literal, cast);
+  }
+
+  private boolean isOverloaded(int routineOid) {
+    RoutineDefinition routine = target.getCatalog().find(RoutineDefinition.class, routineOid);
+    return routine != null
+        && target.getCatalog().findRoutines(routine.schemaOid(), routine.name()).size() > 1;
+  }
+
+  private Expr createConstant(DataType type, Object value, Expr.Literal old, Expr.Cast oldCast) {
+    return createCast(
+        new Expr.Literal(old.kind(), type.formatText(value, target), old.position()),
+        type,
+        oldCast);
+  }
+
+  private static Expr createCast(Expr operand, DataType type, Expr.Cast oldCast) {
     return new Expr.Cast(
-        new Expr.Literal(literal.kind(), type.formatText(value, target), literal.position()),
-        new TypeName(QualifiedName.of(aliasType.getName()), List.of(), type.isArray()),
-        cast.position());
+        operand,
+        new TypeName(QualifiedName.of(type.stripArray().getName()), List.of(), type.isArray()),
+        oldCast.position());
   }
 }

@@ -166,7 +166,12 @@ public final class WriteTarget {
   /** Returns the table's position for {@code column}, after checking that it can be written. */
   public int resolveColumn(TargetColumn column, Privilege privilege) {
     try {
-      return checkWrite(getRelation().resolveColumn(column.name()), privilege);
+      int position = getRelation().resolveColumn(column.name());
+      BindingTrace trace = statement.findTrace();
+      if (trace != null) {
+        trace.recordNamedColumn(getRelation().oid(), position);
+      }
+      return checkWrite(position, privilege);
     } catch (SqlException e) {
       throw e.getState() == SqlState.UNDEFINED_COLUMN ? column.position().attachTo(e) : e;
     }

@@ -296,11 +296,43 @@ public final class NameResolver {
   }
 
   public boolean isSubjectToRowSecurity(Relation relation) {
-    return catalog.isSubjectToRowSecurity(role, relation.acl());
+    if (!catalog.isSubjectToRowSecurity(role, relation.acl())) {
+      return false;
+    }
+    Catalog stored = catalog.getStored();
+    if (!stored.equals(catalog)
+        && !stored.isSubjectToRowSecurity(
+            stored.get(Role.class, role.oid()), stored.get(Relation.class, relation.oid()).acl())) {
+      throw createChangedPoliciesError(relation);
+    }
+    return true;
   }
 
   /** Returns the policies of {@code table} for the role and {@code command}, by name. */
   public List<Policy> listPolicies(Table table, PolicyStatement.Command command) {
+    List<Policy> policies = listPolicies(catalog, role, table, command);
+    Catalog stored = catalog.getStored();
+    if (!stored.equals(catalog)
+        && !policies.equals(
+            listPolicies(stored, stored.get(Role.class, role.oid()), table, command))) {
+      throw createChangedPoliciesError(table);
+    }
+    return policies;
+  }
+
+  /**
+   * {@link LaterPrivileges} must not choose among the snapshot's policies: the rows of such a mix
+   * can be more, or fewer, than either catalog shows.
+   */
+  private static SqlException createChangedPoliciesError(Relation relation) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access because a concurrent change gave the role other policies on table \"%s\""
+            .formatted(relation.name()));
+  }
+
+  private static List<Policy> listPolicies(
+      Catalog catalog, Role role, Table table, PolicyStatement.Command command) {
     Set<Integer> roleOids = catalog.getMemberships(role);
     roleOids.add(Acl.PUBLIC);
     return catalog.getPolicies(table.oid()).stream()

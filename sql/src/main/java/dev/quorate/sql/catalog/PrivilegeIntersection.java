@@ -53,7 +53,9 @@ record PrivilegeIntersection(Catalog original, Catalog later) {
         role.canLogin(),
         role.canCreateRole() && successor.canCreateRole(),
         role.passwordVerifier(),
-        role.memberOf().stream().filter(laterMemberships::contains).toList(),
+        original.getMemberships(role).stream()
+            .filter(oid -> oid != role.oid() && laterMemberships.contains(oid))
+            .toList(),
         Arrays.stream(Role.Attribute.values())
             .filter(
                 each -> (role.hasAttribute(each) && successor.hasAttribute(each)) != isBootstrap)
@@ -94,7 +96,8 @@ record PrivilegeIntersection(Catalog original, Catalog later) {
         }
       }
     }
-    if (acl.ownerOid() == laterAcl.ownerOid()) {
+    Role owner = later.find(Role.class, acl.ownerOid());
+    if (owner != null && later.getMemberships(owner).contains(laterAcl.ownerOid())) {
       return common;
     }
     // The former owner is no longer exempt from the policies.

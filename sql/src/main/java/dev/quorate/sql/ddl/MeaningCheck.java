@@ -258,7 +258,10 @@ final class MeaningCheck {
     }
     BindingTrace actual = new BindingTrace();
     var _ = bindsBody(after, routine, actual);
-    RoutineDefinition adapted = StandardBodies.qualifyCapturedParameters(routine, expected, actual);
+    RoutineDefinition adapted =
+        isRenamed(old)
+            ? StandardBodies.renameQualifiers(routine, old.name(), expected)
+            : StandardBodies.qualifyCapturedParameters(routine, expected, actual);
     BindingTrace adaptedMeaning = new BindingTrace();
     return bindsBody(after, adapted, adaptedMeaning) && adaptedMeaning.hasSameMeaning(expected)
         ? adapted

@@ -197,12 +197,23 @@ final class ObjectAlteration {
   static void changeName(DdlContext context, CatalogObject object, Runnable change) {
     ExecutionContext before = context.createExecutionContext().forStoredExpressions();
     change.run();
+    // A new name can also hide one that stored text uses.
+    translateNames(
+        context,
+        before,
+        context.editor.listChangedNames(),
+        object instanceof Relation relation && relation.isTemporary());
+  }
+
+  /**
+   * Rewrites the stored text that has {@code changedNames}, whose meaning is that of {@code
+   * before}.
+   */
+  static void translateNames(
+      DdlContext context, ExecutionContext before, List<String> changedNames, boolean isTemporary) {
     NameTranslator names =
         new NameTranslator(before, context.createExecutionContext().forStoredExpressions());
     Catalog catalog = context.getCatalog();
-    // A new name can also hide one that stored text uses.
-    List<String> changedNames = context.editor.listChangedNames();
-    boolean isTemporary = object instanceof Relation relation && relation.isTemporary();
     for (Table table : catalog.list(Table.class)) {
       if ((isTemporary && !table.isTemporary())
           || !StoredExpressions.mayNameAny(table, changedNames)) {

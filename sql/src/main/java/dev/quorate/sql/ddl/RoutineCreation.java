@@ -91,7 +91,13 @@ final class RoutineCreation {
         old == null
             ? routine.withOid(context.editor.allocateId())
             : routine.withOid(old.oid()).withAcl(old.acl());
+    ExecutionContext before = context.createExecutionContext().forStoredExpressions();
     context.editor.put(stored);
+    if (old == null
+        && before.getCatalog().findRoutines(stored.schemaOid(), stored.name()).size() == 1) {
+      // The first overload makes a regproc constant ambiguous.
+      ObjectAlteration.translateNames(context, before, List.of(stored.name()), false);
+    }
     return stored;
   }
 

@@ -52,8 +52,9 @@ import org.jspecify.annotations.Nullable;
  * the user's, with a schema inserted before each name that the search path resolved.
  */
 final class StandardBodies {
-  private static final Pattern STAR =
-      Pattern.compile("(?:(?:\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)\\s*\\.\\s*)*\\*");
+  private static final Pattern QUALIFIER =
+      Pattern.compile("(\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)\\s*\\.\\s*");
+  private static final Pattern STAR = Pattern.compile("(?:" + QUALIFIER + ")*\\*");
   private static final Pattern KEY_CLAUSE =
       Pattern.compile("group|constraint", Pattern.CASE_INSENSITIVE);
 
@@ -126,6 +127,20 @@ final class StandardBodies {
     return replaceSource(routine, source.toString());
   }
 
+  /** Returns {@code routine} with its name for each {@code oldName} that qualifies a parameter. */
+  static RoutineDefinition renameQualifiers(
+      RoutineDefinition routine, String oldName, BindingTrace expected) {
+    StringBuilder source = new StringBuilder(routine.body().source());
+    for (int offset : new TreeSet<>(expected.getParameterOffsets()).reversed()) {
+      Matcher qualifier = QUALIFIER.matcher(source).region(offset, source.length());
+      if (qualifier.lookingAt()
+          && List.of(oldName).equals(Identifiers.splitIdentifiers(qualifier.group(1), '.'))) {
+        source.replace(offset, qualifier.end(1), Identifiers.quote(routine.name()));
+      }
+    }
+    return replaceSource(routine, source.toString());
+  }
+
   private static RoutineDefinition replaceSource(RoutineDefinition routine, String source) {
     RoutineDefinition.Body body = routine.body();
     return routine.withCode(
@@ -195,7 +210,7 @@ final class StandardBodies {
         : Set.of();
   }
 
-  /** Returns whether the body of {@code routine} reads the column {@code item} by its name. */
+  /** Returns whether the body of {@code routine} names the column {@code item}. */
   static boolean namesColumn(
       RoutineDefinition routine, Dependencies.Item item, ExecutionContext context) {
     BindingTrace meaning = new BindingTrace();

@@ -132,6 +132,40 @@ class LaterPrivilegesTest extends DatabaseTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE POLICY everyone ON salary USING (true); CREATE POLICY low ON salary AS RESTRICTIVE TO staff, intern USING (amount < 8) | REVOKE staff FROM analyst; GRANT intern TO analyst | 40001
+          CREATE POLICY own ON salary TO staff USING (true) | GRANT intern TO analyst; ALTER POLICY own ON salary TO intern; REVOKE staff FROM analyst | 40001
+          ALTER ROLE analyst BYPASSRLS | CREATE POLICY own ON salary USING (true); ALTER ROLE analyst NOBYPASSRLS | 40001
+          ALTER TABLE salary OWNER TO analyst | ALTER TABLE salary OWNER TO intern | 40001
+          ALTER TABLE salary OWNER TO analyst | ALTER TABLE salary OWNER TO staff | 00000
+          CREATE POLICY own ON salary USING (true) | REVOKE staff FROM analyst | 00000
+          GRANT intern TO staff; CREATE POLICY own ON salary TO intern USING (true) | GRANT intern TO analyst; REVOKE staff FROM analyst | 00000
+          """)
+  void statementHasThePoliciesOfItsSnapshotOrFails(String setup, String change, String expected) {
+    session.execute(
+        """
+        CREATE ROLE staff; CREATE ROLE intern; GRANT staff TO analyst;
+        INSERT INTO salary VALUES (8);
+        GRANT SELECT ON salary TO PUBLIC;
+        ALTER TABLE salary ENABLE ROW LEVEL SECURITY;
+        """
+            + setup);
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, READ_ONLY);
+      List<String> expectedRows = analyst.query("TABLE salary");
+      applyChange(change);
+
+      assertThat(analyst.getSqlState("TABLE salary")).isEqualTo(expected);
+      if (expected.equals("00000")) {
+        assertThat(analyst.query("TABLE salary")).isNotEmpty().isEqualTo(expectedRows);
+      }
+    }
+  }
+
   /** Each change relies on a definition that the snapshot lacks. */
   @ParameterizedTest
   @ValueSource(

@@ -185,6 +185,28 @@ class DefinitionMeaningTest extends DatabaseTest {
   }
 
   @Test
+  void regprocConstantKeepsItsRoutineBesideAnOverload() {
+    session.execute(SETUP + "; CREATE FUNCTION fee(int) RETURNS int RETURN 0");
+    String oid = session.query("SELECT 'fee'::regproc::oid").getFirst();
+    for (Holder holder : HOLDERS) {
+      String definition =
+          holder
+              .definition()
+              .formatted("('fee'::regproc::oid::bigint - %s + 2)::int".formatted(oid));
+      session.execute("BEGIN; " + definition);
+      boolean isBody = definition.contains("int RETURN ") || definition.contains("BEGIN ATOMIC");
+      assertThat(session.getSqlState("CREATE FUNCTION fee(text) RETURNS int RETURN 0"))
+          .as(definition)
+          .isEqualTo(isBody ? "2BP01" : "00000");
+      if (!isBody) {
+        assertThat(session.query(holder.query())).as(definition).containsExactly("2");
+        assertThat(session.getSqlState("DROP FUNCTION fee(int)")).as(definition).isEqualTo("2BP01");
+      }
+      session.execute("ROLLBACK");
+    }
+  }
+
+  @Test
   void dumpCanOrderAndResolveAliasConstants() {
     session.execute(
         """
@@ -201,6 +223,23 @@ class DefinitionMeaningTest extends DatabaseTest {
         .singleElement()
         .asString()
         .contains("'public.item'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO item (id, amount) VALUES (1, 1)",
+        "INSERT INTO item (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = 1",
+        "UPDATE item SET amount = 1",
+        "MERGE INTO item USING (SELECT) source ON true WHEN MATCHED THEN UPDATE SET amount = 1"
+      })
+  void cascadeDropsTheBodyThatWritesADroppedColumn(String statement) {
+    session.execute(
+        "CREATE TABLE item (id int PRIMARY KEY, amount int); CREATE PROCEDURE store() BEGIN ATOMIC %s; END"
+            .formatted(statement));
+    assertThat(session.getSqlState("ALTER TABLE item DROP amount")).isEqualTo("2BP01");
+    session.execute("ALTER TABLE item DROP amount CASCADE");
+    assertThat(session.query("SELECT FROM pg_proc WHERE proname = 'store'")).isEmpty();
   }
 
   @Test
@@ -361,6 +400,19 @@ class DefinitionMeaningTest extends DatabaseTest {
   }
 
   @Test
+  void qualifiedParameterFollowsTheNameOfItsRoutine() {
+    session.execute(
+        """
+        CREATE TABLE item AS SELECT 1 AS id;
+        CREATE FUNCTION compute(amount int) RETURNS int
+          RETURN (SELECT amount + Compute.amount + "compute" . amount + id FROM item);
+        ALTER TABLE item ADD amount int;
+        ALTER FUNCTION compute RENAME TO "Total"
+        """);
+    assertThat(session.query("SELECT \"Total\"(2)")).containsExactly("7");
+  }
+
+  @Test
   void parameterOfABodyIsNotCapturedByAnAddedColumn() {
     session.execute(
         """
@@ -389,7 +441,7 @@ class DefinitionMeaningTest extends DatabaseTest {
           SELECT amount FROM item | ALTER TABLE item DROP amount
           SELECT (id / 2)::int FROM item | ALTER TABLE item ALTER id TYPE numeric
           SELECT id FROM item | ALTER TABLE item DROP id, ADD id int
-          SELECT compute.amount | ALTER FUNCTION compute RENAME TO calculate
+          SELECT compute.amount FROM item calculate | ALTER FUNCTION compute RENAME TO calculate
           SELECT fee(1) | CREATE FUNCTION fee(int) RETURNS int RETURN 0
           SELECT fee(1) | CREATE FUNCTION fee(numeric, int DEFAULT 0) RETURNS int RETURN 0
           SELECT fee(1) | ALTER FUNCTION other_fee RENAME TO fee

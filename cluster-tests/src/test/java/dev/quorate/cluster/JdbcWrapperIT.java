@@ -516,6 +516,103 @@ class JdbcWrapperIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          false | PERFORM set_config('search_path', 'other, public', false)
+          false | PERFORM set_config('app.tenant', 'acme', false)
+          false | PERFORM pg_advisory_lock(41)
+          false | CREATE TEMP TABLE scratch (id int)
+          false | LISTEN jobs
+          true  | PERFORM set_config('app.tenant', 'acme', true)
+          true  | PERFORM pg_advisory_lock(42); PERFORM pg_advisory_unlock(42)
+          true  | PERFORM pg_advisory_xact_lock(43)
+          """)
+  void connectionMovesOnlyIfItsFunctionLeftNoState(boolean isMovable, String body)
+      throws Exception {
+    executeDirectly(
+        "CREATE OR REPLACE FUNCTION change_session() RETURNS void LANGUAGE plpgsql AS $$BEGIN "
+            + body
+            + "; END$$");
+    for (boolean autoCommit : new boolean[] {false, true}) {
+      try (Connection connection = connect()) {
+        connection.setAutoCommit(autoCommit);
+        connection.createStatement().execute("SELECT change_session()");
+        connection.setAutoCommit(true);
+        connection.setSchema("public");
+        breakSocket(connection);
+
+        if (isMovable) {
+          insert(connection, true);
+        } else {
+          assertSqlState("08003", () -> connection.createStatement().execute(INSERT));
+        }
+      }
+    }
+  }
+
+  @Test
+  void writeWithAnImmediateEffectIsNeverReportedAsRetryable() throws Exception {
+    executeDirectly("CREATE SEQUENCE counter");
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy);
+        Statement statement = connection.createStatement()) {
+      proxy.cutNextCommit(Cut.REQUEST);
+      assertSqlState(
+          "08007", () -> statement.execute("INSERT INTO item SELECT setval('counter', 5)"));
+    }
+  }
+
+  @Test
+  void connectionMovesAfterAnErrorHasUndoneItsSetter() throws Exception {
+    try (Connection connection = connect()) {
+      connection.setAutoCommit(false);
+      connection.setSchema("other");
+      assertSqlState("22012", () -> connection.createStatement().execute("SELECT 1 / 0"));
+      connection.rollback();
+      breakSocket(connection);
+
+      insert(connection, false);
+    }
+  }
+
+  /** The sequence {@code attempt} counts the runs, of which the first fails with 40001. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | NULL
+          false | PERFORM pg_advisory_lock(44)
+          false | PERFORM setval('effect', 5)
+          false | PERFORM pg_stat_reset()
+          """)
+  void autocommitCallIsRepeatedOnlyWithoutAnIrreversibleEffect(boolean isRepeated, String body)
+      throws Exception {
+    executeDirectly(
+        """
+        DROP SEQUENCE IF EXISTS attempt, effect; CREATE SEQUENCE attempt; CREATE SEQUENCE effect;
+        CREATE OR REPLACE FUNCTION start_job() RETURNS void LANGUAGE plpgsql AS $$BEGIN
+          %s;
+          IF nextval('attempt') = 1 THEN RAISE serialization_failure; END IF;
+        END$$\
+        """
+            .formatted(body));
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      if (isRepeated) {
+        statement.execute("SELECT setval('effect', 1)");
+        assertThat(statement.execute("SELECT start_job()")).isTrue();
+      } else {
+        assertSqlState("40001", () -> statement.execute("SELECT start_job()"));
+      }
+    }
+  }
+
   @Test
   void autocommitWriteThatLosesARaceIsRetried() throws Exception {
     executeDirectly(

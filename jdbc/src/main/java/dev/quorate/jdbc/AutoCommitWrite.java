@@ -3,6 +3,7 @@ package dev.quorate.jdbc;
 import dev.quorate.jdbc.ConnectionHandler.Execution;
 import dev.quorate.jdbc.ConnectionHandler.PhysicalCall;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -25,6 +26,11 @@ record AutoCommitWrite(
       try {
         return executeInOwnTransaction(attempt);
       } catch (SQLException e) {
+        if (e instanceof SQLTransactionRollbackException
+            && execution.hasImmediateEffect().getAsBoolean()) {
+          // The node has failed, and the rollback does not undo that effect.
+          throw SqlErrors.createOutcomeUnknown("the statement", e);
+        }
         if (!(SqlErrors.isConflict(e) || physical.getQueryExecutor().willHealOnRetry(e))
             || physical.isClosed()
             || !execution.isRepeatable().getAsBoolean()
@@ -89,6 +95,7 @@ record AutoCommitWrite(
     if (suspendsReadOnly) {
       physical.setReadOnly(false);
     }
+    connection.acceptStateVersion(physical);
     return null;
   }
 
@@ -101,6 +108,7 @@ record AutoCommitWrite(
           physical.setReadOnly(true);
         }
         physical.setAutoCommit(true);
+        connection.acceptStateVersion(physical);
       }
     } catch (SQLException e) {
       // The statement's outcome is decided, and this error must not replace it.

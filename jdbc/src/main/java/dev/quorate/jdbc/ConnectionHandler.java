@@ -59,6 +59,7 @@ final class ConnectionHandler implements Invocation.Handler {
       Statement statement,
       SqlKind kind,
       BooleanSupplier isRepeatable,
+      BooleanSupplier hasImmediateEffect,
       BooleanSupplier hasSeveralStatements,
       InterruptibleCommit pendingCommit) {
     @Nullable Object invoke() throws SQLException {
@@ -83,6 +84,9 @@ final class ConnectionHandler implements Invocation.Handler {
 
   /** SQL text has left state in the session that {@link #settings} would not restore. */
   private boolean hasSessionState;
+
+  /** The {@link SessionReport#getStateVersion} that setters and rollbacks account for. */
+  private String acceptedStateVersion = "";
 
   /** A node's failure closed the connection during a call that succeeded, so no pool knows it. */
   private boolean isClosureUnreported;
@@ -258,6 +262,7 @@ final class ConnectionHandler implements Invocation.Handler {
         current.connection().close();
         throw e;
       }
+      acceptStateVersion(current.connection());
       node = current;
       if (closed) {
         current.connection().close();
@@ -308,7 +313,7 @@ final class ConnectionHandler implements Invocation.Handler {
   private void leaveFailedNodeIfIdle() throws SQLException {
     NodeConnection current = node;
     if (current != null
-        && !hasSessionState
+        && !hasUnmovableState(current.connection())
         && openStatementCount.get() == 0
         && !isInTransaction(current.connection())
         && current.hasNodeFailed()) {
@@ -339,12 +344,14 @@ final class ConnectionHandler implements Invocation.Handler {
     for (int attempt = 1; ; attempt++) {
       BaseConnection physical = getPhysical();
       boolean inTransaction = isInTransaction(physical);
+      detectSessionState(physical);
       try {
         if (mayResetSchema(call)) {
           invokeWithoutBegin(physical, call);
         } else {
           call.invokeOn(physical);
         }
+        acceptStateVersion(physical);
         return physical;
       } catch (SQLException e) {
         prepareRetry(physical, inTransaction, e, attempt);
@@ -375,12 +382,14 @@ final class ConnectionHandler implements Invocation.Handler {
     if (autoCommit || isInTransaction(physical)) {
       return call.invokeOn(physical);
     }
+    detectSessionState(physical);
     physical.setAutoCommit(true);
     try {
       return call.invokeOn(physical);
     } finally {
       if (!physical.isClosed()) {
         physical.setAutoCommit(false);
+        acceptStateVersion(physical);
       }
     }
   }
@@ -451,6 +460,7 @@ final class ConnectionHandler implements Invocation.Handler {
   /** Makes {@code execution}, whose statement is on {@code physical}. */
   @Nullable Object execute(BaseConnection physical, Execution execution) throws SQLException {
     checkTransactionNotLost();
+    detectSessionState(physical);
     SqlKind kind = execution.kind();
     hasHoldableCursor |= kind == SqlKind.HOLDABLE_CURSOR;
     hasSessionState |=
@@ -478,7 +488,9 @@ final class ConnectionHandler implements Invocation.Handler {
       throws SQLException {
     boolean inTransaction = isInTransaction(physical) || !autoCommit;
     try {
-      return call.invoke();
+      Object result = call.invoke();
+      detectSessionState(physical);
+      return result;
     } catch (SQLException e) {
       if (closed || !SqlErrors.isNodeFailure(e)) {
         throw e;
@@ -520,6 +532,11 @@ final class ConnectionHandler implements Invocation.Handler {
       commitPhysical(physical, canCommit ? pendingCommit : null);
       committed = canCommit;
     } finally {
+      if (committed) {
+        detectSessionState(physical);
+      } else {
+        acceptStateVersion(physical);
+      }
       settings.endTransaction(committed);
       mayHaveUnreadRows = false;
     }
@@ -575,6 +592,7 @@ final class ConnectionHandler implements Invocation.Handler {
   private void rollbackPhysical(BaseConnection physical) throws SQLException {
     try {
       physical.rollback();
+      acceptStateVersion(physical);
     } catch (SQLException e) {
       if (!SqlErrors.isNodeFailure(e)) {
         throw e;
@@ -644,12 +662,29 @@ final class ConnectionHandler implements Invocation.Handler {
   private void discardPhysical() throws SQLException {
     NodeConnection current = node;
     node = null;
-    if (hasSessionState) {
+    if (current == null ? hasSessionState : hasUnmovableState(current.connection())) {
       closed = true;
     }
     if (current != null) {
       current.connection().abort(Runnable::run);
     }
+  }
+
+  /** Follows a call that leaves no state beyond what {@link #settings} would restore. */
+  void acceptStateVersion(BaseConnection physical) {
+    acceptedStateVersion = SessionReport.getStateVersion(physical);
+  }
+
+  /** A failed transaction has only undone its changes, which may include those of a setter. */
+  private void detectSessionState(BaseConnection physical) {
+    hasSessionState |=
+        physical.getTransactionState() != TransactionState.FAILED
+            && !acceptedStateVersion.equals(SessionReport.getStateVersion(physical));
+  }
+
+  private boolean hasUnmovableState(BaseConnection physical) {
+    detectSessionState(physical);
+    return hasSessionState || SessionReport.holdsSessionLocks(physical);
   }
 
   private static boolean isInTransaction(BaseConnection physical) {

@@ -35,13 +35,14 @@ enum SqlKind {
       Pattern.compile("\\bwith\\s++hold\\s++for\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern WRITING_FUNCTION =
       Pattern.compile(
-          "\\b(?:pg_notify|quorate_(?:set_idempotency_key|free_temporary_storage))\\b",
+          "\\b(?:pg_notify|pg_logical_emit_message|quorate_(?:set_idempotency_key|free_temporary_storage))\\b",
           Pattern.CASE_INSENSITIVE);
 
   /** An administration function counts unless it is known to only read. */
   private static final Pattern IMMEDIATE_FUNCTION =
       Pattern.compile(
-          "\\b(?:setval|pg_cancel_backend|pg_terminate_backend|"
+          "\\b(?:setval|pg_cancel_backend|pg_terminate_backend|pg_stat_(?:statements_)?reset\\w*+|"
+              + "pg_(?:create_logical|drop)_replication_slot|pg_replication_slot_advance|pg_logical_slot_get_\\w++|"
               + "quorate_(?!status|idempotency_|set_idempotency_key)\\w++)[\\s\"]*+\\(",
           Pattern.CASE_INSENSITIVE);
 

@@ -117,6 +117,7 @@ final class StatementHandler implements Invocation.Handler {
         call.arguments().length == 0 ? creation.getFirstArgument() : call.getFirstArgument();
     InterruptibleCommit commit = new InterruptibleCommit(delegate.getQueryTimeout());
     pendingCommit = commit;
+    String effectVersion = SessionReport.getIrreversibleEffectVersion(physical);
     try {
       return connection.execute(
           physical,
@@ -127,7 +128,9 @@ final class StatementHandler implements Invocation.Handler {
               () ->
                   !isBatch
                       && streamParameters.isEmpty()
+                      && effectVersion.equals(SessionReport.getIrreversibleEffectVersion(physical))
                       && !SqlKind.hasImmediateEffect(String.valueOf(sql)),
+              () -> SqlKind.hasImmediateEffect(String.valueOf(sql)),
               () -> SqlKind.hasSeveralStatements(String.valueOf(sql)),
               commit));
     } finally {

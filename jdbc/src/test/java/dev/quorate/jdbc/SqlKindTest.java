@@ -49,6 +49,13 @@ class SqlKindTest {
           READ    | SELECT quorate_idempotency_status(?), * FROM quorate_locks
           IMMEDIATE_EFFECT | SELECT setval('s', 1)
           IMMEDIATE_EFFECT | SELECT quorate_switchover ()
+          IMMEDIATE_EFFECT | SELECT pg_create_logical_replication_slot('s', 'pgoutput')
+          IMMEDIATE_EFFECT | SELECT pg_drop_replication_slot('s')
+          IMMEDIATE_EFFECT | SELECT pg_replication_slot_advance('s', ?)
+          IMMEDIATE_EFFECT | SELECT * FROM pg_logical_slot_get_binary_changes('s', NULL, NULL)
+          IMMEDIATE_EFFECT | SELECT pg_stat_statements_reset()
+          READ    | SELECT * FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL)
+          WRITE   | SELECT pg_logical_emit_message(true, 'outbox', ?)
           HOLDABLE_CURSOR  | DECLARE c CURSOR WITH HOLD FOR SELECT 1
           """)
   void classifiesByTheMostCautiousStatement(SqlKind expected, String sql) throws SQLException {

@@ -426,7 +426,9 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
-    refuseHiddenWrite(statement, compiled.effects(), context);
+    if (compiled.effects().contains(Effect.WRITES_ROWS)) {
+      refuseHiddenWrite(statement, context);
+    }
     admitEffects(compiled.effects(), context);
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
       context.requireBlocking();
@@ -464,6 +466,7 @@ public final class SqlEngine {
                       compiled.tableOids(),
                       () -> choosePlan(statement, compiled, context, transaction.isBlocking()))
                   .execute(context, sink);
+      refuseNestedWrite(statement, compiled, context);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -471,6 +474,7 @@ public final class SqlEngine {
       }
       return result;
     } catch (StatementStoppedException stopped) {
+      refuseNestedWrite(statement, compiled, context);
       hasSucceeded = true;
       context.flushNotices(sink);
       throw stopped;
@@ -574,20 +578,36 @@ public final class SqlEngine {
 
   /**
    * A client that resolves each commit by its ID must run a writing query in a block, but cannot
-   * see a write behind a view. The setting is a custom one, so that earlier releases accept it.
+   * see a write behind a view.
    */
-  private void refuseHiddenWrite(
-      SqlStatement statement, PlanEffects effects, ExecutionContext context) {
-    if (statement.getKind() == StatementKind.READ
-        && effects.contains(Effect.WRITES_ROWS)
+  private void refuseHiddenWrite(SqlStatement statement, ExecutionContext context) {
+    if (!context.getSession().isInTransactionBlock()
         && !context.isNested()
-        && !context.getSession().isInTransactionBlock()
-        && "on".equals(context.getSession().getSettings().find("quorate.refuse_hidden_writes"))
-        && classifier.callsOnlyBuiltInNames(statement.getSyntaxTree())) {
+        && statement.isQueryWithoutWrites()
+        && !statement.getSyntacticEffects().contains(Effect.WRITES_ROWS)
+        && context.getSession().getSettings().isWrapperSession()
+        && !classifier.callsEvidentUserFunction(statement.getSyntaxTree())) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "a query that can write needs a transaction block under quorate.refuse_hidden_writes");
     }
+  }
+
+  /**
+   * No plan shows that a STABLE function calls a writing one. This follows the query's execution,
+   * where no exception handler of a routine can catch the refusal.
+   */
+  private void refuseNestedWrite(
+      SqlStatement statement, CompiledStatement compiled, ExecutionContext context) {
+    if (compiled.effects().contains(Effect.RUNS_UNANALYZED_CODE)
+        && context.getTransaction().hasEffects()) {
+      refuseHiddenWrite(statement, context);
+    }
+  }
+
+  /** Returns whether the text of {@code statement} calls a name that no built-in function has. */
+  public boolean callsUserFunction(SqlStatement statement) {
+    return classifier.streamUserFunctionNames(statement.getSyntaxTree()).findAny().isPresent();
   }
 
   StatementClassifier getClassifier() {

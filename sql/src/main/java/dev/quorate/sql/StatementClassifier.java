@@ -15,6 +15,7 @@ import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.function.FunctionDefinition;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.parser.Keywords;
 import dev.quorate.sql.runtime.RoutineInvoker;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,8 @@ final class StatementClassifier {
   private static final PlanEffects ROW_EFFECTS =
       PlanEffects.of(
           Effect.CHANGES_SEQUENCE, Effect.TAKES_TRANSACTION_LOCK, Effect.CHANGES_SESSION_LOCKS);
+
+  private static final Pattern SYSTEM_PREFIX = Pattern.compile("(?:pg|quorate|txid)_");
 
   /** The effects of all overloads of each built-in function. */
   private final Map<String, PlanEffects> effectsByFunctionName;
@@ -128,9 +131,16 @@ final class StatementClassifier {
         : RowEffects.ANYWHERE;
   }
 
-  boolean callsOnlyBuiltInNames(Statement statement) {
+  Stream<String> streamUserFunctionNames(Statement statement) {
     return Trees.findAll(statement, Expr.FunctionCall.class).stream()
-        .allMatch(call -> effectsByFunctionName.containsKey(call.name().name()));
+        .map(call -> call.name().name())
+        .filter(name -> !effectsByFunctionName.containsKey(name));
+  }
+
+  /** Returns whether a client without a parser or a catalog can see a call of a user's function. */
+  boolean callsEvidentUserFunction(Statement statement) {
+    return streamUserFunctionNames(statement)
+        .anyMatch(name -> !Keywords.isKeyword(name) && !SYSTEM_PREFIX.matcher(name).lookingAt());
   }
 
   private long countRowEffectCalls(Object tree) {

@@ -196,7 +196,13 @@ final class RemoteBackend implements Backend {
     channel.flushSpacing.recordLatency(channel.readNanos() - lastSendNanos);
     boolean reportsSessionLocks = body.readBoolean();
     reservedId = body.readLong();
-    pendingReplies.element().changes = state.readChanges(body);
+    Exchange exchange = pendingReplies.element();
+    StateSynchronizer.Changes changes = state.readChanges(body);
+    // An allocation begins no transaction on the coordinator, whose flag may be an earlier one's.
+    exchange.changes =
+        exchange.request instanceof Request.AllocateSequenceValues
+            ? new StateSynchronizer.Changes(changes.settings(), changes.sequences(), false)
+            : changes;
     Reply reply = ForwardingCodec.readReply(body);
     // A coordinator of an earlier release reports none while a worker runs the statement.
     holdsSessionLocks = reportsSessionLocks || (holdsSessionLocks && reply.isIntermediate());

@@ -89,11 +89,8 @@ final class BoundQueries {
         .thenCompose(analyzed -> {
           portal.prepared = analyzed;
           boolean canSuspend = session.transaction.supportsPortalCalls();
-          boolean needsSnapshot =
-              requireNonNull(analyzed.getStatement())
-                  .getSyntacticEffects()
-                  .contains(Effect.READS_RELATIONS);
-          if (!analyzed.isPureQuery() && !(canSuspend && needsSnapshot)) {
+          if (!analyzed.isPureQuery()
+              && !(canSuspend && needsSnapshot(requireNonNull(analyzed.getStatement())))) {
             return CompletableFuture.completedFuture(null);
           }
           return session
@@ -105,6 +102,11 @@ final class BoundQueries {
                     : runEarly(portal);
               });
         });
+  }
+
+  private boolean needsSnapshot(SqlStatement query) {
+    return query.getSyntacticEffects().contains(Effect.READS_RELATIONS)
+        || session.services.execution().engine().callsUserFunction(query);
   }
 
   private CompletableFuture<BufferedResult> runEarly(Portal portal) {

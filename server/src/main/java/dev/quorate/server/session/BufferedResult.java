@@ -14,6 +14,7 @@ import dev.quorate.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,9 @@ final class BufferedResult implements AutoCloseable {
 
   /** The one-based number of the current row: 0 before the first, and one more after the last. */
   private long position;
+
+  /** Whether a read has failed after it moved {@link #position}. Clients discard its rows. */
+  private boolean hasSkippedRows;
 
   BufferedResult(
       RoutedTransaction transaction,
@@ -195,10 +199,7 @@ final class BufferedResult implements AutoCloseable {
                   "the portal was stopped at its row limit, because the coordinator had its limit of "
                       + WorkerPool.MAX_PAUSED_COUNT
                       + " paused portals");
-          case COMPLETE, FAILED ->
-              throw new SqlException(
-                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                  "the portal cannot be run, because its statement failed");
+          case COMPLETE, FAILED -> throw createFailedPortalError();
         };
     return reply
         .thenCompose(this::accept)
@@ -224,7 +225,7 @@ final class BufferedResult implements AutoCloseable {
   CompletableFuture<Long> readForward(long count, RowSink sink) {
     long start = position;
     long target = start + Math.min(count, Long.MAX_VALUE - start - 1);
-    return advanceTo(target, sink)
+    return runRead(() -> advanceTo(target, sink))
         .thenApply(_ -> Math.max(0, Math.min(position, getRowCount()) - start));
   }
 
@@ -232,7 +233,7 @@ final class BufferedResult implements AutoCloseable {
   CompletableFuture<Long> readBackward(long count, RowSink sink) {
     requireScrollable();
     long start = position;
-    return retreatTo(Math.max(0, start - count), sink)
+    return runRead(() -> retreatTo(Math.max(0, start - count), sink))
         .thenApply(_ -> Math.max(0, start - Math.max(position, 1)));
   }
 
@@ -241,6 +242,27 @@ final class BufferedResult implements AutoCloseable {
     if (target <= position && position > 0) {
       requireScrollable();
     }
+    return runRead(() -> moveTo(target, sink));
+  }
+
+  /** Runs {@code read}, unless an earlier one has lost rows. */
+  private <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
+    if (hasSkippedRows) {
+      throw createFailedPortalError();
+    }
+    long start = position;
+    return Steps.DONE
+        .thenCompose(_ -> read.get())
+        .whenComplete((_, failure) -> hasSkippedRows = failure != null && position != start);
+  }
+
+  private static SqlException createFailedPortalError() {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the portal cannot be run, because its statement failed");
+  }
+
+  private CompletableFuture<Long> moveTo(long target, RowSink sink) {
     return fill(target)
         .thenCompose(_ -> spool.loadRow(Math.max(target, 0) - 1))
         .thenCompose(_ -> {

@@ -54,6 +54,7 @@ final class DataStatements {
             PipelineLookahead.findRequests(
                 session.input,
                 session.statements,
+                session.portals,
                 session.services.execution().engine(),
                 hasVerifiedLiterals);
   }

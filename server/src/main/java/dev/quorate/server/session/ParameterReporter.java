@@ -13,16 +13,22 @@ import org.jspecify.annotations.Nullable;
 final class ParameterReporter {
   private final Session session;
   private final boolean isAuthenticatedSuperuser;
+  private final @Nullable WrapperReporter wrapperReporter;
   private @Nullable Settings reportedSettings;
   private @Nullable Boolean reportedSuperuser;
 
   ParameterReporter(Session session, boolean isAuthenticatedSuperuser) {
     this.session = session;
     this.isAuthenticatedSuperuser = isAuthenticatedSuperuser;
+    wrapperReporter =
+        session.state.getSettings().isWrapperSession() ? new WrapperReporter(session) : null;
   }
 
   /** The result never fails, and is complete at once unless the session has taken another role. */
   CompletableFuture<?> reportChanges() {
+    if (wrapperReporter != null) {
+      wrapperReporter.reportChanges();
+    }
     Settings previous = reportedSettings;
     Settings current = session.state.getSettings();
     if (current == previous) {

@@ -27,6 +27,7 @@ final class PipelineLookahead {
   static Pipeline findRequests(
       ClientInput input,
       PreparedStatements statements,
+      Portals portals,
       SqlEngine engine,
       Predicate<PreparedStatement> hasVerifiedLiterals) {
     List<Request.Execute> requests = new ArrayList<>();
@@ -59,7 +60,7 @@ final class PipelineLookahead {
         break;
       }
       if (isCommit(portal.prepared.getStatement())) {
-        return new Pipeline(requests, true);
+        return new Pipeline(requests, !portals.hasIncompleteHeldCursor());
       }
       if (mayBufferRows(portal, execute.rowLimit())) {
         break;

@@ -113,6 +113,17 @@ final class Portals {
     return running == null ? Steps.DONE : running.stop();
   }
 
+  /** Returns whether {@link #prepareCommit} has rows to compute, which needs the transaction. */
+  boolean hasIncompleteHeldCursor() {
+    for (Portal portal : namedPortals.values()) {
+      BufferedResult result = portal.result;
+      if (portal.isHoldable && result != null && (result.isSuspended() || result.isRunning())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Computes the remaining rows of the WITH HOLD cursors. */
   CompletableFuture<?> prepareCommit() {
     CompletableFuture<?> prepared =

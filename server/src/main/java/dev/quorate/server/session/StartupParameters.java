@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.settings.Settings;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,10 +22,23 @@ final class StartupParameters {
     parameters.forEach((name, value) -> {
       switch (name) {
         case "user", "database", "options", "replication" -> {}
-        default -> settings.put(name, value);
+        default -> addSetting(settings, name, value);
       }
     });
     return settings;
+  }
+
+  /**
+   * The values are applied in order, and a DateStyle changes only the fields that it names. So an
+   * earlier value of that setting stays in {@code settings}, under another spelling.
+   */
+  private static void addSetting(Map<String, String> settings, String name, String value) {
+    String earlierValue = settings.remove(name);
+    if (earlierValue != null && name.equalsIgnoreCase(Settings.DATE_STYLE)) {
+      settings.put(
+          name.equals(Settings.DATE_STYLE) ? "datestyle" : Settings.DATE_STYLE, earlierValue);
+    }
+    settings.put(name, value);
   }
 
   /** Returns whether the connection is for logical replication. */
@@ -54,7 +68,8 @@ final class StartupParameters {
             SqlState.SYNTAX_ERROR,
             "invalid startup option \"" + argument + "\": expected -c name=value");
       }
-      settings.put(
+      addSetting(
+          settings,
           argument.substring(2, equalsIndex).replace('-', '_'),
           argument.substring(equalsIndex + 1));
     }

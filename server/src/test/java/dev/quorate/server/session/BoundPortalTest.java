@@ -12,6 +12,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What happens between the Bind of a portal and its Execute does not change its meaning. */
 class BoundPortalTest extends WireSessionTest {
   @Test
+  void queryWithEffectsGivesItsStableFunctionTheSnapshotOfItsBind() throws IOException {
+    client.query(
+        "CREATE SEQUENCE line_number; CREATE FUNCTION count_items() RETURNS bigint STABLE"
+            + " LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT count(*) FROM item); END$$");
+    bindInBlock("SERIALIZABLE", "SELECT count_items(), nextval('line_number')");
+    client.query("INSERT INTO item VALUES (2)");
+    assertThat(client.execute("p", 0).sync()).isEqualTo("D(1,1) C(SELECT 1) Z(T)");
+  }
+
+  @Test
   void queryMissesTheLaterWritesOfItsTransaction() throws IOException {
     bindInBlock("SERIALIZABLE", "TABLE item");
     client.query("INSERT INTO item VALUES (2)");

@@ -4,10 +4,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
 /** {@code DateStyle} and {@code client_encoding} in the extended protocol. */
 class ClientSettingsTest extends WireSessionTest {
+  @Test
+  void dateStyleParameterKeepsTheFieldOrderOfTheOptions() throws SQLException {
+    try (Connection connection =
+        cluster.connect(nodeId, "user=quorate&options=-c%20DateStyle=SQL,DMY")) {
+      assertThat(TestCluster.queryValue(connection, "SHOW DateStyle")).isEqualTo("ISO, DMY");
+    }
+  }
+
   @Test
   void portalKeepsTheFieldOrderOfItsBind() throws IOException {
     client.query("BEGIN; SET DateStyle = 'German'");

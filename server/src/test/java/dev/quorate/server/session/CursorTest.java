@@ -9,6 +9,33 @@ import org.junit.jupiter.api.Test;
 
 class CursorTest extends WireSessionTest {
   @Test
+  void fetchThatIsCanceledAfterSomeRowsFailsItsCursor() throws IOException {
+    // The rows exceed the socket buffers, so the FETCH lasts until the client reads on.
+    client.query(
+        "DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 100000) FROM generate_series(1, 400)");
+    client.add('Q', "FETCH ALL c").flush();
+    client.readUntil('D');
+    client.cancel(cluster.getPort(nodeId));
+    assertThat(client.readUntil('Z')).endsWith("E(57014) Z(I)");
+    assertThat(client.query("FETCH ALL c")).endsWith("E(55000) Z(I)");
+  }
+
+  @Test
+  void pipelinedCommitComputesAHeldCursor() throws IOException {
+    client.query("SET quorate.local_execution = off; CREATE TABLE entry (id int PRIMARY KEY)");
+    for (int divisor = 0; divisor <= 1; divisor++) {
+      client.query(
+          "BEGIN; INSERT INTO entry VALUES (1); DECLARE c CURSOR WITH HOLD FOR SELECT id / (id * "
+              + divisor
+              + ") FROM item WHERE random() < 2");
+      client.run("INSERT INTO entry VALUES (2)").run("INSERT INTO entry VALUES (3)").run("COMMIT");
+      assertThat(client.sync()).endsWith(divisor == 0 ? "E(22012) Z(I)" : "C(COMMIT) Z(I)");
+      assertThat(client.query("SELECT count(*) FROM entry")).contains("D(" + 3 * divisor + ")");
+    }
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D(1) C(FETCH 1) Z(I)");
+  }
+
+  @Test
   void fetchInTheOtherFormatGivesTheValuesOfAQuery() throws IOException {
     client.query("CREATE TYPE mood AS ENUM ('calm'); SET extra_float_digits = 0; BEGIN");
     String query =

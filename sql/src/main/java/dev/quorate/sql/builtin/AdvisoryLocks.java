@@ -142,6 +142,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
           SideTransactions.runStatement(context, holder, () -> acquire(holder, request, isWaiting));
       if (isHeld) {
         changeHoldCount(request, 1);
+        preventWrapperRetry(context);
         context.getTransaction().dependOnEarlierCommits();
       }
       return isHeld;
@@ -166,6 +167,7 @@ public final class AdvisoryLocks implements SessionState.Resource {
       context.startIrreversibleEffect();
     }
     changeHoldCount(request, -1);
+    preventWrapperRetry(context);
     releaseUnusedModes(request.key());
     return true;
   }
@@ -177,6 +179,18 @@ public final class AdvisoryLocks implements SessionState.Resource {
       context.getTransaction().forbidRerun();
     }
     close();
+  }
+
+  /**
+   * The JDBC wrapper repeats a block of its own, or a query whose routine has written. No {@link
+   * #undoSessionLockChanges} precedes either.
+   */
+  private static void preventWrapperRetry(ExecutionContext context) {
+    SessionState session = context.getSession();
+    if ((session.isInTransactionBlock() || context.isNested())
+        && session.getSettings().isWrapperSession()) {
+      session.markIrreversibleEffect();
+    }
   }
 
   /** If so, a retry of a transaction that has released it would run without it. */

@@ -102,7 +102,7 @@ public final class Keywords {
     return CATEGORIES.keySet().stream().sorted().toList();
   }
 
-  static boolean isKeyword(String word) {
+  public static boolean isKeyword(String word) {
     return CATEGORIES.containsKey(word);
   }
 

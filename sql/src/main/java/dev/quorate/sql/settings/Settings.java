@@ -217,6 +217,14 @@ public final class Settings {
         : planCacheMode.equals("force_custom_plan");
   }
 
+  /**
+   * Returns whether the client is the JDBC wrapper, which moves sessions and repeats statements by
+   * itself. The setting is a custom one, so that earlier releases accept it.
+   */
+  public boolean isWrapperSession() {
+    return "on".equals(findCustom("quorate.refuse_hidden_writes"));
+  }
+
   public int getMaxHelperCount() {
     return Integer.parseInt(get("max_parallel_workers_per_gather"));
   }

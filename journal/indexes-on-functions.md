@@ -19,7 +19,8 @@ Only the last was built.
 | Compute each row's key, and compare it with the entry | A reader would run functions of the table's owner that its query does not call, and an unbounded `ORDER BY` would omit rows |
 | Test all of the query's own conditions, and skip the rows that were seen | Chosen |
 
-A scan of one key value needs no set of seen rows. A unique check reads the row of an entry that it meets. Only if that entry is stale does it
+The set of seen rows has only those that passed the conditions, and [spills](bugs/function-index-scan-exhausts-budget.md) beyond `work_mem`.
+A scan of one key value needs none. A unique check reads the row of an entry that it meets. Only if that entry is stale does it
 lock as for an [untrusted index](stale-indexes.md). The first version always did, so an upsert locked the entry before the row, and could deadlock with a `DELETE`.
 
 A row can still lack its new entry, as in PostgreSQL, or come in the order of its old one. So `RoutineIndexes` rebuilds after the changes that it

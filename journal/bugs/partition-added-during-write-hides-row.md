@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A new partition edits neither its parent nor the default partition, so the check of tables in use passed.
 
-**Fix.** It gets 55006, as in PostgreSQL, if a running statement names an ancestor or writes to the default partition, or a foreign-key
+**Fix.** It gets 55006, as in PostgreSQL, if a running writer names an ancestor or the default partition, or a foreign-key
 action is updating an ancestor.
 
 **Failed attempts.** None.

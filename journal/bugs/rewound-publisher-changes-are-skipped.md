@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The stream started at the applied position, below which the publisher now had other commits.
 
 **Fix.** A publisher whose log ends before a stored position disables the subscription. That test alone fails once the log has grown, so the
-stream also starts at the slot, and `ReplayVerifier` requires the last replayed commit to have the stored commit time. That needs no new
+stream also starts at the slot, and `ReplayVerifier` requires the last replayed commit on a subscribed table to have the stored commit time. That needs no new
 format, and no common clock. A timeline or system ID would miss a restored disk. `quorate migrate` exits with 1 in both cases.
 
 **Cost.** Each start replays what the slot has not confirmed. There is no replay while tables catch up, or from a change of publications

@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.executor.Cursor;
@@ -9,6 +10,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.transaction.TableLockMode;
+import dev.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -50,6 +52,16 @@ public final class OpenQuery implements AutoCloseable {
       context.requireWritable("SELECT FOR UPDATE");
       // The plan must still describe the table when its rows are locked.
       context.getTransaction().lockTable(tableOid, TableLockMode.WRITE);
+      lockPartitions(context, tableOid);
+    }
+  }
+
+  /** A fetch cannot be planned again, and READ COMMITTED must not fail it with 40001. */
+  private static void lockPartitions(ExecutionContext context, int tableOid) {
+    Transaction transaction = context.getTransaction();
+    Table table = context.getCatalog().find(Table.class, tableOid);
+    if (table != null && table.isPartitioned() && transaction.rechecksChangedRows()) {
+      context.getCatalog().listSubtree(table).forEach(member -> transaction.lockPartition(member.oid()));
     }
   }
 

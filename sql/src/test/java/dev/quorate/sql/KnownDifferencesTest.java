@@ -2,6 +2,8 @@ package dev.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -57,6 +59,25 @@ class KnownDifferencesTest extends DatabaseTest {
         "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (8, 1) ON CONFLICT DO NOTHING");
     other.execute("SET lock_timeout = 1");
     assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 8)")).isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("An upsert keeps the lock of the entry while it waits for the row")
+  void upsertThatAwaitedAnInsertDoesNotDeadlockWithADelete() {
+    session.execute("CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE, n int)");
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (1, 1)");
+    String upsert =
+        "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (2, 1) ON CONFLICT (code) DO UPDATE SET n = 1";
+    CompletableFuture<String> first = startBlocked(upsert);
+    try (TestSession third = database.connect()) {
+      CompletableFuture<String> second = runInBackground(() -> third.getSqlState(upsert));
+      waitUntil(() -> database.countLockWaiters() == 2);
+      session.execute("COMMIT");
+      waitUntil(() -> (first.isDone() || second.isDone()) && database.countLockWaiters() == 1);
+      String deleteState = (first.isDone() ? other : third).getSqlState("DELETE FROM stop; COMMIT");
+
+      assertThat(List.of(first.join(), second.join(), deleteState)).containsOnly("00000");
+    }
   }
 
   @Test

@@ -159,6 +159,9 @@ public final class MigrateCommand implements Callable<Integer> {
     if (state.stage() != Stage.FOLLOWING && !cutsOver) {
       throw new MigrationException("the cutover has begun; repeat the command with --cutover");
     }
+    if (skipsRefused && state.hasUnknownOmissions()) {
+      state = state.withOmissions(relations.findInitialOmissions(name));
+    }
     relations.requireNoOmissions(skipsRefused ? state.omissions() : List.of());
     relations.findOmissions().forEach(System.out::println);
     if (state.stage() == Stage.FOLLOWING) {

@@ -58,6 +58,15 @@ record MigrationState(
     return text.toString();
   }
 
+  /** Returns whether an earlier release, which stored no omissions, has begun the migration. */
+  boolean hasUnknownOmissions() {
+    return sourceId.isEmpty();
+  }
+
+  MigrationState withOmissions(List<String> newOmissions) {
+    return new MigrationState(stage, sourceId, newOmissions, postponedStatements, cutoverLsn);
+  }
+
   MigrationState withStage(Stage newStage) {
     return new MigrationState(newStage, sourceId, omissions, postponedStatements, cutoverLsn);
   }

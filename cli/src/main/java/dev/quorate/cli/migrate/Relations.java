@@ -68,8 +68,20 @@ record Relations(SqlSession source, SqlSession target) {
   /** Returns a line for each kind of the source's data that would not reach the target. */
   List<String> findOmissions() throws SQLException {
     List<String> omissions = new ArrayList<>(SourceDatabase.findUnpublishedData(source));
-    omissions.addAll(findMissing("table", "relkind = 'r'"));
-    omissions.addAll(findMissing("sequence", "relkind = 'S'"));
+    omissions.addAll(findMissingRelations("true"));
+    return omissions;
+  }
+
+  /**
+   * Returns the omissions that precede the source's {@code publicationName}, by their OIDs. They
+   * stand for those of the first command, which creates it, if that has not stored them.
+   */
+  List<String> findInitialOmissions(String publicationName) throws SQLException {
+    List<String> omissions = findOmissions();
+    String isLater =
+        "c.oid > (SELECT oid FROM pg_publication WHERE pubname = %s)"
+            .formatted(source.quoteLiteral(publicationName));
+    omissions.removeAll(new HashSet<>(findMissingRelations(isLater)));
     return omissions;
   }
 
@@ -91,6 +103,12 @@ record Relations(SqlSession source, SqlSession target) {
       }
     }
     return names;
+  }
+
+  private List<String> findMissingRelations(String condition) throws SQLException {
+    List<String> omissions = new ArrayList<>(findMissing("table", "relkind = 'r' AND " + condition));
+    omissions.addAll(findMissing("sequence", "relkind = 'S' AND " + condition));
+    return omissions;
   }
 
   private List<String> findMissing(String kind, String condition) throws SQLException {

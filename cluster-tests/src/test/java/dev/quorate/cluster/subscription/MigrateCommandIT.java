@@ -104,6 +104,22 @@ final class MigrateCommandIT {
   }
 
   @Test
+  void finishesAMigrationThatStoredNoOmissions() throws Exception {
+    execute(source, KEYLESS_TABLE, "CREATE UNLOGGED TABLE draft (id int)",
+        "CREATE TABLE location (position pg_ndistinct); ALTER TABLE location REPLICA IDENTITY FULL");
+    migrate("--skip-refused").assertSuccess();
+    // This is the state that an earlier release leaves.
+    execute(target, "COMMENT ON SUBSCRIPTION " + database + " IS NULL");
+    assertRefused(migrate("--cutover"), "table public.location is not");
+
+    execute(source, "CREATE TABLE late (id int PRIMARY KEY)");
+    assertRefused(migrate("--skip-refused", "--cutover"), "table public.late is not");
+    execute(source, "DROP TABLE late");
+    assertThat(migrate("--skip-refused", "--cutover").assertSuccess())
+        .contains("unlogged table public.draft", "The migration is complete");
+  }
+
+  @Test
   void refusesAnotherSourceAndOpenWriters() throws Exception {
     execute(source, KEYLESS_TABLE);
     migrate().assertSuccess();

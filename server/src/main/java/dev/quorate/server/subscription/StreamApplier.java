@@ -1,12 +1,16 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
 import dev.quorate.sql.catalog.SubscriptionState.Progress;
 import dev.quorate.sql.catalog.SubscriptionState.TableState;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.transaction.Transaction;
@@ -80,6 +84,9 @@ final class StreamApplier {
   /** The commit of the publisher's transaction that is being applied, or 0 between those. */
   private long commitLsn;
 
+  /** Whether that transaction has changed one of {@link #tables} after its copy. */
+  private boolean hasSubscribedChange;
+
   private @Nullable ReplayVerifier verifier;
 
   /** Whether the stream reads a copy of the slot, which need not keep the changes of the copies. */
@@ -108,7 +115,7 @@ final class StreamApplier {
     this.isolatedLsn = isolatedLsn;
     state = new SubscriptionState(subscription.oid());
     prefetcher = new RowPrefetcher(session.getCoordinator());
-    changes = new ChangeApplier(session, subscription, prefetcher, this::needsChanges);
+    changes = new ChangeApplier(session, subscription, prefetcher, this::admitChange);
     allTables.forEach((oid, table) -> {
       if (table.phase() == Phase.COPIED && !isCopying) {
         laggingTables.put(oid, table.snapshotLsn());
@@ -150,7 +157,7 @@ final class StreamApplier {
       requireNoGap(slotLsn);
       long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
       if (mayReplay && slotLsn < resumeLsn && resumeLsn == appliedLsn && sendTimestamp != 0) {
-        verifier = new ReplayVerifier(slotLsn, createProgress());
+        verifier = new ReplayVerifier(slotLsn, createProgress(), readSnapshotLsns());
         startLsn = slotLsn;
       }
       try (StreamReceiver receiver =
@@ -166,6 +173,21 @@ final class StreamApplier {
         }
       }
     }
+  }
+
+  /** Returns the position of the copy of each table that this stream writes. */
+  private Map<QualifiedName, Long> readSnapshotLsns() {
+    beginGroup();
+    Catalog catalog = session.evaluateStatement(ExecutionContext::getCatalog);
+    session.rollback();
+    Map<QualifiedName, Long> lsnsByName = new HashMap<>();
+    tables.forEach((oid, tableState) -> {
+      Table table = catalog.find(Table.class, oid);
+      if (table != null) {
+        lsnsByName.put(TableMapping.getName(catalog, table), tableState.snapshotLsn());
+      }
+    });
+    return lsnsByName;
   }
 
   private void applyChunk(List<StreamMessage> chunk, StreamReceiver receiver) {
@@ -269,6 +291,7 @@ final class StreamApplier {
         }
         beginGroup();
         commitLsn = begin.commitLsn();
+        hasSubscribedChange = false;
       }
       case StreamMessage.Commit commit -> endTransaction(commit, receiver);
       case StreamMessage.Position position -> {
@@ -293,7 +316,7 @@ final class StreamApplier {
           subscription.name(),
           LsnFormat.formatLsn(commitLsn));
     }
-    if (commitLsn >= appliedLsn) {
+    if (hasSubscribedChange) {
       sendTimestamp = commit.timestamp();
     }
     advancePosition(commit.endLsn());
@@ -314,11 +337,14 @@ final class StreamApplier {
     }
   }
 
-  private boolean needsChanges(int tableOid) {
+  /** Records a change of the table {@code tableOid}, and returns whether the table lacks it. */
+  private boolean admitChange(int tableOid) {
     TableState table = tables.get(tableOid);
-    return table != null
-        && commitLsn != skipLsn
-        && commitLsn >= table.snapshotLsn()
+    if (table == null || commitLsn < table.snapshotLsn()) {
+      return false;
+    }
+    hasSubscribedChange = true;
+    return commitLsn != skipLsn
         && commitLsn >= (table.phase() == Phase.READY ? appliedLsn : resumeLsn);
   }
 

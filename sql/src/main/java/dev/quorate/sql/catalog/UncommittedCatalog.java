@@ -8,9 +8,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -27,6 +29,10 @@ final class UncommittedCatalog {
   /** {@code previousNumber} is 0 for a first edit. Undone edits stay, so they form a tree. */
   private record Edit(int previousNumber, Map<Integer, Optional<StoredRecord>> replacedByOid) {}
 
+  private record Cached(Catalog catalog, int editNumber) {}
+
+  private static final int MAX_CACHED_STAMPS = 8;
+
   /** The base of an editor whose catalog lacks an edit of its transaction. */
   private static final int UNKNOWN_EDIT = -1;
 
@@ -34,18 +40,18 @@ final class UncommittedCatalog {
   private final Set<ChangeFootprint> footprints = new HashSet<>();
   private final List<Edit> edits = new ArrayList<>();
 
-  /** The catalog that was last used, at {@link #stamp} and {@link #editNumber}. */
-  private Catalog catalog;
-
-  private String stamp;
-  private int editNumber;
+  /**
+   * The last catalog at each of a few committed stamps, in the order of their use. Nested READ
+   * COMMITTED statements alternate between their caller's stamp and the newest, and the change log
+   * leads only forward.
+   */
+  private final SequencedMap<String, Cached> catalogsByStamp = new LinkedHashMap<>();
 
   /** Whether a statement has grown the catalog under the limit of its size. */
   boolean isLimitedBySize;
 
   private UncommittedCatalog(Catalog catalog, String stamp) {
-    this.catalog = catalog;
-    this.stamp = stamp;
+    cacheCatalog(stamp, new Cached(catalog, 0));
     UUID id = UUID.randomUUID();
     numberKey =
         ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + 2 * Long.BYTES)
@@ -101,9 +107,8 @@ final class UncommittedCatalog {
     // Otherwise the editor lacks another editor's records, and load() reads the stored ones.
     boolean isComplete = previousNumber == baseNumber;
     if (isComplete) {
-      uncommitted.catalog = catalog.inDatabase(DatabaseDefinition.DEFAULT_OID);
-      uncommitted.stamp = stamp;
-      uncommitted.editNumber = number;
+      uncommitted.cacheCatalog(
+          stamp, new Cached(catalog.inDatabase(DatabaseDefinition.DEFAULT_OID), number));
     }
     transaction.put(
         uncommitted.numberKey,
@@ -132,18 +137,24 @@ final class UncommittedCatalog {
   CatalogStore.Stamped load(Transaction transaction) {
     int number = readEditNumber(transaction);
     String currentStamp = CatalogStore.readStamp(transaction);
-    while (number != editNumber || !currentStamp.equals(stamp)) {
+    Cached cached = catalogsByStamp.get(currentStamp);
+    while (cached == null || cached.editNumber() != number) {
       CatalogDifference difference = readDifference(transaction, currentStamp, number);
       // Any scan can advance the snapshot past a schema change.
       String laterStamp = CatalogStore.readStamp(transaction);
-      if (laterStamp.equals(currentStamp)) {
-        catalog = difference.createCatalog();
-        stamp = currentStamp;
-        editNumber = number;
-      }
+      cached =
+          laterStamp.equals(currentStamp) ? new Cached(difference.createCatalog(), number) : null;
       currentStamp = laterStamp;
     }
-    return new CatalogStore.Stamped(stamp, catalog);
+    cacheCatalog(currentStamp, cached);
+    return new CatalogStore.Stamped(currentStamp, cached.catalog());
+  }
+
+  private void cacheCatalog(String stamp, Cached cached) {
+    catalogsByStamp.putLast(stamp, cached);
+    if (catalogsByStamp.size() > MAX_CACHED_STAMPS) {
+      catalogsByStamp.pollFirstEntry();
+    }
   }
 
   /** Deletes the edit number, and returns the committed objects that the edits replace. */
@@ -160,11 +171,18 @@ final class UncommittedCatalog {
 
   private CatalogDifference readDifference(Transaction transaction, String newStamp, int number) {
     long maxBytes = transaction.isBlocking() ? Long.MAX_VALUE : CatalogStore.LARGE_LOAD_BYTES;
-    Set<Integer> oids = listEditedOidsBetween(editNumber, number);
-    CatalogDifference difference =
-        CatalogChangeLog.collectChanges(transaction, newStamp, stamp::equals, oids) != null
-            ? CatalogDifference.tryRead(transaction, catalog, oids, maxBytes)
-            : CatalogDifference.tryReadAll(transaction, catalog, maxBytes);
+    Set<Integer> oids = new TreeSet<>();
+    String baseStamp =
+        CatalogChangeLog.collectChanges(transaction, newStamp, catalogsByStamp::containsKey, oids);
+    Cached base = baseStamp == null ? null : catalogsByStamp.get(baseStamp);
+    CatalogDifference difference;
+    if (base != null) {
+      oids.addAll(listEditedOidsBetween(base.editNumber(), number));
+      difference = CatalogDifference.tryRead(transaction, base.catalog(), oids, maxBytes);
+    } else {
+      Catalog lastUsed = catalogsByStamp.lastEntry().getValue().catalog();
+      difference = CatalogDifference.tryReadAll(transaction, lastUsed, maxBytes);
+    }
     if (difference == null) {
       throw WouldBlockException.forSharedWork();
     }

@@ -262,9 +262,16 @@ final class SubscriptionDdl {
             if (table.phase() == Phase.INITIAL) {
               // If the table returned, its copy would lack the changes in between.
               getHost().stopWorker(subscription.oid());
+            } else if (table.phase() == Phase.COPIED) {
+              // Its stream may have stopped before the ready tables' last transaction.
+              state.updateProgress(context.transaction, Progress::withoutSendTimestamp);
             }
           }
         });
+    if (initial.phase() == Phase.READY && !newOids.isEmpty()) {
+      // The new tables can have a later transaction before the applied position.
+      state.updateProgress(context.transaction, Progress::withoutSendTimestamp);
+    }
     newOids.forEach(oid -> state.writeTable(context.transaction, oid, initial));
   }
 

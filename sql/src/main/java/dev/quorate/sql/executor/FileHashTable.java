@@ -64,12 +64,7 @@ final class FileHashTable implements AutoCloseable {
     recordBytes = file.getSizeBytes();
     long entryBytes = (long) ENTRY_BYTES * entryCount;
     bucketMask = Integer.highestOneBit(entryCount) * 2 - 1;
-    // Writing the zeros allocates the blocks, so a full disk is an error here and not a SIGBUS
-    // later.
-    byte[] zeros = new byte[BUFFER_BYTES];
-    while (file.getSizeBytes() < recordBytes + entryBytes + Integer.BYTES * (bucketMask + 1L)) {
-      file.append(ByteBuffer.wrap(zeros));
-    }
+    file.appendZeros(entryBytes + Integer.BYTES * (bucketMask + 1L));
     entries = file.mapContents(recordBytes);
     buckets = entries.asSlice(entryBytes);
     writeEntries(context);

@@ -3,30 +3,43 @@ package dev.quorate.sql.executor;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The locators of the rows that one scan has read. */
-final class SeenRows {
+/**
+ * The locators of the rows that one scan has returned. Those that fit the memory limit are on the
+ * heap, and the others in a file.
+ */
+final class SeenRows implements Spillable {
   private static final int ENTRY_OVERHEAD_BYTES = 112;
 
   private final Set<ByteBuffer> locators = new HashSet<>();
+  private final QueryContext context;
   private final Workspace.Reservation memory;
   private long sizeBytes;
+  private @Nullable FileKeySet overflow;
 
-  SeenRows(Workspace workspace) {
-    memory = workspace.createReservation();
+  SeenRows(QueryContext context) {
+    this.context = context;
+    memory = context.getWorkspace().createReservation();
   }
 
   /** Returns whether {@code locator} is new. */
   boolean add(byte[] locator) {
-    if (!locators.add(ByteBuffer.wrap(locator))) {
-      return false;
+    if (overflow == null) {
+      sizeBytes += ENTRY_OVERHEAD_BYTES + locator.length;
+      if (memory.tryCover(sizeBytes)) {
+        return locators.add(ByteBuffer.wrap(locator));
+      }
+      overflow = new FileKeySet(context);
     }
-    sizeBytes += ENTRY_OVERHEAD_BYTES + locator.length;
-    memory.require(sizeBytes);
-    return true;
+    return !locators.contains(ByteBuffer.wrap(locator)) && overflow.add(locator);
   }
 
-  void release() {
+  @Override
+  public void close() {
     memory.release();
+    if (overflow != null) {
+      overflow.close();
+    }
   }
 }

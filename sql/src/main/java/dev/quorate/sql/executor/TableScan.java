@@ -13,6 +13,7 @@ import dev.quorate.transaction.KeyReader;
 import dev.quorate.transaction.RowPredicate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,10 @@ public record TableScan(
     private final long spanMask;
     private final boolean recordsRanges;
     private final @Nullable SeenRows seenRows;
+
+    /** That of the last row that was fetched for an index entry. */
+    private byte @Nullable [] locator;
+
     private int nextSpanIndex;
     private long uncountedRowCount;
     private @Nullable KeyCursor keys;
@@ -169,7 +174,7 @@ public record TableScan(
       this.context = context;
       this.transaction = context.getReader();
       this.spanMask = scan.getSpanMask();
-      this.seenRows = scan.mayRepeatRows(spans) ? new SeenRows(context.getWorkspace()) : null;
+      this.seenRows = scan.mayRepeatRows(spans) ? new SeenRows(context) : null;
     }
 
     @Override
@@ -218,7 +223,7 @@ public record TableScan(
       return true;
     }
 
-    /** Returns false if the entry locates no row, or one that an earlier entry has located. */
+    /** Returns false if the entry locates no row. */
     private boolean loadEntry(byte[] key, byte[] value) {
       SecondaryIndex index = scan.secondaryIndex;
       if (index == null) {
@@ -236,16 +241,16 @@ public record TableScan(
           // Locking an earlier row advanced the snapshot past this entry's deletion.
           return false;
         }
-        if (seenRows != null && !seenRows.add(value)) {
-          return false;
-        }
+        locator = value;
         reader.loadRow(rowKey, row, frame);
       }
       return true;
     }
 
+    /** Also rejects a row that was returned for an earlier entry. */
     private boolean passesFilter() {
-      return scan.filter == null || scan.filter.test(frame, context);
+      return (scan.filter == null || scan.filter.test(frame, context))
+          && (seenRows == null || seenRows.add(Objects.requireNonNull(locator)));
     }
 
     private void loadKeyColumns(KeyCodec codec, byte[] key, int[] slots) {
@@ -268,7 +273,7 @@ public record TableScan(
     public void close() {
       closeSpan();
       if (seenRows != null) {
-        seenRows.release();
+        seenRows.close();
       }
     }
 

@@ -93,6 +93,14 @@ public final class TemporaryFile implements AutoCloseable {
     }
   }
 
+  /** Allocates blocks for a mapping, so a full disk is an error here and not a SIGBUS later. */
+  void appendZeros(long byteCount) {
+    byte[] zeros = new byte[MAX_TRANSFER_BYTES];
+    for (long remaining = byteCount; remaining > 0; remaining -= zeros.length) {
+      append(ByteBuffer.wrap(zeros, 0, (int) Math.min(remaining, zeros.length)));
+    }
+  }
+
   /** Discards the contents, and frees their disk space. */
   public void clear() {
     try {

@@ -10,8 +10,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -72,7 +74,8 @@ public final class ActiveStatements {
    */
   public void requireUnusedTables(
       Catalog original, Catalog changed, Collection<Integer> editedOids) {
-    Set<Integer> usedOids = findUsedTables(original);
+    Collection<Table> writtenTables = findWrittenTables(original);
+    Set<Integer> usedOids = findUsedTables(original, writtenTables);
     for (int oid : editedOids) {
       Table old = original.find(Table.class, oid);
       Table table = changed.find(Table.class, oid);
@@ -82,6 +85,13 @@ public final class ActiveStatements {
         throw createInUseError(old);
       }
       if (table != null && table.partition() != null && (old == null || old.partition() == null)) {
+        // A writer checks only the bounds of the ancestors that it began with.
+        if (old != null
+            && writtenTables.stream()
+                .flatMap(written -> original.listAncestry(written).stream())
+                .anyMatch(ancestor -> ancestor.oid() == oid)) {
+          throw createInUseError(old);
+        }
         Table parent = original.find(Table.class, table.partition().parentOid());
         if (parent != null) {
           requireUnusedPartitionMap(original, parent);
@@ -91,16 +101,20 @@ public final class ActiveStatements {
   }
 
   /**
-   * Refuses a new partition of {@code parent} if a statement scans or routes by the earlier ones,
-   * or writes to the default one. Foreign keys find a new partition by themselves.
+   * Refuses a new partition of {@code parent} if a writer may route by the earlier ones, or
+   * write to the default one. A reader keeps the partitions that it began with, which have all of its
+   * rows. Foreign keys find a new partition by themselves.
    */
   private void requireUnusedPartitionMap(Catalog catalog, Table parent) {
     for (int index = 0; index < tableOidSets.size(); index++) {
+      if (!writers.get(index)) {
+        continue;
+      }
       for (int oid : tableOidSets.get(index)) {
         Table used = catalog.find(Table.class, oid);
         if (used != null
             && (catalog.listAncestry(parent).stream().anyMatch(table -> table.oid() == oid)
-                || (writers.get(index) && isInDefaultPartition(catalog, used, parent)))) {
+                || isInDefaultPartition(catalog, used, parent))) {
           throw createInUseError(parent);
         }
       }
@@ -128,27 +142,35 @@ public final class ActiveStatements {
    * Returns the tables whose definitions the running statements have, with their partitions. A
    * writer also has the tables that its foreign keys check or change.
    */
-  private Set<Integer> findUsedTables(Catalog catalog) {
+  private Set<Integer> findUsedTables(Catalog catalog, Collection<Table> writtenTables) {
     Set<Integer> usedOids = new HashSet<>();
-    Set<Integer> writtenOids = new HashSet<>();
-    Queue<Table> written = new ArrayDeque<>();
-    for (int index = 0; index < tableOidSets.size(); index++) {
-      for (int oid : tableOidSets.get(index)) {
-        List<Table> subtree = listSubtree(catalog, oid);
-        subtree.forEach(table -> usedOids.add(table.oid()));
-        written.addAll(writers.get(index) ? subtree : List.of());
-      }
+    for (Set<Integer> oids : tableOidSets) {
+      oids.forEach(oid -> listSubtree(catalog, oid).forEach(table -> usedOids.add(table.oid())));
     }
-    for (Table table = written.poll(); table != null; table = written.poll()) {
-      if (writtenOids.add(table.oid())) {
-        catalog.getReferrersOfRows(table).forEach(referrer -> written.add(referrer.table()));
-        table.getConstraints(Constraint.ForeignKey.class).stream()
-            .flatMap(key -> listSubtree(catalog, key.referencedTableOid()).stream())
-            .forEach(parent -> usedOids.add(parent.oid()));
-      }
+    for (Table table : writtenTables) {
+      usedOids.add(table.oid());
+      table.getConstraints(Constraint.ForeignKey.class).stream()
+          .flatMap(key -> listSubtree(catalog, key.referencedTableOid()).stream())
+          .forEach(parent -> usedOids.add(parent.oid()));
     }
-    usedOids.addAll(writtenOids);
     return usedOids;
+  }
+
+  /** Returns the tables of the running writers, and those that their foreign keys can change. */
+  private Collection<Table> findWrittenTables(Catalog catalog) {
+    Map<Integer, Table> writtenByOid = new HashMap<>();
+    Queue<Table> pending = new ArrayDeque<>();
+    for (int index = 0; index < tableOidSets.size(); index++) {
+      if (writers.get(index)) {
+        tableOidSets.get(index).forEach(oid -> pending.addAll(listSubtree(catalog, oid)));
+      }
+    }
+    for (Table table = pending.poll(); table != null; table = pending.poll()) {
+      if (writtenByOid.putIfAbsent(table.oid(), table) == null) {
+        catalog.getReferrersOfRows(table).forEach(referrer -> pending.add(referrer.table()));
+      }
+    }
+    return writtenByOid.values();
   }
 
   private static List<Table> listSubtree(Catalog catalog, int oid) {

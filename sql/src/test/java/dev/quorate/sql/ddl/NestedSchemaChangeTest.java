@@ -51,7 +51,10 @@ class NestedSchemaChangeTest extends DatabaseTest {
           55006 | INSERT INTO scan VALUES (run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)'))
           55006 | INSERT INTO scan VALUES (run('ALTER TABLE scan ATTACH PARTITION spare FOR VALUES IN (1)'))
           55006 | INSERT INTO scan_default VALUES (run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)'))
-          55006 | SELECT run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') FROM scan
+          00000 | SELECT run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') FROM scan
+          55006 | INSERT INTO scan_0 VALUES (run('ALTER TABLE root ATTACH PARTITION scan FOR VALUES IN (9)') - 1)
+          55006 | UPDATE scan SET day = run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)')
+          55006 | WITH added AS (INSERT INTO scan VALUES (run('ALTER TABLE scan ATTACH PARTITION spare FOR VALUES IN (1)'))) SELECT
           00000 | SELECT run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') FROM scan_default
           00000 | INSERT INTO scan_0 VALUES (run('CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1)') - 1)
           """)
@@ -65,10 +68,40 @@ class NestedSchemaChangeTest extends DatabaseTest {
         CREATE TABLE scan_0 PARTITION OF scan FOR VALUES IN (0);
         CREATE TABLE scan_default PARTITION OF scan DEFAULT;
         CREATE TABLE spare (day int);
+        CREATE TABLE root (day int) PARTITION BY LIST (day);
         INSERT INTO scan VALUES (9);
         """
             + RUN_FUNCTION);
 
     assertThat(session.getSqlState(sql)).isEqualTo(expectedSqlState);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT add_day(day + 2) FROM event
+          SELECT add_day(day + 2) FROM event FOR UPDATE
+          SELECT add_day(max(day) + 1), add_day(max(day) + 2) FROM event
+          DO $$ DECLARE r record; BEGIN FOR r IN TABLE event LOOP PERFORM add_day(r.day + 2); END LOOP; END $$
+          """)
+  void readerKeepsThePartitionsThatItBeganWith(String sql) {
+    session.execute(
+        """
+        CREATE TABLE event (day int PRIMARY KEY) PARTITION BY LIST (day);
+        CREATE TABLE event_0 PARTITION OF event FOR VALUES IN (0);
+        CREATE TABLE event_default PARTITION OF event DEFAULT;
+        INSERT INTO event VALUES (0), (1);
+        CREATE FUNCTION add_day(day int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          EXECUTE format('CREATE TABLE event_%s (LIKE event)', day);
+          EXECUTE format('ALTER TABLE event ATTACH PARTITION event_%s FOR VALUES IN (%1$s)', day);
+          INSERT INTO event VALUES (day);
+        END $$
+        """);
+    session.execute(sql);
+
+    assertThat(session.query("SELECT tableoid::regclass, day FROM event ORDER BY day"))
+        .containsExactly("event_0|0", "event_default|1", "event_2|2", "event_3|3");
   }
 }

@@ -44,4 +44,36 @@ class VolatileRecheckTest extends ScriptedClusterTest {
     holder.query("COMMIT");
     assertThat(session.awaitLastReply(pending)).startsWith("D(999)");
   }
+
+  @CartesianTest
+  void derivedTableWithVolatileValuesKeepsItsRow(
+      @CartesianTest.Values(
+              strings = {
+                "SELECT id FROM job, LATERAL (SELECT claim(job.id) AS ok) attempt WHERE ok FOR UPDATE OF job",
+                "SELECT id FROM job, LATERAL (SELECT claim(n) AS ok FROM number WHERE n = id) attempt WHERE ok FOR UPDATE OF job",
+                "SELECT id FROM job LEFT JOIN LATERAL (SELECT claim(job.id) AS ok) attempt ON true WHERE ok FOR UPDATE OF job",
+                "UPDATE job SET version = 9 FROM (SELECT n, random() FROM number WHERE claim(n)) accepted WHERE id = n RETURNING id"
+              })
+          String sql) {
+    ClientConnection holder = connect(2);
+    holder.query(
+        """
+        CREATE TABLE job (id int PRIMARY KEY, version int);
+        CREATE TABLE claimed (job_id int PRIMARY KEY);
+        CREATE TABLE number AS SELECT generate_series(1, 2) AS n;
+        INSERT INTO job SELECT n, 0 FROM number;
+        CREATE FUNCTION claim(int) RETURNS boolean LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO claimed VALUES ($1) ON CONFLICT DO NOTHING; RETURN FOUND; END'
+        """);
+    holder.query("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE job SET version = 1 WHERE id = 1");
+    ClientConnection session = connect(FOLLOWER);
+    var pending =
+        session.sendQuery(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; WITH locked AS (%s) SELECT count(*) FROM locked"
+                .formatted(sql));
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(pending).isNotDone();
+    holder.query("COMMIT");
+    assertThat(session.awaitLastReply(pending)).startsWith("D(2)");
+  }
 }

@@ -94,6 +94,11 @@ final class FullRecheckPlanner {
   /** Returns whether the recheck repeats {@code node}. Any other keeps the row that it gave. */
   private boolean isRepeated(LogicalNode node) {
     return switch (node) {
+      // PostgreSQL does not flatten a derived table with volatile values, and keeps its row.
+      case LogicalNode.Project project
+          when project.values().stream().anyMatch(Scalars::isVolatile)
+              && !project.input().getProducedSlots().intersects(lockedSlots) ->
+          false;
       case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.Barrier _ -> {
         LogicalNode input = node.getInputs().getFirst();
         yield input.getInputs().isEmpty()
@@ -111,13 +116,11 @@ final class FullRecheckPlanner {
     }
     node.getInputs().forEach(this::findChangingSlots);
     if (node instanceof LogicalNode.Project project) {
-      // A derived table without a locked row keeps its volatile values, as in PostgreSQL.
-      boolean hasLockedRow = project.input().getProducedSlots().intersects(lockedSlots);
       for (int index = 0; index < project.slots().size(); index++) {
         Scalar value = project.values().get(index);
         changingSlots.set(
             project.slots().get(index).index(),
-            mayChange(value) || (hasLockedRow && Scalars.isVolatile(value)));
+            mayChange(value) || Scalars.isVolatile(value));
       }
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
       if (mayChangeMatch(join)) {

@@ -6,7 +6,7 @@ Status: open
 
 **Symptom.** At READ COMMITTED, 24 of 9,390 statements on two keys got 40P01. PostgreSQL 15 had none. No data is affected, and a retry succeeds.
 
-**Cause.** Read from the code: an upsert that waits for the entry's inserter gets the entry's lock. `HeldLocks.discardLastRequest` releases it only at the
+**Cause.** An upsert that waits for the entry's inserter gets the entry's lock. `HeldLocks.discardLastRequest` releases it only at the
 statement's end, so the upsert holds it while it waits for the row. A `DELETE` locks the row first, and then the entry.
 
 **Fix.** None yet. The lock must be released before the wait for the row, also when a discarded attempt has taken it.

@@ -61,7 +61,10 @@ public final class OpenQuery implements AutoCloseable {
     Transaction transaction = context.getTransaction();
     Table table = context.getCatalog().find(Table.class, tableOid);
     if (table != null && table.isPartitioned() && transaction.rechecksChangedRows()) {
-      context.getCatalog().listSubtree(table).forEach(member -> transaction.lockPartition(member.oid()));
+      context
+          .getCatalog()
+          .listSubtree(table)
+          .forEach(member -> transaction.lockPartition(member.oid()));
     }
   }
 

@@ -68,16 +68,25 @@ class KnownDifferencesTest extends DatabaseTest {
     session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (1, 1)");
     String upsert =
         "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (2, 1) ON CONFLICT (code) DO UPDATE SET n = 1";
-    CompletableFuture<String> first = startBlocked(upsert);
+    CompletableFuture<String> first = runInBackground(() -> rollBackOnError(other, upsert));
     try (TestSession third = database.connect()) {
-      CompletableFuture<String> second = runInBackground(() -> third.getSqlState(upsert));
+      CompletableFuture<String> second = runInBackground(() -> rollBackOnError(third, upsert));
       waitUntil(() -> database.countLockWaiters() == 2);
       session.execute("COMMIT");
       waitUntil(() -> (first.isDone() || second.isDone()) && database.countLockWaiters() == 1);
-      String deleteState = (first.isDone() ? other : third).getSqlState("DELETE FROM stop; COMMIT");
+      String deleteState =
+          rollBackOnError(first.isDone() ? other : third, "DELETE FROM stop; COMMIT");
 
       assertThat(List.of(first.join(), second.join(), deleteState)).containsOnly("00000");
     }
+  }
+
+  private static String rollBackOnError(TestSession client, String sql) {
+    String sqlState = client.getSqlState(sql);
+    if (!sqlState.equals("00000")) {
+      client.execute("ROLLBACK");
+    }
+    return sqlState;
   }
 
   @Test

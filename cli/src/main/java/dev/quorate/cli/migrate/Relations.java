@@ -106,7 +106,8 @@ record Relations(SqlSession source, SqlSession target) {
   }
 
   private List<String> findMissingRelations(String condition) throws SQLException {
-    List<String> omissions = new ArrayList<>(findMissing("table", "relkind = 'r' AND " + condition));
+    List<String> omissions =
+        new ArrayList<>(findMissing("table", "relkind = 'r' AND " + condition));
     omissions.addAll(findMissing("sequence", "relkind = 'S' AND " + condition));
     return omissions;
   }

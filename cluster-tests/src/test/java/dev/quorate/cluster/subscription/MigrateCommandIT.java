@@ -105,7 +105,10 @@ final class MigrateCommandIT {
 
   @Test
   void finishesAMigrationThatStoredNoOmissions() throws Exception {
-    execute(source, KEYLESS_TABLE, "CREATE UNLOGGED TABLE draft (id int)",
+    execute(
+        source,
+        KEYLESS_TABLE,
+        "CREATE UNLOGGED TABLE draft (id int)",
         "CREATE TABLE location (position pg_ndistinct); ALTER TABLE location REPLICA IDENTITY FULL");
     migrate("--skip-refused").assertSuccess();
     // This is the state that an earlier release leaves.

@@ -14,8 +14,8 @@ import java.util.Map;
  * positions, and then the last one has another time. Nothing is confirmed before the check, so it
  * fails again at each retry.
  *
- * <p>Only commits that a subscribed table needs count. Whether PostgreSQL sends the others can differ
- * between streams, if they overlap a change of the publication.
+ * <p>Only commits that a subscribed table needs count. Whether PostgreSQL sends the others can
+ * differ between streams, if they overlap a change of the publication.
  */
 final class ReplayVerifier {
   private final long slotLsn;
@@ -69,7 +69,8 @@ final class ReplayVerifier {
 
   private void recordChange(int relationId) {
     hasSubscribedChange |=
-        commitLsn >= snapshotLsnsByName.getOrDefault(namesByRelationId.get(relationId), Long.MAX_VALUE);
+        commitLsn
+            >= snapshotLsnsByName.getOrDefault(namesByRelationId.get(relationId), Long.MAX_VALUE);
   }
 
   private void advancePosition(long lsn) {

@@ -26,7 +26,8 @@ class LockingCursorTest extends WireSessionTest {
         CREATE TABLE job_2 PARTITION OF job FOR VALUES IN (2);
         INSERT INTO job VALUES (1), (2)
         """);
-    client.query("BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE jobs CURSOR FOR TABLE job FOR UPDATE");
+    client.query(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE jobs CURSOR FOR TABLE job FOR UPDATE");
     assertThat(client.query("FETCH jobs")).contains("D(1)");
     assertThat(queryInOtherSession("SET lock_timeout = 50; " + change))
         .containsPattern("^C\\(SET\\) (C|E\\(55P03)");

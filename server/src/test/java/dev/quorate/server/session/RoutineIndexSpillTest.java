@@ -25,7 +25,8 @@ class RoutineIndexSpillTest extends WireSessionTest {
         """);
     String query =
         "SELECT count(*), sum(id) FROM (SELECT id FROM page WHERE abs(id) > %d ORDER BY shift(score) LIMIT (SELECT 50000)) rows";
-    assertThat(client.query("EXPLAIN " + query.formatted(0))).contains("Index Scan using page_shift_idx");
+    assertThat(client.query("EXPLAIN " + query.formatted(0)))
+        .contains("Index Scan using page_shift_idx");
 
     assertThat(client.query(query.formatted(9999))).contains("D(1,10000)");
     assertThat(client.query(HAS_SPILLED)).contains("D(f)");

@@ -19,7 +19,8 @@ class ReplayVerifierTest {
       new ReplayVerifier(
           1,
           new Progress(APPLIED_LSN, APPLIED_LSN, 0, 20, 0, true),
-          Map.of(QualifiedName.of("public", "ready"), 0L, QualifiedName.of("public", "copied"), 500L));
+          Map.of(
+              QualifiedName.of("public", "ready"), 0L, QualifiedName.of("public", "copied"), 500L));
 
   @ParameterizedTest
   @ValueSource(

@@ -32,8 +32,8 @@ public record SubscriptionState(int subscriptionOid) {
    * @param resumeLsn the same for the copied tables. It is at most {@code appliedLsn}, and is what
    *     the slot is told
    * @param skipLsn the commit of the transaction to skip, or 0
-   * @param sendTimestamp the publisher's time of the last commit before {@code appliedLsn}
-   *     that has changed a subscribed table after its copy, or 0 if it is unknown
+   * @param sendTimestamp the publisher's time of the last commit before {@code appliedLsn} that has
+   *     changed a subscribed table after its copy, or 0 if it is unknown
    * @param receiptTimestamp the time of the last update, or 0
    * @param isStreaming whether a stream has advanced since the last error or definition change
    */

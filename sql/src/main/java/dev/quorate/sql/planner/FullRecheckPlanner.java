@@ -119,8 +119,7 @@ final class FullRecheckPlanner {
       for (int index = 0; index < project.slots().size(); index++) {
         Scalar value = project.values().get(index);
         changingSlots.set(
-            project.slots().get(index).index(),
-            mayChange(value) || Scalars.isVolatile(value));
+            project.slots().get(index).index(), mayChange(value) || Scalars.isVolatile(value));
       }
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
       if (mayChangeMatch(join)) {

@@ -101,8 +101,8 @@ public final class ActiveStatements {
   }
 
   /**
-   * Refuses a new partition of {@code parent} if a writer may route by the earlier ones, or
-   * write to the default one. A reader keeps the partitions that it began with, which have all of its
+   * Refuses a new partition of {@code parent} if a writer may route by the earlier ones, or write
+   * to the default one. A reader keeps the partitions that it began with, which have all of its
    * rows. Foreign keys find a new partition by themselves.
    */
   private void requireUnusedPartitionMap(Catalog catalog, Table parent) {

@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** A node without a cluster ID accepted every peer, and adopted the ID of the first log that it copied.
 
-**Fix.** `ClusterAdmission` lets such a node talk to one cluster. It decides once each node of `--cluster` has answered or failed, or after 3 s, and refuses all while their hellos name two clusters.
+**Fix.** `ClusterAdmission` lets such a node talk to one cluster. It decides once each node of `--cluster` has answered or failed, or after 3 s, and refuses all once their hellos have named two clusters.
+The first version forgot a hello after 3 s, so that stopping the old nodes sufficed. An independent tester (a model) paused the new cluster's only node instead, and the empty one joined the old cluster (`empty_node_forgets_new_cluster.py`). It now needs a restart.
 A node that has joined also repeats the handshake with peers that had no ID, since they may have joined the other.
 
 Preferring the higher term was rejected: hellos have no term, and a restored test copy has a higher one too. If no node of the new cluster answers at all, the empty node cannot know of it, and joins the old one.

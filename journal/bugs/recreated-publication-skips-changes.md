@@ -16,3 +16,5 @@ Status: fixed
 The script's `DROP` case still gets no error: its table is in no publication, so the write is not logged, as after `ALTER PUBLICATION ... DROP TABLE`.
 
 **Test.** `SlotIT.replacementOfItsPublicationHidesNoChange`.
+
+In the `DROP` case of the script, PostgreSQL 18.6 also omits the row with no error, and 15.18 gives 42704.

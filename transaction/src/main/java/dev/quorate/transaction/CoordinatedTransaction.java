@@ -44,6 +44,12 @@ public interface CoordinatedTransaction extends Transaction {
   long getRowLockDigest();
 
   /**
+   * Returns whether the running READ COMMITTED attempt has locked a row that changed after its
+   * snapshot. An execution without that conflict need not lock the row, so its digest can differ.
+   */
+  boolean hasRecheckedRow();
+
+  /**
    * Makes the running attempt treat the writes since {@code savepoint} as its own: its snapshot
    * lacks them, and its locking reads skip their rows. None of them may have changed the schema.
    */

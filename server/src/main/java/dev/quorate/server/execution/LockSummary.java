@@ -11,7 +11,7 @@ import dev.quorate.transaction.Transaction;
  * @param absentKeyStamp see {@link CoordinatedTransaction#getAbsentKeyStamp}
  * @param absentKeyLsn see {@link CoordinatedTransaction#getAbsentKeyLsn}
  * @param rowLockDigest see {@link CoordinatedTransaction#getRowLockDigest}. It is 0 before cluster
- *     version 5.
+ *     version 5, and after {@link CoordinatedTransaction#hasRecheckedRow}.
  */
 public record LockSummary(
     boolean locksThroughView, long absentKeyStamp, long absentKeyLsn, long rowLockDigest) {
@@ -25,7 +25,9 @@ public record LockSummary(
             locksThroughView,
             coordinated.getAbsentKeyStamp(),
             transaction.getAbsentKeyLsn(),
-            version.isAtLeast(ClusterVersion.V5) ? coordinated.getRowLockDigest() : 0)
+            version.isAtLeast(ClusterVersion.V5) && !coordinated.hasRecheckedRow()
+                ? coordinated.getRowLockDigest()
+                : 0)
         : new LockSummary(locksThroughView, 0, transaction.getAbsentKeyLsn(), 0);
   }
 }

@@ -1,10 +1,8 @@
 package dev.quorate.server.logical;
 
-import dev.quorate.replication.LogEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +11,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies from the peers the events that slots need and that precede this node's snapshot. Each
- * rebuild would otherwise remove one replica of them. The node is not ready while a copy makes
- * progress, so an operator who replaces disks in turn waits for it.
+ * rebuild would otherwise remove one replica of them. The node is not ready until the copy is
+ * complete or has stalled, so an operator who replaces disks in turn waits for it.
  */
 final class SlotLogCopier implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotLogCopier.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** The only peer with the events may never return, and this node can serve without them. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final SlotRegistry registry;
@@ -29,6 +31,12 @@ final class SlotLogCopier implements AutoCloseable {
       Thread.ofPlatform().name("slot-copier").daemon().unstarted(this::run);
   private volatile @Nullable Slot oldestSlot;
   private volatile boolean closed;
+
+  /** The log's reset count at the start of the last pass that left nothing to copy. */
+  private volatile int completedResetCount = -1;
+
+  /** When the copy last advanced, or was last complete. */
+  private volatile long progressNanos;
 
   /** No copy starts before this LSN, because one has exceeded the log's limit there. */
   private long abandonedLsn;
@@ -49,19 +57,33 @@ final class SlotLogCopier implements AutoCloseable {
   }
 
   void start() {
+    progressNanos = System.nanoTime();
+    registry.replica.setSlotLogProgress(this::describeProgress);
     thread.start();
+  }
+
+  private @Nullable String describeProgress() {
+    return completedResetCount == registry.replica.getLogHold().getResetCount()
+            || System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()
+        ? null
+        : "copying the log that replication slots need from the peers";
   }
 
   private void run() {
     while (!closed) {
       Duration delay = POLL_INTERVAL;
       try {
+        int resetCount = registry.replica.getLogHold().getResetCount();
+        if (resetCount != completedResetCount) {
+          // The monitor may not have seen the slots of the new snapshot yet.
+          setSlots(SlotTable.readApplied(registry.database));
+        }
         copyMissingEvents();
+        progressNanos = System.nanoTime();
+        completedResetCount = resetCount;
       } catch (IOException | RuntimeException e) {
         LOGGER.warn("cannot copy the log for replication slots: {}", e.toString());
         delay = RETRY_DELAY;
-      } finally {
-        registry.replica.setSlotLogProgress(null);
       }
       LockSupport.parkNanos(delay.toNanos());
     }
@@ -94,10 +116,8 @@ final class SlotLogCopier implements AutoCloseable {
       if (reader == null || !reader.isFor(slot)) {
         reader = new LogReader(registry, slot);
       }
-      List<LogEvent> events = reader.fetchEvents(nextLsn);
-      registry.replica.setSlotLogProgress(
-          "copying the log for replication slot %s, at LSN %d".formatted(slot.name(), nextLsn));
-      log.appendToCopy(events);
+      log.appendToCopy(reader.fetchEvents(nextLsn));
+      progressNanos = System.nanoTime();
     }
   }
 

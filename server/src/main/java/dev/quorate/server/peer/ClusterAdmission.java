@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class ClusterAdmission {
   static final String PENDING_REASON = "the other nodes have yet to name their clusters";
 
-  /** Exceeds a connection attempt with its handshake, after which a refused peer tries again. */
+  /** Exceeds a connection attempt with its handshake. */
   static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(3);
-
-  private record Observation(long clusterId, long nanos) {}
 
   private final LongSupplier clock;
   private final Set<Integer> pendingNodeIds;
-  private final Map<Integer, Observation> observationsByNode = new HashMap<>();
+
+  /** An entry outlives its node: the silent cluster may be the right one. */
+  private final Map<Integer, Long> clusterIdsByNode = new HashMap<>();
+
   private @Nullable Long firstObservationNanos;
   private long admittedClusterId = Configuration.NO_CLUSTER;
 
@@ -49,7 +50,7 @@ final class ClusterAdmission {
   /** Records the hello of {@code nodeId}, and returns why its channel must close, if it must. */
   synchronized @Nullable String findRefusal(int nodeId, long clusterId) {
     pendingNodeIds.remove(nodeId);
-    observationsByNode.remove(nodeId);
+    clusterIdsByNode.remove(nodeId);
     if (clusterId == Configuration.NO_CLUSTER || clusterId == admittedClusterId) {
       return null;
     }
@@ -61,12 +62,12 @@ final class ClusterAdmission {
     if (firstObservationNanos == null) {
       firstObservationNanos = nowNanos;
     }
-    observationsByNode.put(nodeId, new Observation(clusterId, nowNanos));
-    Map<String, List<Integer>> nodeIdsByCluster = groupRecentNodeIds(nowNanos);
+    clusterIdsByNode.put(nodeId, clusterId);
+    Map<String, List<Integer>> nodeIdsByCluster = groupNodeIds();
     if (nodeIdsByCluster.size() > 1) {
       return "this node has no data, and its peers belong to different clusters, "
           + nodeIdsByCluster
-          + "; stop the nodes of the cluster that it must not join";
+          + "; stop the nodes of the cluster that it must not join, and then restart this node";
     }
     if (!pendingNodeIds.isEmpty() && nowNanos - firstObservationNanos < CONTACT_TIMEOUT.toNanos()) {
       return PENDING_REASON;
@@ -75,15 +76,12 @@ final class ClusterAdmission {
     return null;
   }
 
-  private Map<String, List<Integer>> groupRecentNodeIds(long nowNanos) {
+  private Map<String, List<Integer>> groupNodeIds() {
     Map<String, List<Integer>> nodeIdsByCluster = new TreeMap<>();
-    observationsByNode.forEach((nodeId, observation) -> {
-      if (nowNanos - observation.nanos() < CONTACT_TIMEOUT.toNanos()) {
+    clusterIdsByNode.forEach((nodeId, clusterId) ->
         nodeIdsByCluster
-            .computeIfAbsent("%016x".formatted(observation.clusterId()), _ -> new ArrayList<>())
-            .add(nodeId);
-      }
-    });
+            .computeIfAbsent("%016x".formatted(clusterId), _ -> new ArrayList<>())
+            .add(nodeId));
     return nodeIdsByCluster;
   }
 }

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ public final class LocalReplica {
   private volatile CompletableFuture<?> warmUp = CompletableFuture.completedFuture(null);
   private final CompletableFuture<Void> versionBarrier = new CompletableFuture<>();
   private volatile List<String> upgradeNotices = List.of();
-  private volatile @Nullable String slotLogProgress;
+  private volatile Supplier<@Nullable String> slotLogProgress = () -> null;
 
   /**
    * Opens the storage. Closing {@code resources} stops the replica.
@@ -251,8 +252,8 @@ public final class LocalReplica {
     return storage.metadata().getClusterId();
   }
 
-  /** Reports this node as not ready, with {@code progress} as the reason, until that is null. */
-  public void setSlotLogProgress(@Nullable String progress) {
+  /** Reports this node as not ready while {@code progress}, which must not block, has a reason. */
+  public void setSlotLogProgress(Supplier<@Nullable String> progress) {
     slotLogProgress = progress;
   }
 
@@ -403,7 +404,7 @@ public final class LocalReplica {
       return "taking over";
     }
     return versionBarrier.isDone()
-        ? slotLogProgress
+        ? slotLogProgress.get()
         : "waiting for the cluster version to be raised";
   }
 

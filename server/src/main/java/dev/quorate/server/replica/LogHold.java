@@ -44,6 +44,11 @@ public final class LogHold {
     return storage.directory().getSlotLogDirectory();
   }
 
+  /** Returns a number that changes whenever a snapshot has replaced the log. */
+  public int getResetCount() {
+    return storage.log().getResetCount();
+  }
+
   public boolean isTrimmed(long lsn) {
     return lsn < storage.log().getFirstLsn();
   }

@@ -34,8 +34,16 @@ class ClusterAdmissionTest {
   }
 
   @Test
-  void admitsTheRemainingClusterOnceTheOtherHasStopped() {
+  void remembersAClusterThatFallsSilent() {
     assertThat(admission.findRefusal(1, OLD_CLUSTER_ID)).isNotNull();
+    assertThat(admission.findRefusal(4, NEW_CLUSTER_ID)).isNotNull();
+    nowNanos += 100 * ClusterAdmission.CONTACT_TIMEOUT.toNanos();
+    admission.recordFailure(4);
+    assertThat(admission.findRefusal(1, OLD_CLUSTER_ID)).contains("different clusters");
+  }
+
+  @Test
+  void admitsOneClusterAfterTheTimeoutAndThenNoOther() {
     assertThat(admission.findRefusal(4, NEW_CLUSTER_ID)).isNotNull();
     nowNanos += ClusterAdmission.CONTACT_TIMEOUT.toNanos();
     assertThat(admission.findRefusal(4, NEW_CLUSTER_ID)).isNull();

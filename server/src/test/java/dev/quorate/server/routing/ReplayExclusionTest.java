@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay fails if a lock that its transaction had been granted has had a conflicting holder. */
 class ReplayExclusionTest extends ScriptedClusterTest {
@@ -71,6 +72,46 @@ class ReplayExclusionTest extends ScriptedClusterTest {
       assertThat(holder.query("COMMIT")).isEqualTo(otherId == 1 ? "E(40001)" : "C(COMMIT)");
       holder.query("UPDATE item SET total = 0");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE item SET total = 1 WHERE id = 1 | SELECT id FROM item WHERE total = 0 ORDER BY id LIMIT 1 FOR UPDATE
+          UPDATE item SET total = 1 WHERE id = 1 | UPDATE item SET total = 2 WHERE id = 1 AND total = 0
+          INSERT INTO item VALUES (70, 0)        | INSERT INTO item VALUES (70, 0) ON CONFLICT (id) DO UPDATE SET total = 2
+          INSERT INTO item VALUES (70, 0)        | INSERT INTO item VALUES (70, 0) ON CONFLICT DO NOTHING
+          """)
+  void statementThatWaitedForARowIsReplayed(String otherSql, String sql) {
+    runAfterLockWait(otherSql, sql);
+    failOver(true);
+    assertThat(holder.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @Test
+  @ExpectedToFail("A statement that has rechecked a row records no digest of its locks")
+  void replayThatLocksOtherRowsFailsAfterALockWait() {
+    holder.query("INSERT INTO item VALUES (70, 0), (71, 0)");
+    runAfterLockWait(
+        "UPDATE item SET total = 0 WHERE id = 70",
+        "UPDATE item SET total = 7 WHERE id = (SELECT min(id) FROM item WHERE id >= 70 AND total = 0)");
+    failOver(true);
+    queryInOtherSession("UPDATE item SET total = 1 WHERE id = 70");
+    assertThat(holder.query("COMMIT")).isEqualTo("E(40001)");
+  }
+
+  private void runAfterLockWait(String otherSql, String sql) {
+    ClientConnection other = connect(2);
+    other.query("SET quorate.local_execution = off");
+    other.query("BEGIN; " + otherSql);
+    holder.query("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO event VALUES (1)");
+    var waiting = holder.sendQuery(sql);
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(waiting).isNotDone();
+    other.query("COMMIT");
+    assertThat(holder.awaitLastReply(waiting)).doesNotContain("E(");
   }
 
   @Test

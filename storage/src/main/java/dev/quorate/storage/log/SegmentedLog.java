@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class SegmentedLog implements Closeable {
   private @Nullable FileChannel channel;
 
   private volatile boolean isResetPending;
+  private final AtomicInteger resetCount = new AtomicInteger();
 
   private SegmentedLog(int segmentBytes, SegmentAllocator allocator, List<Segment> segments) {
     this.segmentBytes = segmentBytes;
@@ -200,7 +202,13 @@ public final class SegmentedLog implements Closeable {
   /** Removes every event. The log continues after the committed event at {@code lsn}. */
   public void resetTo(long lsn, long term) throws IOException {
     startSegment(lsn, term, true);
+    resetCount.incrementAndGet();
     isResetPending = false;
+  }
+
+  /** Returns the number of completed calls of {@link #resetTo}. */
+  public int getResetCount() {
+    return resetCount.get();
   }
 
   /** Announces a {@link #resetTo}, which ends this state. Any thread may call it. */

@@ -226,7 +226,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
       getStatements().draws.markLockTaken(entry.key);
     }
     if (mode != LockMode.KEY_SHARE && value != null) {
-      getStatements().attempt.recordStoredRow(entry.key);
+      getStatements()
+          .attempt
+          .recordStoredRow(
+              entry.key, isolation == Isolation.READ_COMMITTED && current.isOvertaken(entry));
     }
     if (mode != LockMode.KEY_SHARE && value == null) {
       getStatements().attempt.recordAbsentKey(entry.key, coordinator.lockStamps);
@@ -241,6 +244,11 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   /** Implements {@code CoordinatedTransaction.getRowLockDigest}. */
   public final long getRowLockDigest() {
     return getStatements().attempt.rowLockDigest;
+  }
+
+  /** Implements {@code CoordinatedTransaction.hasRecheckedRow}. */
+  public final boolean hasRecheckedRow() {
+    return getStatements().attempt.hasRecheckedRow;
   }
 
   @Override

@@ -28,6 +28,8 @@ final class StatementAttempt {
   /** See {@link KeyAccessTransaction#getRowLockDigest}. */
   long rowLockDigest;
 
+  boolean hasRecheckedRow;
+
   /** The argument of {@link ReadWriteTransaction#watchAbsentKeys}, or 0. */
   long watchedLsn;
 
@@ -46,6 +48,7 @@ final class StatementAttempt {
     absentKeyStamp = 0;
     locksAbsentKey = false;
     rowLockDigest = 0;
+    hasRecheckedRow = false;
     watchedLsn = 0;
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;
@@ -54,7 +57,8 @@ final class StatementAttempt {
   }
 
   /** Follows the lock of {@code key}, which has a committed value. Plans differ in their order. */
-  void recordStoredRow(Key key) {
+  void recordStoredRow(Key key, boolean isRechecked) {
+    hasRecheckedRow |= isRechecked;
     rowLockDigest += (1L << Integer.SIZE) + Integer.toUnsignedLong(key.hashCode());
   }
 

@@ -546,6 +546,12 @@ public final class Snapshot {
     }
   }
 
+  /** Returns whether the history has a version of {@code entry} that follows this snapshot. */
+  public boolean isOvertaken(RowEntry entry) {
+    Version version = entry.findCommitted(history.getLast());
+    return version != null && version.commit.sequence > position.sequence;
+  }
+
   /** Returns null if a spilled commit may have replaced {@code version}. */
   private @Nullable Version filterObsolete(@Nullable Version version) {
     return version == null

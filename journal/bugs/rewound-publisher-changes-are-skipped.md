@@ -12,7 +12,7 @@ Status: fixed
 stream also starts at the slot, and `ReplayVerifier` requires the last replayed commit on a subscribed table to have the stored commit time. That needs no new
 format, and no common clock. A timeline or system ID would miss a restored disk. `quorate migrate` exits with 1 in both cases.
 
-**Cost.** Each start replays what the slot has not confirmed. There is no replay while tables catch up, or from a change of publications
+**Cost.** Each start replays what the slot has not confirmed. [Table copies](rewind-during-table-copy-skips-changes.md) have their own checks. There is no replay from a change of publications
 until the next commit. A publisher that has lost applied commits, and passes the position unseen with no published commit, is not noticed;
 no change is skipped then.
 

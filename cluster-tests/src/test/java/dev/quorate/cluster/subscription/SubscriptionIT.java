@@ -303,6 +303,75 @@ final class SubscriptionIT {
   }
 
   @Test
+  void stopsAtAPublisherThatReusesThePositionOfACopy() throws Exception {
+    assertRewindIsNoticed(false);
+  }
+
+  @Test
+  void stopsAtAPublisherThatReusesPositionsAppliedDuringACopy() throws Exception {
+    assertRewindIsNoticed(true);
+  }
+
+  /** A second server stands for the first after a restore, while {@code tag} awaits its copy. */
+  private void assertRewindIsNoticed(boolean isItemReady) throws Exception {
+    String tables = "CREATE TABLE item (id int); CREATE TABLE tag (id int)";
+    executeOnBoth(tables);
+    try (PostgresServer restored = PostgresServer.start("wal_level=logical");
+        Connection restoredSource = restored.connect();
+        Connection blocker = cluster.connect(1)) {
+      execute(
+          restoredSource,
+          tables,
+          "CREATE PUBLICATION pub FOR TABLE item, tag",
+          "SELECT pg_create_logical_replication_slot('sub', 'pgoutput')");
+      execute(blocker, "BEGIN", "LOCK TABLE tag IN SHARE MODE");
+      if (isItemReady) {
+        subscribe("FOR TABLE item", "");
+        waitUntilCaughtUp();
+        execute(source, "ALTER PUBLICATION pub ADD TABLE tag");
+        execute(target, "ALTER SUBSCRIPTION sub REFRESH PUBLICATION");
+        waitForRows(source, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'COPY%'", "1");
+      } else {
+        subscribe("FOR TABLE item, tag", "WITH (enabled = false)");
+      }
+      advanceLogPast(restoredSource, source);
+      advanceLogPast(source, restoredSource);
+      execute(source, "INSERT INTO item VALUES (1)");
+      execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+      waitForRows(target, "TABLE item", "1");
+
+      execute(restoredSource, "SELECT pg_sleep(2.1)", "INSERT INTO item VALUES (2)");
+      advanceLogPast(restoredSource, source);
+      execute(target, "ALTER SUBSCRIPTION sub CONNECTION '" + restored.getConnectionString() + "'");
+      try {
+        waitForRows(
+            restoredSource, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'COPY%'", "1");
+        execute(blocker, "COMMIT");
+        String isNoticed =
+            "SELECT coalesce(last_error ~ 'after its restore', false) FROM pg_stat_subscription_stats";
+        waitForRows(
+            target,
+            "SELECT (" + isNoticed + ") OR bool_and(srsubstate = 'r') FROM pg_subscription_rel",
+            "t");
+        assertThat(queryRows(target, isNoticed)).containsExactly("t");
+      } finally {
+        execute(
+            target,
+            "ALTER SUBSCRIPTION sub DISABLE",
+            "ALTER SUBSCRIPTION sub CONNECTION '" + postgres.getConnectionString() + "'");
+      }
+    }
+  }
+
+  /** Leaves the log of {@code server} at the start of a segment after that of {@code other}. */
+  private static void advanceLogPast(Connection server, Connection other) throws Exception {
+    String query =
+        "SELECT pg_switch_wal() <= '%s'::pg_lsn + 1000000 FROM pg_logical_emit_message(true, '', '')"
+            .formatted(queryValue(other, "SELECT pg_current_wal_lsn()"));
+    while (queryValue(server, query).equals("t")) {}
+  }
+
+  @Test
   void appliesBinaryArraysOfUserDefinedTypes() throws Exception {
     executeOnBoth(
         """

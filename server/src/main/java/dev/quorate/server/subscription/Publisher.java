@@ -161,6 +161,18 @@ final class Publisher implements AutoCloseable {
     return LsnFormat.parseLsn(query("IDENTIFY_SYSTEM").getFirst().get(2));
   }
 
+  /** Returns the time of the clock that dates the publisher's commits, as a timestamp. */
+  long readClock() throws SQLException {
+    // In a publishing cluster, that is the coordinator's. PostgreSQL ignores the setting.
+    execute("SET quorate.local_execution = off");
+    String microseconds =
+        queryColumn(
+                "SELECT (extract(epoch FROM clock_timestamp() - '2000-01-01 00:00+00') * 1000000)::int8")
+            .getFirst();
+    execute("RESET quorate.local_execution");
+    return Long.parseLong(microseconds);
+  }
+
   /** Returns whether the publisher's commits can wait for the confirmations of a stream. */
   boolean hasSynchronousStandbys() throws SQLException {
     return !query(

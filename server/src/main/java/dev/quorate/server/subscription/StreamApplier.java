@@ -56,6 +56,10 @@ final class StreamApplier {
               .formatted(LsnFormat.formatLsn(publisherLsn), LsnFormat.formatLsn(storedLsn)),
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode());
     }
+
+    RewindException(SqlException mismatch) {
+      super(mismatch.getMessage(), mismatch.getCode());
+    }
   }
 
   private final WorkerSession session;
@@ -63,6 +67,7 @@ final class StreamApplier {
   private final SubscriptionState state;
   private final RowPrefetcher prefetcher;
   private final ChangeApplier changes;
+  private final CopyVerifier copyVerifier;
   private final boolean isCopying;
   private final long isolatedLsn;
   private final long lastSnapshotLsn;
@@ -88,6 +93,9 @@ final class StreamApplier {
   private boolean hasSubscribedChange;
 
   private @Nullable ReplayVerifier verifier;
+
+  /** Whether copied tables need the transactions that {@link #verifier} checks for the others. */
+  private boolean appliesReplay;
 
   /** Whether the stream reads a copy of the slot, which need not keep the changes of the copies. */
   private boolean confirmsAppliedLsn;
@@ -124,6 +132,7 @@ final class StreamApplier {
         tables.put(oid, table);
       }
     });
+    copyVerifier = new CopyVerifier(allTables.values());
     lastSnapshotLsn =
         allTables.values().stream().mapToLong(TableState::snapshotLsn).max().orElse(0);
     appliedLsn = progress.appliedLsn();
@@ -156,9 +165,11 @@ final class StreamApplier {
       }
       requireNoGap(slotLsn);
       long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
-      if (mayReplay && slotLsn < resumeLsn && resumeLsn == appliedLsn && sendTimestamp != 0) {
-        verifier = new ReplayVerifier(slotLsn, createProgress(), readSnapshotLsns());
-        startLsn = slotLsn;
+      long replayLsn = isCatchingUp() ? resumeLsn : slotLsn;
+      if (mayReplay && replayLsn < appliedLsn && sendTimestamp != 0) {
+        appliesReplay = isCatchingUp();
+        verifier = new ReplayVerifier(replayLsn, createProgress(sendTimestamp), readSnapshotLsns());
+        startLsn = replayLsn;
       }
       try (StreamReceiver receiver =
           StreamReceiver.start(
@@ -175,7 +186,12 @@ final class StreamApplier {
     }
   }
 
-  /** Returns the position of the copy of each table that this stream writes. */
+  /** Returns whether this stream gives copied tables the changes that the ready ones have. */
+  private boolean isCatchingUp() {
+    return !laggingTables.isEmpty() && resumeLsn < appliedLsn;
+  }
+
+  /** Returns the position of the copy of each table that is written up to the applied position. */
   private Map<QualifiedName, Long> readSnapshotLsns() {
     beginGroup();
     Catalog catalog = session.evaluateStatement(ExecutionContext::getCatalog);
@@ -183,14 +199,15 @@ final class StreamApplier {
     Map<QualifiedName, Long> lsnsByName = new HashMap<>();
     tables.forEach((oid, tableState) -> {
       Table table = catalog.find(Table.class, oid);
-      if (table != null) {
+      if (table != null && (tableState.phase() == Phase.READY || !isCatchingUp())) {
         lsnsByName.put(TableMapping.getName(catalog, table), tableState.snapshotLsn());
       }
     });
     return lsnsByName;
   }
 
-  private void applyChunk(List<StreamMessage> chunk, StreamReceiver receiver) {
+  private void applyChunk(List<StreamMessage> chunk, StreamReceiver receiver)
+      throws RewindException {
     for (StreamMessage message : chunk) {
       if (!tryReplayMessage(message)) {
         applyMessage(message, receiver);
@@ -205,11 +222,21 @@ final class StreamApplier {
     }
   }
 
-  private boolean tryReplayMessage(StreamMessage message) {
+  private boolean tryReplayMessage(StreamMessage message) throws RewindException {
     if (verifier == null) {
       return false;
     }
-    boolean isReplayed = verifier.consumeMessage(message);
+    boolean isReplayed;
+    try {
+      isReplayed = verifier.consumeMessage(message) && !appliesReplay;
+    } catch (SqlException e) {
+      if (!appliesReplay) {
+        throw e;
+      }
+      // The catch-up has confirmed the transactions that differ, so a retry would not see them.
+      commitLsn = 0;
+      throw new RewindException(e);
+    }
     if (verifier.isDone()) {
       verifier = null;
       // Its commit confirms the replayed transactions.
@@ -315,6 +342,8 @@ final class StreamApplier {
           "subscription \"{}\" has skipped the transaction that finished at {}",
           subscription.name(),
           LsnFormat.formatLsn(commitLsn));
+    } else {
+      copyVerifier.checkCommit(commitLsn, commit.timestamp());
     }
     if (hasSubscribedChange) {
       sendTimestamp = commit.timestamp();
@@ -368,12 +397,13 @@ final class StreamApplier {
     }
   }
 
-  private Progress createProgress() {
-    return new Progress(appliedLsn, resumeLsn, skipLsn, sendTimestamp, DateTimes.readClock(), true);
+  private Progress createProgress(long timestamp) {
+    return new Progress(appliedLsn, resumeLsn, skipLsn, timestamp, DateTimes.readClock(), true);
   }
 
   private void commitGroup(StreamReceiver receiver) {
-    Progress progress = createProgress();
+    // In a catch-up, the latest commit is not the last one before the applied position.
+    Progress progress = createProgress(isCatchingUp() ? 0 : sendTimestamp);
     List<Integer> readyOids =
         laggingTables.entrySet().stream()
             .filter(entry -> resumeLsn >= Math.max(appliedLsn, entry.getValue()))

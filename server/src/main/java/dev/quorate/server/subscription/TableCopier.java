@@ -1,6 +1,7 @@
 package dev.quorate.server.subscription;
 
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
@@ -108,6 +109,7 @@ final class TableCopier {
     session.runStatement(context -> insertRows(context, session, tableOid, name, query, rows));
     publisher.getMessageMemory().releaseMessage();
     publisher.endSnapshot(slotName);
+    long copyTimestamp = publisher.readClock();
     Subscription current = session.lockSubscription(subscription.oid());
     SubscriptionState state = new SubscriptionState(subscription.oid());
     TableState old =
@@ -126,8 +128,12 @@ final class TableCopier {
             "the publisher is at %s, before the subscription's position %s"
                 .formatted(LsnFormat.formatLsn(snapshotLsn), LsnFormat.formatLsn(resumeLsn)));
       }
+      boolean storesTimestamp =
+          context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5);
       state.writeTable(
-          context.getTransaction(), tableOid, new TableState(Phase.COPIED, snapshotLsn));
+          context.getTransaction(),
+          tableOid,
+          new TableState(Phase.COPIED, snapshotLsn, storesTimestamp ? copyTimestamp : 0));
     });
     session.commit().join();
     LOGGER.info("subscription \"{}\" has copied table \"{}\"", subscription.name(), name);

@@ -77,8 +77,17 @@ public record SubscriptionState(int subscriptionOid) {
     }
   }
 
-  /** The table's copy has the transactions that committed before {@code snapshotLsn}. */
-  public record TableState(Phase phase, long snapshotLsn) {}
+  /**
+   * The table's copy has the transactions that committed before {@code snapshotLsn}.
+   *
+   * @param copyTimestamp the publisher's time at the end of the copy, or 0. It needs {@link
+   *     ClusterVersion#V5}
+   */
+  public record TableState(Phase phase, long snapshotLsn, long copyTimestamp) {
+    public TableState(Phase phase, long snapshotLsn) {
+      this(phase, snapshotLsn, 0);
+    }
+  }
 
   public Progress readProgress(KeyReader reader) {
     return decodeProgress(readValue(reader, PROGRESS_ID));
@@ -154,12 +163,12 @@ public record SubscriptionState(int subscriptionOid) {
   }
 
   public void writeTable(Transaction transaction, int tableOid, TableState table) {
-    writeValue(
-        transaction,
-        tableOid,
-        allocateValue(1 + Long.BYTES)
+    boolean hasTimestamp = table.copyTimestamp() != 0;
+    ByteBuffer value =
+        allocateValue(1 + (hasTimestamp ? 2 : 1) * Long.BYTES)
             .put((byte) table.phase().ordinal())
-            .putLong(table.snapshotLsn()));
+            .putLong(table.snapshotLsn());
+    writeValue(transaction, tableOid, hasTimestamp ? value.putLong(table.copyTimestamp()) : value);
   }
 
   public void removeTable(Transaction transaction, int tableOid) {
@@ -199,7 +208,8 @@ public record SubscriptionState(int subscriptionOid) {
 
   private static TableState decodeTable(byte[] value) {
     ByteBuffer input = openValue(value);
-    return new TableState(Phase.values()[input.get()], input.getLong());
+    return new TableState(
+        Phase.values()[input.get()], input.getLong(), input.hasRemaining() ? input.getLong() : 0);
   }
 
   private static ByteBuffer openValue(byte[] value) {

@@ -3,6 +3,7 @@ package dev.quorate.sql.catalog;
 import dev.quorate.sql.parser.Identifiers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +44,8 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
    * Returns the search path for code that runs as the role {@code ownerOid} outside its sessions:
    * that of new sessions in the database of {@code catalog}. The database's owner chooses that
    * path. Unless it is a member of that role, only the schemas that no other role can create
-   * objects in are kept, followed by {@code public}.
+   * objects in are kept, followed by {@code public}. A schema that shares a name with an earlier
+   * one that was left out is left out too: the name must fail rather than denote another object.
    */
   public static String resolveSearchPath(Catalog catalog, int ownerOid) {
     String path = resolveValues(catalog, ANY).getOrDefault("search_path", "\"$user\", public");
@@ -55,17 +57,50 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
         new ArrayList<>(
             Objects.requireNonNullElse(Identifiers.splitIdentifiers(path, ','), List.of()));
     names.add("$user");
-    return names.stream()
-        .map(name -> name.equals("$user") ? ownerName : name)
-        .filter(name -> isWritableOnlyByMembers(catalog, catalog.findSchema(name), ownerOid))
-        .map(name -> Identifiers.quote(name) + ", ")
-        .collect(Collectors.joining("", "", "public"));
+    names.add("public");
+    names.replaceAll(name -> name.equals("$user") ? ownerName : name);
+    List<String> keptNames = new ArrayList<>();
+    List<Schema> passedSchemas = new ArrayList<>();
+    boolean keepsPublic = false;
+    for (String name : new LinkedHashSet<>(names)) {
+      Schema schema = catalog.findSchema(name);
+      if (schema == null) {
+        continue;
+      }
+      if (name.equals("public")) {
+        keepsPublic = !isShadowed(catalog, schema, passedSchemas);
+        passedSchemas.add(schema);
+      } else if (isWritableOnlyByMembers(catalog, schema, ownerOid)
+          && !isShadowed(catalog, schema, passedSchemas)) {
+        keptNames.add(name);
+      } else {
+        passedSchemas.add(schema);
+      }
+    }
+    if (keepsPublic) {
+      keptNames.add("public");
+    }
+    return keptNames.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
   }
 
-  private static boolean isWritableOnlyByMembers(
-      Catalog catalog, @Nullable Schema schema, int roleOid) {
-    return schema != null
-        && !schema.isTemporary()
+  /** Returns whether a session finds a name of {@code schema} in one of {@code earlierSchemas}. */
+  private static boolean isShadowed(Catalog catalog, Schema schema, List<Schema> earlierSchemas) {
+    return earlierSchemas.stream()
+        .anyMatch(earlier ->
+            catalog.list(RoutineDefinition.class).stream()
+                    .anyMatch(routine ->
+                        routine.schemaOid() == earlier.oid()
+                            && !catalog.findRoutines(schema.oid(), routine.name()).isEmpty())
+                || catalog.list(SchemaObject.class).stream()
+                    .anyMatch(object ->
+                        object.schemaOid() == earlier.oid()
+                            && (catalog.findRelation(schema.oid(), object.name()) != null
+                                || catalog.findTypeDefinition(schema.oid(), object.name())
+                                    != null)));
+  }
+
+  private static boolean isWritableOnlyByMembers(Catalog catalog, Schema schema, int roleOid) {
+    return !schema.isTemporary()
         && isMember(catalog, schema.acl().ownerOid(), roleOid)
         && schema.acl().listGranteeOids().stream()
             .filter(granteeOid -> schema.acl().isHeldBy(granteeOid, Privilege.CREATE))

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A role's code never runs with the privileges of another role that has not called it. */
@@ -184,6 +185,32 @@ class CodeRoleTest extends DatabaseTest {
     assertThat(CatalogRecords.findProblems(database, "part")).isEmpty();
     other.execute("ALTER TYPE size RENAME ATTRIBUTE width TO depth");
     assertNoForeignCall();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"public, 42883", "app, 42883", "unlisted, 00000"})
+  void rebuildNeverCallsAFunctionThatTheDatabasesOwnerShadows(String schema, String expectedState) {
+    session.execute(
+        """
+        ALTER DATABASE quorate OWNER TO tenant;
+        ALTER DATABASE quorate SET search_path = tenant, app, public;
+        CREATE SCHEMA app; CREATE SCHEMA unlisted
+        """);
+    other.execute("CREATE TYPE tenant.kind AS ENUM ('person', 'unused')");
+    session.execute(
+        """
+        SET search_path = tenant, app, public;
+        CREATE FUNCTION %s.fold(text) RETURNS text IMMUTABLE RETURN upper($1);
+        CREATE FUNCTION %s.fold(text) RETURNS text IMMUTABLE RETURN lower($1);
+        CREATE FUNCTION public.get_key(kind, text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold($2)';
+        CREATE TABLE public.member AS SELECT 'person'::kind AS kind, 'Ada' AS name;
+        CREATE UNIQUE INDEX ON member (get_key(kind, name))
+        """
+            .formatted(schema, schema.equals("unlisted") ? "public" : "tenant"));
+
+    assertThat(other.getSqlState("ALTER TYPE tenant.kind RENAME VALUE 'unused' TO 'company'"))
+        .isEqualTo(expectedState);
+    assertThat(session.getSqlState("INSERT INTO member TABLE member")).isEqualTo("23505");
   }
 
   @ParameterizedTest

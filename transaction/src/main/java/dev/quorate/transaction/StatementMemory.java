@@ -1,6 +1,7 @@
 package dev.quorate.transaction;
 
 import dev.quorate.transaction.TransactionException.Reason;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * until its thread ends it. Operators that keep rows have reservations of their own.
  */
 public final class StatementMemory implements AutoCloseable {
+  /** The result of a function. It has no reference, which would keep garbage alive. */
+  private record Result(int identityHash, long sizeBytes) {}
+
   /** A smaller value or row needs no reservation. */
   public static final int MIN_LARGE_BYTES = 128 << 10;
 
@@ -25,6 +29,7 @@ public final class StatementMemory implements AutoCloseable {
 
   private static final int MIN_COUNTED_BYTES = 8 << 10;
   private static final int HEAP_CHECK_INTERVAL_BYTES = 1 << 20;
+  private static final int MAX_RESULT_COUNT = 8;
   private static final long NOT_LONG = -1;
   private static final long HEAP_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -42,6 +47,9 @@ public final class StatementMemory implements AutoCloseable {
   private long uncheckedBytes;
   private long constantBytes;
   private long largestNewValueBytes;
+
+  /** The last results that no function has consumed. Earlier ones count as new values. */
+  private final ArrayDeque<Result> results = new ArrayDeque<>();
 
   /** What the thread will have allocated when {@link #reserveLiveValues} next measures. */
   private long nextMeasurementBytes;
@@ -150,11 +158,14 @@ public final class StatementMemory implements AutoCloseable {
     }
   }
 
-  /** Returns the largest size that {@link #countNewValue} has counted since the last call. */
+  /** Returns the size of the largest new value or unconsumed result since the last call. */
   public static long takeLargestNewValueBytes() {
     StatementMemory memory = CURRENT.get();
     long sizeBytes = memory.largestNewValueBytes;
     memory.largestNewValueBytes = 0;
+    while (!memory.results.isEmpty()) {
+      sizeBytes = Math.max(sizeBytes, memory.results.removeFirst().sizeBytes());
+    }
     return sizeBytes;
   }
 
@@ -236,9 +247,36 @@ public final class StatementMemory implements AutoCloseable {
     }
     StatementMemory memory = CURRENT.get();
     memory.largestNewValueBytes = Math.max(memory.largestNewValueBytes, sizeBytes);
-    memory.uncheckedBytes += sizeBytes;
-    if (memory.uncheckedBytes >= HEAP_CHECK_INTERVAL_BYTES) {
-      memory.uncheckedBytes = 0;
+    memory.checkHeapAtIntervals(sizeBytes);
+  }
+
+  /** Is {@link #countNewValue} for the result of a function, which another one may consume. */
+  public static void countResult(@Nullable Object value, long sizeBytes) {
+    if (sizeBytes < MIN_COUNTED_BYTES) {
+      return;
+    }
+    StatementMemory memory = CURRENT.get();
+    if (memory.results.size() == MAX_RESULT_COUNT) {
+      memory.largestNewValueBytes =
+          Math.max(memory.largestNewValueBytes, memory.results.removeFirst().sizeBytes());
+    }
+    memory.results.addLast(new Result(System.identityHashCode(value), sizeBytes));
+    memory.checkHeapAtIntervals(sizeBytes);
+  }
+
+  /** Reverts {@link #countResult} for {@code argument}, and returns whether it was a result. */
+  public static boolean consumeResult(@Nullable Object argument, long sizeBytes) {
+    return sizeBytes >= MIN_COUNTED_BYTES
+        && CURRENT
+            .get()
+            .results
+            .removeLastOccurrence(new Result(System.identityHashCode(argument), sizeBytes));
+  }
+
+  private void checkHeapAtIntervals(long sizeBytes) {
+    uncheckedBytes += sizeBytes;
+    if (uncheckedBytes >= HEAP_CHECK_INTERVAL_BYTES) {
+      uncheckedBytes = 0;
       checkHeapUnlessSmall();
     }
   }
@@ -284,6 +322,7 @@ public final class StatementMemory implements AutoCloseable {
     uncheckedBytes = 0;
     constantBytes = 0;
     largestNewValueBytes = 0;
+    results.clear();
     nextMeasurementBytes = 0;
     forgetScannedRows();
     if (values != null) {

@@ -196,6 +196,37 @@ class SlotIT {
     }
   }
 
+  /** Its message has over a third of the budget. */
+  @Test
+  void sendsAWideUpdateBesideAStalledConsumer() throws Exception {
+    int valueBytes = 11 << 20;
+    runSql(cluster, 1, "CREATE TABLE document (id int, body bytea, revision int)");
+    try {
+      runSql(cluster, 1, "ALTER TABLE document REPLICA IDENTITY FULL");
+      runSql(cluster, 1, "ALTER PUBLICATION everything ADD TABLE document");
+      createSlot("stalled");
+      try (Connection connection = cluster.connect(1);
+          var insert = connection.prepareStatement("INSERT INTO document VALUES (1, ?, 0)")) {
+        insert.setBytes(1, new byte[valueBytes]);
+        insert.execute();
+      }
+      createSlot("billing");
+      runSql(cluster, 1, "UPDATE document SET revision = 1");
+      String body = "\\x" + "00".repeat(valueBytes);
+      try (var _ = new SlotConsumer(cluster, 3, "stalled");
+          SlotConsumer consumer = new SlotConsumer(cluster, 3, "billing")) {
+        List<List<String>> rows = new ArrayList<>();
+        consumer.readTransaction(
+            message -> rows.addAll(List.of(message.oldRow(), message.newRow())));
+        assertThat(rows.equals(List.of(List.of("1", body, "0"), List.of("1", body, "1")))).isTrue();
+        consumer.finish();
+      }
+      waitUntilTrue(1, "SELECT NOT bool_or(active) FROM pg_replication_slots");
+    } finally {
+      runSql(cluster, 1, "DROP TABLE document");
+    }
+  }
+
   @Test
   void sendsATransactionLargerThanItsBuffersWhole() throws Exception {
     createSlot("billing");

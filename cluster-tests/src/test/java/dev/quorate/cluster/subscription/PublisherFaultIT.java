@@ -86,6 +86,25 @@ final class PublisherFaultIT {
     waitForRows(target, "SELECT sum(length(content)) FROM item", "9000001");
   }
 
+  /** A row has an eighth of the budget, so only one copy fits at a time. */
+  @Test
+  void copiesTablesOfLargeRows() throws Exception {
+    execute(
+        source,
+        "INSERT INTO item SELECT generate_series(1, 3), repeat('x', 24 << 20)",
+        "CREATE TABLE tag AS TABLE item",
+        "ALTER PUBLICATION pub ADD TABLE tag");
+    execute(target, "CREATE TABLE tag (LIKE item)");
+    subscribe("");
+    waitUntilReady();
+    for (String name : new String[] {"item", "tag"}) {
+      assertThat(queryValue(target, "SELECT count(content) FROM " + name)).isEqualTo("3");
+    }
+    // A table is refused at most once, and then copied alone.
+    assertThat(queryValue(target, "SELECT sync_error_count <= 2 FROM pg_stat_subscription_stats"))
+        .isEqualTo("t");
+  }
+
   @Test
   void noticesAGapBeforeTheFirstStream() throws Exception {
     subscribe("WITH (copy_data = false, enabled = false)");

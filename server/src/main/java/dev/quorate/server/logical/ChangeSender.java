@@ -13,6 +13,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,9 @@ public final class ChangeSender {
 
   private static final long KEEP_ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A write that takes longer no longer keeps other streams from wide rows. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final byte DATA = 'w';
   private static final byte KEEP_ALIVE = 'k';
   private static final byte STATUS_UPDATE = 'r';
@@ -49,12 +54,17 @@ public final class ChangeSender {
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   private final ReadAdmission admission =
-      ReadAdmission.forStream(this::drainOutput, this::checkRunning);
+      ReadAdmission.forStream(
+          this::drainOutput,
+          this::countUnsentBytes,
+          this::checkRunning,
+          ReadAdmission.QUEUE_TIMEOUT);
 
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int lengthIndex;
   private long bufferTimestamp;
   private @Nullable ChannelFuture lastWrite;
+  private int lastWriteBytes;
   private long reportedPosition;
   private long keepAliveNanos = System.nanoTime();
 
@@ -205,6 +215,7 @@ public final class ChangeSender {
       Waits.sleep(IDLE_POLL_INTERVAL);
       checkRunning();
     }
+    lastWriteBytes = buffer.readableBytes();
     lastWrite = channel.writeAndFlush(buffer);
     buffer = Unpooled.EMPTY_BUFFER;
   }
@@ -214,9 +225,18 @@ public final class ChangeSender {
     awaitLastWrite();
   }
 
+  private long countUnsentBytes() {
+    return (long) buffer.readableBytes()
+        + (lastWrite == null || lastWrite.isDone() ? 0 : lastWriteBytes);
+  }
+
   private void awaitLastWrite() {
+    long startNanos = System.nanoTime();
     do {
       checkRunning();
+      if (System.nanoTime() - startNanos > STALL_NANOS) {
+        admission.leaveQueue();
+      }
     } while (lastWrite != null && !lastWrite.awaitUninterruptibly(IDLE_POLL_INTERVAL.toMillis()));
   }
 
@@ -238,6 +258,11 @@ public final class ChangeSender {
   }
 
   private final class Sink implements PgOutputEncoder.Sink {
+    /** What precedes {@link #buffer} in a wide message, whose large values are not copied. */
+    private final List<ByteBuf> parts = new ArrayList<>();
+
+    private long partBytes;
+
     @Override
     public ReadAdmission getAdmission() {
       return admission;
@@ -250,7 +275,27 @@ public final class ChangeSender {
     }
 
     @Override
+    public ByteBuf appendValue(ByteBuf output, byte[] value) {
+      if (value.length < StatementMemory.MIN_LARGE_BYTES) {
+        StatementMemory.reserveStructure(partBytes + 2L * output.writerIndex());
+        return output.writeBytes(value);
+      }
+      partBytes += (long) output.writerIndex() + value.length;
+      StatementMemory.reserveStructure(partBytes);
+      parts.add(output);
+      parts.add(Unpooled.wrappedBuffer(value));
+      buffer = Unpooled.buffer();
+      return buffer;
+    }
+
+    @Override
     public void finishMessage() {
+      if (!parts.isEmpty()) {
+        parts.add(buffer);
+        buffer = Unpooled.compositeBuffer(Integer.MAX_VALUE).addComponents(true, parts);
+        parts.clear();
+        partBytes = 0;
+      }
       BackendEncoder.endMessage(buffer, lengthIndex);
       if (buffer.readableBytes() >= FLUSH_BYTES) {
         addKeepAliveIfDue();

@@ -90,6 +90,7 @@ final class LogDecoder {
       hasProgress = true;
     }
     events = List.of();
+    admission.releaseEvents();
     return hasProgress;
   }
 

@@ -35,6 +35,13 @@ final class PgOutputEncoder {
     /** Returns the buffer to which the message at {@code position} is appended. */
     ByteBuf startMessage(long position, int transactionId);
 
+    /** Appends {@code value} to the message in {@code output}, and returns where that continues. */
+    default ByteBuf appendValue(ByteBuf output, byte[] value) {
+      // A buffer is copied when it grows.
+      StatementMemory.reserveStructure(2L * output.writerIndex() + 2L * value.length);
+      return output.writeBytes(value);
+    }
+
     void finishMessage();
 
     /** Returns what reserves the memory of the events behind the messages. */
@@ -119,8 +126,9 @@ final class PgOutputEncoder {
           encodeRow(position, Publication.Action.DELETE, annotation, annotation.content(), null);
       case OLD_ROW -> oldValue = annotation.content();
       case UPDATE -> {
-        encodeRow(position, Publication.Action.UPDATE, annotation, oldValue, annotation.content());
+        byte[] before = oldValue;
         oldValue = null;
+        encodeRow(position, Publication.Action.UPDATE, annotation, before, annotation.content());
       }
       case TRUNCATE -> encodeTruncation(position, annotation);
       case MESSAGE, NON_TRANSACTIONAL_MESSAGE -> {
@@ -172,7 +180,7 @@ final class PgOutputEncoder {
     output.writeInt(mapping.relation.oid());
     if (oldRow != null) {
       output.writeByte(mapping.identity.isFull() ? PgOutput.OLD_TUPLE : PgOutput.KEY_TUPLE);
-      writeTuple(output, mapping, oldRow);
+      output = writeTuple(output, mapping, oldRow);
     }
     if (newRow != null) {
       writeTuple(output.writeByte(PgOutput.NEW_TUPLE), mapping, newRow);
@@ -186,20 +194,23 @@ final class PgOutputEncoder {
     return row != null && mapping.passesFilters(context, action, row) ? row : null;
   }
 
-  private void writeTuple(ByteBuf output, TableMapping mapping, Object[] row) {
+  /** Clears {@code row} as it proceeds, and returns the buffer in which the message continues. */
+  private ByteBuf writeTuple(ByteBuf output, TableMapping mapping, Object[] row) {
     output.writeShort(mapping.positions.length);
     for (int index = 0; index < mapping.positions.length; index++) {
       Object value = row[mapping.positions[index]];
+      row[mapping.positions[index]] = null;
       if (value == null) {
         output.writeByte(PgOutput.NULL_VALUE);
       } else {
         DataType type = mapping.types[index];
         byte[] bytes = type.encodeValue(value, options.isBinary(), context);
-        StatementMemory.reserveValue((long) output.writerIndex() + bytes.length);
+        StatementMemory.reserveValue(bytes.length);
         output.writeByte(options.isBinary() ? PgOutput.BINARY_VALUE : PgOutput.TEXT_VALUE);
-        output.writeInt(bytes.length).writeBytes(bytes);
+        output = sink.appendValue(output.writeInt(bytes.length), bytes);
       }
     }
+    return output;
   }
 
   private void encodeTruncation(long position, Annotation annotation) {

@@ -16,7 +16,16 @@ final class MessageMemory implements AutoCloseable {
   private boolean isClosed;
 
   /** Replaces the reservation of the previous message, or throws 54000 or 53200. */
-  synchronized void reserveMessage(int sizeBytes) {
+  void reserveMessage(int sizeBytes) {
+    reserveCopies(sizeBytes, COPY_COUNT);
+  }
+
+  /** Is {@link #reserveMessage} for a row of COPY, whose statement reserves the other copies. */
+  void reserveCopyRow(int sizeBytes) {
+    reserveCopies(sizeBytes, 1);
+  }
+
+  private synchronized void reserveCopies(int sizeBytes, int copyCount) {
     long maxBytes = MemoryBudget.PROCESS.getCapacityBytes() / COPY_COUNT;
     if (sizeBytes > maxBytes) {
       throw new SqlException(
@@ -25,7 +34,7 @@ final class MessageMemory implements AutoCloseable {
               .formatted(sizeBytes, maxBytes));
     }
     if (!isClosed) {
-      reservation.resize((long) COPY_COUNT * sizeBytes);
+      reservation.resize((long) copyCount * sizeBytes);
     }
   }
 

@@ -386,15 +386,16 @@ final class Publisher implements AutoCloseable {
       hasLargeMessage = true;
       messageRefusal = null;
       try {
-        messageMemory.reserveMessage(sizeBytes);
+        if (!isStreaming && type == COPY_DATA) {
+          messageMemory.reserveCopyRow(sizeBytes);
+        } else {
+          messageMemory.reserveMessage(sizeBytes);
+        }
       } catch (SqlException | TransactionException e) {
         if (!isStreaming || type != COPY_DATA) {
           throw e;
         }
         messageRefusal = e;
-      }
-      if (!isStreaming && type == COPY_DATA) {
-        messageMemory.releaseCopies();
       }
       return messageRefusal == null;
     }

@@ -15,11 +15,13 @@ import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.type.LsnFormat;
 import java.io.InputStream;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -41,6 +43,10 @@ final class TableCopier {
   private final BiConsumer<String, Exception> failureHandler;
   private final Queue<Integer> tableOids;
   private final List<Thread> threads = new ArrayList<>();
+  private final AtomicInteger finishedThreadCount = new AtomicInteger();
+
+  /** The tables that got 53200, possibly because of the other copies. */
+  private final Queue<Integer> refusedOids = new ConcurrentLinkedQueue<>();
 
   /** Starts to copy. {@code failureHandler} gets the failed activity and its error. */
   TableCopier(
@@ -64,12 +70,20 @@ final class TableCopier {
     return threads.stream().noneMatch(Thread::isAlive);
   }
 
+  /** The last thread repeats the refused copies, one at a time. */
   private void run() {
-    while (!tableOids.isEmpty() && !scope.cancellation().isCanceled()) {
+    copyTables(tableOids);
+    if (finishedThreadCount.incrementAndGet() == threads.size() && threads.size() > 1) {
+      copyTables(new ArrayDeque<>(refusedOids));
+    }
+  }
+
+  private void copyTables(Queue<Integer> pendingOids) {
+    while (!pendingOids.isEmpty() && !scope.cancellation().isCanceled()) {
       try (Publisher publisher = Publisher.connect(subscription, scope.cancellation())) {
-        Integer tableOid = tableOids.poll();
+        Integer tableOid = pendingOids.poll();
         while (tableOid != null && tryCopyTable(publisher, tableOid)) {
-          tableOid = tableOids.poll();
+          tableOid = pendingOids.poll();
         }
       } catch (SQLException | RuntimeException e) {
         failureHandler.accept("starting a table copy", e);
@@ -94,6 +108,9 @@ final class TableCopier {
       }
       return true;
     } catch (SQLException | RuntimeException e) {
+      if (Failure.of(e).sqlState().equals(SqlState.OUT_OF_MEMORY.getCode())) {
+        refusedOids.add(tableOid);
+      }
       failureHandler.accept(activity, e);
       return false;
     }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Leaves a few MiB of the budget and nearly all of the heap free, so only the budget can refuse a
@@ -110,6 +111,20 @@ class MemoryGrowthTest {
             200,
             call::formatted),
         Growth.ofQuery(
+            "pending operands beside consumed ones",
+            createFunction(
+                "BEGIN IF n = 0 THEN RETURN 0; END IF; RETURN length(left(s || n, length(s || 1) * f(0, s) + f(n - 1, s))); END"),
+            200,
+            call::formatted),
+        ofRecursion(
+            "array of FOREACH", "FOREACH item IN ARRAY %s LOOP RETURN f(n - 1, s); END LOOP;"),
+        ofRecursion("left operand", "RETURN cardinality(%s || f(n - 1, s)::text);"),
+        ofRecursion("compared operand", "RETURN (%s = ARRAY[f(n - 1, s)::text])::int;"),
+        ofRecursion("earlier argument", "RETURN length(concat(%s, 1, f(n - 1, s)));"),
+        ofRecursion(
+            "input of a query loop",
+            "FOR item IN SELECT left(t, 1) FROM unnest(string_to_array(s || n, 'y')) t LOOP RETURN f(n - 1, s); END LOOP;"),
+        Growth.ofQuery(
             "variables of a block",
             "",
             200,
@@ -177,6 +192,19 @@ class MemoryGrowthTest {
             "INSERT INTO t VALUES (array_fill(1, ARRAY[%d]))"::formatted));
   }
 
+  /** {@code format} takes an array of 100 KB, which is in no variable and no function's result. */
+  private static Growth ofRecursion(String name, String format) {
+    String array = "ARRAY(SELECT repeat('x', 1000 + i) FROM generate_series(1, 100) i)";
+    return Growth.ofQuery(
+        name,
+        createFunction(
+            "DECLARE item text; BEGIN IF n = 0 THEN RETURN 0; END IF; "
+                + format.formatted(array)
+                + " END"),
+        200,
+        "SELECT f(%d, repeat('x', 100000))"::formatted);
+  }
+
   /** {@code itemFormat} takes the number of a column and an expression for a large value. */
   private static Growth ofExpressions(
       String name, String tableSuffix, String format, String itemFormat) {
@@ -217,6 +245,39 @@ class MemoryGrowthTest {
             client.query(
                 "SELECT max(f(0, repeat('x', 100000 + n))) FROM generate_series(1, 300) n"))
         .contains("D(100301)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "digest := md5(lower(s)); RETURN f(n - 1, s);",
+        "PERFORM lower(s); RETURN f(n - 1, s);",
+        "IF lower(s) <> '' THEN RETURN f(n - 1, s); END IF;",
+        "RETURN length(md5(lower(s) || upper(s))) * f(n - 1, s);",
+        "texts := ARRAY[s, digest]; RETURN f(n - 1, s);",
+        "SELECT s AS body, n INTO fields; RETURN f(n - 1, s);"
+      })
+  void garbageAndSharedElementsOfActiveCallsAreNotSummed(String body) throws IOException {
+    client.query(
+        createFunction(
+            "DECLARE digest text; texts text[]; fields record; BEGIN IF n = 0 THEN RETURN 0; END IF; "
+                + body
+                + " END"));
+    statements.forceResize(BUDGET.getCapacityBytes() - FREE_BYTES);
+
+    assertThat(client.query("SELECT f(200, repeat('X', 100000))")).contains("D(0)");
+  }
+
+  @Test
+  void sharedJsonbNodesAreNotSummed() throws IOException {
+    statements.forceResize(BUDGET.getCapacityBytes() - FREE_BYTES);
+
+    assertThat(
+            client.query(
+                "DO $$ DECLARE document jsonb := (SELECT jsonb_build_object('a', jsonb_agg(n)) FROM generate_series(1, 5000) n); "
+                    + join(50, "v%d jsonb := document -> 'a';", "")
+                    + " label text; BEGIN FOR n IN 1..100000 LOOP label := 'x' || n; END LOOP; END $$"))
+        .isEqualTo("C(DO) Z(I)");
   }
 
   @Test

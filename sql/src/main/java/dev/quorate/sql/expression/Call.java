@@ -109,7 +109,7 @@ public abstract sealed class Call implements Scalar {
     @Override
     public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
       Object leftValue = left.evaluate(frame, context);
-      Object rightValue = right.evaluate(frame, context);
+      Object rightValue = PendingOperands.evaluateRight(leftValue, right, frame, context);
       return leftValue == null || rightValue == null
           ? null
           : body.call(context, leftValue, rightValue);

@@ -12,7 +12,7 @@ public record Compare(Comparison comparison, DataType operandType, Scalar left, 
   @Override
   public @Nullable Object evaluate(Object[] frame, EvaluationContext context) {
     Object leftValue = left.evaluate(frame, context);
-    Object rightValue = right.evaluate(frame, context);
+    Object rightValue = PendingOperands.evaluateRight(leftValue, right, frame, context);
     if (leftValue == null || rightValue == null) {
       return null;
     }

@@ -127,7 +127,10 @@ public final class Scalars {
     long rowBytes = 0;
     for (int i = 0; i < values.length; i++) {
       Scalar scalar = scalars.get(i);
-      values[i] = scalar.evaluate(frame, context);
+      values[i] =
+          rowBytes >= PendingOperands.MIN_LARGE_LENGTH && !isExistingValue(scalar)
+              ? PendingOperands.evaluateNext(values, scalar, frame, context)
+              : scalar.evaluate(frame, context);
       rowBytes = reserveRow(rowBytes, scalar, values[i]);
     }
     return values;
@@ -152,9 +155,11 @@ public final class Scalars {
    * the {@code rowBytes} for the row's next value.
    */
   public static long reserveRow(long rowBytes, Scalar scalar, @Nullable Object value) {
-    return scalar instanceof Slot || scalar instanceof Constant || scalar instanceof Parameter
-        ? rowBytes
-        : Values.reserveRow(rowBytes, value);
+    return isExistingValue(scalar) ? rowBytes : Values.reserveRow(rowBytes, value);
+  }
+
+  static boolean isExistingValue(Scalar scalar) {
+    return scalar instanceof Slot || scalar instanceof Constant || scalar instanceof Parameter;
   }
 
   /** Returns the approximate heap size of {@code scalar} and its constants. */

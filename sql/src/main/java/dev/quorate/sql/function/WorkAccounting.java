@@ -3,6 +3,7 @@ package dev.quorate.sql.function;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Jsonb;
+import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Texts;
 import dev.quorate.transaction.StatementMemory;
 import java.math.BigDecimal;
@@ -33,14 +34,19 @@ final class WorkAccounting {
           (Implementation.Unary)
               (context, argument) -> {
                 chargeSize(context, argument);
-                return chargeResult(context, unary.call(context, argument));
+                Object result = unary.call(context, argument);
+                consumeArgument(argument, result);
+                return chargeResult(context, result);
               };
       case Implementation.Binary binary ->
           (Implementation.Binary)
               (context, left, right) -> {
                 chargeSize(context, left);
                 chargeSize(context, right);
-                return chargeResult(context, binary.call(context, left, right));
+                Object result = binary.call(context, left, right);
+                consumeArgument(left, result);
+                consumeArgument(right, result);
+                return chargeResult(context, result);
               };
       case Implementation.Nary nary ->
           (Implementation.Nary)
@@ -52,7 +58,11 @@ final class WorkAccounting {
                 // One large value may be passed many times, and each copy is then converted.
                 Texts.checkLength(totalUnits * CHARACTERS_PER_UNIT / 2);
                 chargeUnits(context, (int) totalUnits);
-                return chargeResult(context, nary.call(context, arguments));
+                Object result = nary.call(context, arguments);
+                for (Object argument : arguments) {
+                  consumeArgument(argument, result);
+                }
+                return chargeResult(context, result);
               };
       default -> implementation;
     };
@@ -67,8 +77,19 @@ final class WorkAccounting {
   static @Nullable Object chargeResult(FunctionContext context, @Nullable Object value) {
     int units = countUnits(value);
     chargeUnits(context, units);
-    StatementMemory.countNewValue((long) units * CHARACTERS_PER_UNIT);
+    StatementMemory.countResult(value, (long) units * CHARACTERS_PER_UNIT);
     return value;
+  }
+
+  /** The units of a container omit its content, for which {@code argument} then still stands. */
+  private static void consumeArgument(@Nullable Object argument, @Nullable Object result) {
+    long sizeBytes = (long) countUnits(argument) * CHARACTERS_PER_UNIT;
+    if (StatementMemory.consumeResult(argument, sizeBytes)
+        && (result instanceof ArrayValue
+            || result instanceof RecordValue
+            || result instanceof Jsonb)) {
+      StatementMemory.countNewValue(sizeBytes);
+    }
   }
 
   private static void chargeUnits(FunctionContext context, int units) {

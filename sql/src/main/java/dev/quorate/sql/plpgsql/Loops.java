@@ -3,6 +3,7 @@ package dev.quorate.sql.plpgsql;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.RoutineMemory;
 import dev.quorate.sql.parser.Token;
 import dev.quorate.sql.runtime.ResultColumn;
 import dev.quorate.sql.type.ArrayValue;
@@ -23,6 +24,13 @@ final class Loops {
       activation.countIteration();
       Jump jump = statements.execute(activation);
       return nextIteration.equals(jump) ? null : jump;
+    }
+
+    /** Is {@link #iterate} while {@code source}, and the values that computed it, stay live. */
+    @Nullable Jump iterateOver(Activation activation, Object... source) {
+      try (var _ = RoutineMemory.open(source)) {
+        return iterate(activation);
+      }
     }
 
     /** Returns the jump of the whole loop, given that of its last iteration. */
@@ -237,6 +245,8 @@ final class Loops {
               array.lowerBounds(), dimensionCount - sliceDimensionCount, dimensionCount);
       int stride = Arrays.stream(lengths).reduce(1, Math::multiplyExact);
       Object[] elements = array.elements();
+      // Only the array outlives the expression.
+      RoutineMemory.forgetOperands();
       Jump jump = null;
       for (int index = 0; jump == null && index < elements.length; index += stride) {
         target.assignValue(
@@ -247,7 +257,7 @@ final class Loops {
                     new ArrayValue(
                         lengths, lowerBounds, Arrays.copyOfRange(elements, index, index + stride)),
                     value.type()));
-        jump = body.iterate(activation);
+        jump = body.iterateOver(activation, array);
       }
       activation.setFound(elements.length > 0);
       return body.finish(jump);
@@ -302,7 +312,7 @@ final class Loops {
       rowCount++;
       target.assignRow(
           activation, types.getRowType(Objects.requireNonNull(getColumns())), values.clone());
-      jump = body.iterate(activation);
+      jump = body.iterateOver(activation, values);
     }
 
     @Override

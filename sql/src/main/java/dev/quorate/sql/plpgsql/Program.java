@@ -2,9 +2,9 @@ package dev.quorate.sql.plpgsql;
 
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.expression.RoutineMemory;
 import dev.quorate.sql.runtime.CompiledRoutine;
 import dev.quorate.sql.runtime.RoutineCall;
-import dev.quorate.sql.runtime.RoutineMemory;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.quorate.sql.plpgsql;
 
+import dev.quorate.sql.expression.RoutineMemory;
 import java.util.List;
 
 /** A statement, with its line and its {@code description} in the context of an error. */
@@ -11,6 +12,7 @@ record Step(int line, String description, Action action) {
       Jump jump = null;
       for (int index = 0; index < steps.length && jump == null; index++) {
         activation.step = steps[index];
+        RoutineMemory.forgetOperands();
         jump = steps[index].action.execute(activation);
       }
       // An error leaves the step that raised it.

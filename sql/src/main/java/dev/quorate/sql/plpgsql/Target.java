@@ -2,8 +2,8 @@ package dev.quorate.sql.plpgsql;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.expression.RoutineMemory;
 import dev.quorate.sql.function.JsonbAssignment;
-import dev.quorate.sql.runtime.RoutineMemory;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;

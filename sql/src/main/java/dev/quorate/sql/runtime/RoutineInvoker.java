@@ -13,6 +13,7 @@ import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.ValueBuffer;
+import dev.quorate.sql.expression.RoutineMemory;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.settings.Settings;

@@ -4,6 +4,7 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryObjectOwner;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.expression.RoutineMemory;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DateStyle;
@@ -12,7 +13,6 @@ import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryUse;
-import dev.quorate.transaction.StatementMemory;
 import java.net.InetSocketAddress;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -120,8 +120,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
       if (sizeBytes > settings.estimateAddedBytes(null)) {
         MemoryBudget.PROCESS.checkHeadroom(MemoryUse.SESSIONS, sizeBytes);
       }
-      // Each active call of a routine can keep a version for its exception handler.
-      StatementMemory.countNewValue(sizeBytes);
+      RoutineMemory.recordSettings(sizeBytes);
     }
     settings = newSettings;
   }

@@ -99,16 +99,20 @@ public sealed interface Jsonb extends Comparable<Jsonb> {
   }
 
   default long estimateBytes() {
-    long bytes =
-        switch (this) {
-          case StringNode string -> 16 + Values.estimateBytes(string.value());
-          case NumberNode number -> Values.estimateBytes(number.value());
-          default -> 64;
-        };
+    long bytes = estimateBytesWithoutChildren();
     for (Jsonb child : getChildren()) {
-      bytes += child.estimateBytes() + (this instanceof ObjectNode ? 96 : 4);
+      bytes += child.estimateBytes();
     }
     return bytes;
+  }
+
+  default long estimateBytesWithoutChildren() {
+    return switch (this) {
+      case StringNode string -> 16 + Values.estimateBytes(string.value());
+      case NumberNode number -> Values.estimateBytes(number.value());
+      case ObjectNode object -> 64 + 96L * object.members().size();
+      default -> 64 + 4L * getChildren().size();
+    };
   }
 
   private static int compareKeys(String left, String right) {

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** The life of replication slots across nodes, faults and limits. */
@@ -472,6 +473,17 @@ class SlotIT {
     runSql(cluster, 1, "INSERT INTO item VALUES (2)");
     runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item; DROP PUBLICATION replaced");
     assertThatThrownBy(() -> runSql(cluster, 1, query)).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  @ExpectedToFail("A write to a table in no publication is not logged.")
+  void writeBetweenTwoPublicationsOfOneNameEndsTheStream() throws Exception {
+    createSlot("billing");
+    runSql(cluster, 1, "DROP PUBLICATION everything");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item");
+    assertThatThrownBy(() -> runSql(cluster, 1, "SELECT count(*) FROM " + formatChanges("get")))
+        .hasMessageContaining("does not exist");
   }
 
   private static String formatChanges(String verb) {

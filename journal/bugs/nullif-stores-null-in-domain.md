@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The call had the domain of its first operand, so the assignment added no check.
 
-**Fix.** It has the base type, as in PostgreSQL. Existing views keep their declared column types, and return the same values.
+**Fix.** It has the base type, as in PostgreSQL. [Definitions keep the domain](upgrade-changes-stored-nullif.md).
 
 **Cost.** None.
 

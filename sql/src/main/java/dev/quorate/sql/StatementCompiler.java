@@ -40,6 +40,7 @@ import dev.quorate.sql.type.DateTimes;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.HeapMonitor;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -91,6 +92,12 @@ final class StatementCompiler {
     StatementPlan plan;
     try {
       plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+      BitSet sharedParameters = binder.findSharedDomainParameters();
+      if (!sharedParameters.isEmpty()) {
+        binder = createBinder(resolver, declaredTypes);
+        binder.inferBaseTypes(sharedParameters);
+        plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+      }
     } finally {
       // An error, such as that of a missing table, and a description are results too.
       CatalogReads.record(context.getTransaction(), resolver.getReadIds());

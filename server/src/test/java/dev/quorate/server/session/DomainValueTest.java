@@ -97,6 +97,108 @@ class DomainValueTest extends WireSessionTest {
     assertThat(queryValue("SELECT pg_typeof(NULLIF(value, 1)) FROM target")).isEqualTo("numeric");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "VIEW result AS SELECT get_kind(NULLIF(value, 1)) FROM target | TABLE result",
+        "TABLE result (value amount, kind text GENERATED ALWAYS AS (get_kind(NULLIF(value, 1)))"
+            + " STORED) | INSERT INTO result VALUES (2) RETURNING kind",
+        "FUNCTION wrap(amount) RETURNS text RETURN get_kind(NULLIF($1, 1)) | SELECT wrap(2)",
+        "FUNCTION wrap(amount) RETURNS text IMMUTABLE LANGUAGE sql"
+            + " AS $$SELECT get_kind(NULLIF($1, 1))$$ | SELECT wrap(2)",
+        "FUNCTION wrap(amount) RETURNS text IMMUTABLE LANGUAGE plpgsql"
+            + " AS $$BEGIN RETURN get_kind(NULLIF($1, 1)); END$$ | SELECT wrap(2)"
+      })
+  void nullIfInDefinitionKeepsOverloadOfEarlierReleases(String definition, String query)
+      throws IOException {
+    run(
+        """
+        CREATE TABLE target AS SELECT 2::amount AS value;
+        CREATE FUNCTION get_kind(amount) RETURNS text IMMUTABLE RETURN 'domain';
+        CREATE FUNCTION get_kind(numeric) RETURNS text IMMUTABLE RETURN 'base'
+        """);
+    run("CREATE " + definition);
+    assertThat(queryValue(query)).isEqualTo("domain");
+  }
+
+  @Test
+  void nullIfOfViewIsCheckedByAssignment() throws IOException {
+    run(
+        """
+        CREATE TABLE target AS SELECT 1::amount AS value;
+        CREATE VIEW inner_view AS SELECT DISTINCT NULLIF(value, 1) AS value FROM target;
+        CREATE VIEW outer_view AS SELECT value, ARRAY[value] AS elements FROM inner_view
+        """);
+    assertThat(queryValue("SELECT elements FROM outer_view")).isEqualTo("{NULL}");
+    assertThat(client.query("INSERT INTO target SELECT value FROM outer_view"))
+        .contains("E(23502)");
+  }
+
+  @Test
+  void nullIfMatchesItsIndex() throws IOException {
+    run(
+        """
+        CREATE TABLE target AS SELECT id::amount AS value FROM generate_series(1, 2000) id;
+        CREATE UNIQUE INDEX target_key ON target (NULLIF(value, 1));
+        INSERT INTO target VALUES (2) ON CONFLICT (NULLIF(value, 1)) DO NOTHING
+        """);
+    assertThat(client.query("EXPLAIN SELECT FROM target WHERE NULLIF(value, 1) = 2"))
+        .contains("target_key");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          sizes = $1                     | '{1.54}' | 0
+          sizes = $1                     | '{1.5}'  | 1
+          $1 > sizes                     | '{1.54}' | 1
+          sizes <> $1                    | '{}'     | 1
+          sizes IN ($1, '{2}')           | '{1.54}' | 0
+          sizes IS DISTINCT FROM $1      | NULL     | 1
+          (sizes, 1) = ($1, 1)           | '{1.54}' | 0
+          NULLIF(sizes, $1) IS NULL      | '{1.54}' | 0
+          $1 = ANY (SELECT sizes)        | '{1.54}' | 0
+          CASE sizes WHEN $1 THEN true END | '{1.54}' | 0
+          """)
+  void comparandOfArrayDomainHasBaseType(String condition, String argument, String expectedCount)
+      throws IOException {
+    run(
+        """
+        CREATE DOMAIN measurements AS numeric(4, 1)[] NOT NULL CHECK (cardinality(VALUE) > 0);
+        CREATE TABLE garment AS SELECT '{1.5}'::measurements AS sizes
+        """);
+    String query = "SELECT count(*) FROM garment WHERE " + condition;
+    run("PREPARE prepared AS " + query);
+    assertThat(queryValue("EXECUTE prepared(" + argument + ")")).isEqualTo(expectedCount);
+    assertThat(queryValue(query.replace("$1", argument))).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO payment VALUES ($1, $1)",
+        "INSERT INTO payment VALUES ($1, $1::numeric)",
+        "INSERT INTO payment SELECT $1, $1",
+        "UPDATE payment SET rounded = $1, exact = exact + $1"
+      })
+  void sharedParameterIsRoundedOnlyForItsDomain(String sql) throws IOException {
+    run("CREATE TABLE payment AS SELECT 1::amount AS rounded, 0::numeric AS exact");
+    run("PREPARE prepared AS " + sql + " RETURNING rounded || ' ' || exact");
+    assertThat(queryValue("EXECUTE prepared('1.555')")).isEqualTo("1.56 1.555");
+  }
+
+  @Test
+  void parameterThatIsAssignedTwiceToOneDomainHasThatDomain() throws IOException {
+    run("CREATE TABLE lease (notice term, duration term)");
+    run("PREPARE prepared AS INSERT INTO lease VALUES ($1, $1) RETURNING duration");
+    assertThat(queryValue("EXECUTE prepared('30')")).isEqualTo("30 days");
+  }
+
   @Test
   void recordResultNeedsDomainAndGetsModifier() throws IOException {
     run("CREATE FUNCTION get_row() RETURNS record LANGUAGE sql AS 'SELECT ROW(-1.234)'");

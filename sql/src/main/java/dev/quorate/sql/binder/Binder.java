@@ -207,6 +207,16 @@ public final class Binder {
     }
   }
 
+  /** Returns the indexes of the parameters that need {@link #inferBaseTypes} in a new binder. */
+  public BitSet findSharedDomainParameters() {
+    return statement.domainParameters.findSharedIndexes();
+  }
+
+  /** Infers base types instead of domains for the parameters at {@code indexes}. */
+  public void inferBaseTypes(BitSet indexes) {
+    statement.domainParameters.excludedIndexes.or(indexes);
+  }
+
   /** Records the meaning of all that is bound from now on in {@code trace}. */
   public void setTrace(BindingTrace trace) {
     statement.trace = trace;

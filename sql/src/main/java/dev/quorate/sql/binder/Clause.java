@@ -42,6 +42,13 @@ public enum Clause {
     return this == SELECT || this == ORDER_BY || this == GROUP_BY;
   }
 
+  boolean isStoredExpression() {
+    return switch (this) {
+      case CHECK, DEFAULT, INDEX, GENERATED, TRIGGER_CONDITION -> true;
+      default -> false;
+    };
+  }
+
   /** Returns whether the frame is just a table row, with no slot for the state of a subquery. */
   boolean isRowExpression() {
     return compareTo(CHECK) >= 0;

@@ -38,12 +38,11 @@ final class Coercions {
   /** Returns {@code value} as a {@code target}, or null if {@code context} allows no such cast. */
   @Nullable Scalar tryCoerce(Scalar value, DataType target, CastContext context) {
     DataType source = value.type();
-    // A routine's parameter can be an unchecked null, and routing must see the routines of a check.
-    if (source.equals(target) && !(target.isDomain() && value instanceof Parameter)) {
+    if (source.equals(target) && !(target.isDomain() && needsDomainCheck(value, context))) {
       return value;
     }
     if (target.isDomain()) {
-      Scalar base = tryCoerce(inferDomain(value, target), target.getBaseType(), context);
+      Scalar base = tryCoerce(inferDomain(value, target, context), target.getBaseType(), context);
       return base == null
           ? null
           : DomainRoutines.markChecks(Constructs.createDomainCheck(base, target), statement);
@@ -88,12 +87,34 @@ final class Coercions {
    * Gives a parameter of unknown type the type {@code domain}, whose input applies its modifier
    * without truncation. The sessions of earlier cluster versions expect the base type.
    */
-  private Scalar inferDomain(Scalar value, DataType domain) {
-    return value instanceof Parameter parameter
-            && value.type().is(Types.UNKNOWN)
-            && statement.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
-        ? statement.inferParameter(parameter.index(), domain)
-        : value;
+  private Scalar inferDomain(Scalar value, DataType domain, CastContext context) {
+    DomainParameters parameters = statement.domainParameters;
+    if (!(value instanceof Parameter parameter)
+        || parameters.excludedIndexes.get(parameter.index())
+        || !statement.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      return value;
+    }
+    int index = parameter.index();
+    if (parameter.type().is(Types.UNKNOWN)) {
+      DataType baseType = domain.getBaseType();
+      if (context == CastContext.ASSIGNMENT
+          && statement.referenceParameter(index).type().is(Types.UNKNOWN)
+          && !baseType.equals(baseType.withoutTypmod())) {
+        parameters.assignedIndexes.set(index);
+      }
+      parameter = statement.inferParameter(index, domain);
+    }
+    if (parameter.type().getDeclaredOid() == domain.getDeclaredOid()) {
+      parameters.recordCastToOwnDomain(index);
+    }
+    return parameter;
+  }
+
+  /** Returns whether a cast of {@code value} to its own domain has to check it. */
+  private boolean needsDomainCheck(Scalar value, CastContext context) {
+    // A routine's parameter can be an unchecked null, and routing must see the routines of a check.
+    return value instanceof Parameter
+        || (statement.hasDomainNullIf && context == CastContext.ASSIGNMENT);
   }
 
   /** Returns {@code ROW(fields)}, which a later cast can still give other field types. */

@@ -464,13 +464,23 @@ final class ExpressionBinder {
         && !cast.type().is(value.type())) {
       ExecutionContext context = scope.statement.context;
       if (context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-        return Constructs.createNullIfBeforeCast(cast, equality.right());
+        return retainDomain(Constructs.createNullIfBeforeCast(cast, equality.right()));
       }
       // The upgrade writes the cast into the stored definition, which expects its type.
       castType = cast.type();
     }
     scope.statement.nullIfCasts.recordCall(expr, castType);
-    return Constructs.createNullIf(equality);
+    return retainDomain(Constructs.createNullIf(equality));
+  }
+
+  /** In a definition, {@code nullIf} has its first operand's domain, which selects overloads. */
+  private Scalar retainDomain(Scalar nullIf) {
+    DataType operandType = nullIf.getChildren().getFirst().type();
+    if (!operandType.isDomain() || !scope.isInDefinition()) {
+      return nullIf;
+    }
+    scope.statement.hasDomainNullIf = true;
+    return new Relabel(operandType, nullIf);
   }
 
   private Scalar bindConditional(Expr.Conditional expr) {

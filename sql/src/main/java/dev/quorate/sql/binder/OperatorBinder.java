@@ -13,6 +13,7 @@ import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Not;
 import dev.quorate.sql.expression.NullTest;
+import dev.quorate.sql.expression.Parameter;
 import dev.quorate.sql.expression.Routine;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
@@ -95,9 +96,12 @@ final class OperatorBinder {
 
   /** A vector has the operators of arrays, but an untyped operand is in the vector's format. */
   private Scalar coerceToVector(Scalar operand, DataType otherType) {
-    return isVector(otherType) && operand.type().is(Types.UNKNOWN)
-        ? coercions.coerceArgument(operand, otherType)
-        : operand;
+    if (!isVector(otherType) || !operand.type().is(Types.UNKNOWN)) {
+      return operand;
+    }
+    // The modifier and the checks of a domain over an array apply only to a definition's literal.
+    boolean keepsDomain = !(operand instanceof Parameter) && scope.isInDefinition();
+    return coercions.coerceArgument(operand, keepsDomain ? otherType : otherType.getBaseType());
   }
 
   private static boolean isVector(DataType type) {

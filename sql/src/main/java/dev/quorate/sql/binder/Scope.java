@@ -69,6 +69,18 @@ public final class Scope {
     return new Scope(statement, resolver, parent, level, sources, newClause);
   }
 
+  /**
+   * Returns whether the text is, or will be, part of a definition. It must bind as in earlier
+   * releases, because stored keys, values and column types depend on the result.
+   */
+  boolean isInDefinition() {
+    return clause.isStoredExpression()
+        || statement.definesView
+        || resolver.isForStoredText()
+        || statement.literals.isInStoredText()
+        || (statement.variables != null && statement.variables.isDefinition());
+  }
+
   Scope withoutSources() {
     return new Scope(statement, resolver, parent, level, List.of(), clause);
   }

@@ -48,6 +48,7 @@ final class StatementState {
   final Coercions coercions = new Coercions(this);
   final LiteralInputs literals;
   final NullIfCasts nullIfCasts = new NullIfCasts();
+  final DomainParameters domainParameters = new DomainParameters();
   final ResolvedCalls calls = new ResolvedCalls();
   final IdentityHashMap<Source, Slot> xmaxBySource = new IdentityHashMap<>(1);
   final Map<Integer, BitSet> usedColumns = new HashMap<>();
@@ -94,6 +95,9 @@ final class StatementState {
 
   /** Whether parameters are bound as constants with the values of the running execution. */
   boolean inlinesParameters;
+
+  /** Whether a NULLIF has a domain type, so that a value of a domain may be an unchecked null. */
+  boolean hasDomainNullIf;
 
   /** See {@link Binder#ignoreWriteMechanisms}. */
   boolean ignoresWriteMechanisms;
@@ -153,6 +157,7 @@ final class StatementState {
 
   Scalar bindParameter(int index) {
     Parameter parameter = referenceParameter(index);
+    domainParameters.recordReference(index);
     // A literal has the unknown type each time that it is bound.
     hasParameterUnlikeLiteral |= inferredParameters.get(index);
     // A function call omits a void parameter, but no constant. A null constant of a domain would

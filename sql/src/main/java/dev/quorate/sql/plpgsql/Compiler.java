@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.VariableResolver;
@@ -61,6 +62,10 @@ final class Compiler {
           ? e.addStatementContext("body", source, 0)
           : e;
     }
+  }
+
+  boolean isRoutineImmutable() {
+    return routine.definition().attributes().volatility() == Volatility.IMMUTABLE;
   }
 
   private boolean isTrigger() {

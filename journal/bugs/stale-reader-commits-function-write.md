@@ -15,6 +15,8 @@ and the coordinator makes its single lock, ID and sequence calls.
 **Other attempts.** Classifying calls of unknown names as reads was rejected: an overload of a built-in name and a domain's check run a
 routine too. The test has both.
 
-**Cost.** Such a query without a table now takes a worker thread while it waits for the call.
+**Cost.** Such a query without a table now takes a worker thread while it waits for the call, and each call is a round trip to the
+coordinator. An independent tester (a model) measured 1.5 s on loopback for 2,000 calls of `nextval` in one query, against 0.05 s on
+8459effd (`stale_reader_draws_values_one_by_one.py`). Drawing the values in batches was not tried.
 
 **Test.** `HiddenRoutineTest.staleReaderCommitsNoWrite`.

@@ -2,9 +2,9 @@ package dev.quorate.sql.routine;
 
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
+import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.VariableResolver;
-import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import java.util.ArrayList;
@@ -34,7 +34,8 @@ public final class SqlParameters implements VariableResolver {
   public SqlParameters(ResolvedRoutine routine) {
     routineName = routine.definition().name();
     body = routine.definition().body();
-    isDefinition = body.isStandard() || routine.definition().attributes().volatility() == Volatility.IMMUTABLE;
+    isDefinition =
+        body.isStandard() || routine.definition().attributes().volatility() == Volatility.IMMUTABLE;
     List<RoutineDefinition.Parameter> declared = routine.definition().parameters();
     inputPositions =
         IntStream.range(0, declared.size())

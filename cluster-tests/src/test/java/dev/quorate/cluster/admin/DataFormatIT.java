@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens the data directory, the backup and the log archive that {@code scripts/create-fixture}
@@ -118,6 +119,17 @@ class DataFormatIT {
       assertThat(cluster.getStatus(3).orElseThrow().clusterVersion())
           .isEqualTo(ClusterVersion.NEWEST.getNumber());
       checkExpressionIndexes(cluster, false);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only a new cluster's catalog has the predefined roles")
+  void upgradeAddsTheMonitoringRoles() throws Exception {
+    extractFixture(Path.of("src/test/resources/fixtures/data-c8213dc3.tar.gz"));
+    try (LocalCluster cluster = AdminCommands.createBuilder(directory).nodeCount(1).start()) {
+      runCommand(cluster, "verify").assertSuccess();
+      assertThat(runSql(cluster, 1, "SELECT count(*) FROM pg_roles WHERE rolname = 'pg_monitor'"))
+          .isEqualTo("1");
     }
   }
 

@@ -1,0 +1,47 @@
+package dev.quorate.cluster.issues;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open bugs of locks, cursors and the JDBC wrapper. */
+class SessionIssuesIT {
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedToFail("The wait for writers includes the caller's intent lock")
+  void slotCreationDoesNotWaitForItsTransaction() throws Exception {
+    IssueScript.assertPasses("slot_creation_waits_for_itself.py", directory);
+  }
+
+  @Test
+  @ExpectedToFail("A generic plan of a partitioned table locks only the rows that exist")
+  void absentKeyOfAPartitionedTableIsLocked() throws Exception {
+    IssueScript.assertPasses("absent_partitioned_key_is_not_locked.py", directory);
+  }
+
+  @Test
+  @ExpectedToFail("A discarded lock is released at the end of its statement")
+  void skippedKeyIsUnlockedBeforeTheNextWait() throws Exception {
+    IssueScript.assertPasses("discarded_lock_causes_deadlock.py", directory);
+  }
+
+  @Test
+  @ExpectedToFail("The session adopts a routine's cursor only at FETCH, MOVE or CLOSE")
+  void routineCursorIsAPortal() throws Exception {
+    IssueScript.assertPasses("routine_cursor_is_not_a_portal.sql", directory);
+  }
+
+  @Test
+  @ExpectedToFail("FETCH resolves the names of the columns' types as the client")
+  void routineCursorNeedsNoTypeSchema() throws Exception {
+    IssueScript.assertPasses("routine_cursor_needs_type_schema.sql", directory);
+  }
+
+  @Test
+  @ExpectedToFail("The wrapper takes every CALL for one that can commit")
+  void wrapperReports40001ForACallInATransaction() throws Exception {
+    IssueScript.assertPasses("wrapper_call_in_transaction_gets_08007.py", directory);
+  }
+}

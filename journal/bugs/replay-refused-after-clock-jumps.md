@@ -1,6 +1,6 @@
 # A replay got 40001 although no one had held its locks
 
-Status: open
+Status: fixed
 
 **Found by** `FaultsIT.keepsPromisesThroughDiskAndClockFaults`, once, at 8d66bc99.
 
@@ -11,6 +11,6 @@ The nodes' clocks had been stepped by up to 30 days, and a follower's disk had b
 The sessions of all nodes share those buckets, and each start time is of its own node's clock. So one revocation makes every later transaction of its bucket look revoked, if that one's node has an earlier clock.
 The error is on the safe side.
 
-**Fix.** Not attempted. Buckets for each node would compare the times of one clock only, but they are stored keys, which a successor of another build must read alike.
+**Fix.** A script later reproduced it, and [its entry](clock-step-refuses-replay.md) has the fix.
 
-**Test.** None fails reliably.
+**Test.** `RevokedTransactionsTest`.

@@ -28,7 +28,8 @@ final class IssueScript {
       if (output.lines().anyMatch(line -> line.startsWith("FAIL: "))) {
         throw new AssertionError(output);
       }
-      assumeTrue(output.lines().anyMatch("PASS"::equals), scriptName + " has no verdict:\n" + output);
+      assumeTrue(
+          output.lines().anyMatch("PASS"::equals), scriptName + " has no verdict:\n" + output);
     }
   }
 
@@ -60,7 +61,8 @@ final class IssueScript {
       List<ProcessHandle> descendants = process.descendants().toList();
       process.destroyForcibly().waitFor();
       descendants.forEach(ProcessHandle::destroyForcibly);
-      descendants.forEach(descendant -> descendant.onExit().completeOnTimeout(descendant, 10, TimeUnit.SECONDS).join());
+      descendants.forEach(descendant ->
+          descendant.onExit().completeOnTimeout(descendant, 10, TimeUnit.SECONDS).join());
     }
     return Files.readString(outputFile);
   }

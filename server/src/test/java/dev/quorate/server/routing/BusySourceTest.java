@@ -49,13 +49,6 @@ class BusySourceTest extends ScriptedClusterTest {
     assertBuildCommits("REFRESH MATERIALIZED VIEW report");
   }
 
-  @Test
-  @ExpectedToFail("A published table is filled by the statement's own transaction")
-  void createPublishedTableAsCommits() {
-    session.query("CREATE PUBLICATION everything FOR ALL TABLES");
-    assertBuildCommits("CREATE TABLE duplicate AS TABLE source");
-  }
-
   private void assertBuildCommits(String buildSql) {
     session.query("BEGIN; " + buildSql);
     queryInOtherSession(INSERT);

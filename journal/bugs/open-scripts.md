@@ -1,0 +1,56 @@
+# Reproduced bugs that no fix has been tried for
+
+Status: open
+
+**Found by** an independent tester (a model), each with the script below. The causes were read from the code.
+[Known issues](../../docs/known-issues.md) has the symptoms. Open bugs with an attempt or an analysis have entries of their own.
+
+**Tests.** Each named test is expected to fail. The scripts of the `*IssuesIT` classes are in `cluster-tests/src/test/resources/known-issues`.
+Where a script raced a sleep or a busy writer, its test waits for a lock or writes at a fixed point instead.
+
+| Script | Cause | Test |
+|---|---|---|
+| `read_only_function_keeps_snapshot.py` | A READ ONLY transaction runs nested statements on the caller's snapshot | `RoutineIssuesIT.readOnlyFunctionGetsANewSnapshot` |
+| `rollback_to_undoes_earlier_routine_state.sql` | Two savepoints without a write between them have one number | `RoutineIssuesIT.rollbackToKeepsEarlierRoutineState` |
+| `listen_in_routine_misses_notification.py` | A session subscribes when the client's statement has ended | `RoutineIssuesIT.listenInARoutineStartsAtItsCommit` |
+| `handler_misses_lock_timeout.py` | The wait times out on the event loop, where no handler sees it | `RoutineIssuesIT.handlerCatchesALockTimeoutOfItsBlock` |
+| `reader_of_volatile_function_gets_40001.py` | Each call of a volatile function counts as a write | `RoutineIssuesIT.readerOfAVolatileFunctionCommits` |
+| `rollback_closes_cursor_of_for_loop.sql` | The undo action of OPEN closes a pinned cursor | `RoutineIssuesIT.rollbackKeepsTheCursorOfAForLoop` |
+| `streamed_query_refuses_volatile_callee.sql` | A query moves to the coordinator only before its first reply | `RoutineIssuesIT.streamedQueryCanCallAVolatileFunction` |
+| `readded_node_reads_freed_temporary_table.py` | Temporary storage is checked only between transactions | `ClusterIssuesIT.readdedNodeEndsASessionWithAFreedTable` |
+| `replay_exceeds_three_seconds.py` | A replay is limited in statements and bytes, and not in time | `ClusterIssuesIT.replayDoesNotRepeatALongStatement` |
+| `routine_setting_prevents_replay.py` | Every nested utility statement forbids a replay | `ClusterIssuesIT.settingInARoutineIsReplayed` |
+| `transition_table_prevents_replay.py` | A transition table is bound like a system catalog | `ClusterIssuesIT.transitionTableIsReplayed` |
+| `published_table_copy_fails_beside_writers.py` | A published table is filled by the statement's own transaction | `ClusterIssuesIT.publishedTableCopyCommitsBesideAWriter` |
+| `archive_list_reports_copy_as_discard.py` | A bulk load deletes and loads its first rows again | `ClusterIssuesIT.archiveListsABulkCopyAsWritten` |
+| `slot_creation_waits_for_itself.py` | The wait for writers includes the caller's intent lock | `SessionIssuesIT.slotCreationDoesNotWaitForItsTransaction` |
+| `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
+| `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
+| `routine_cursor_is_not_a_portal.sql` | The session adopts a routine's cursor only at FETCH, MOVE or CLOSE | `SessionIssuesIT.routineCursorIsAPortal` |
+| `routine_cursor_needs_type_schema.sql` | FETCH resolves the names of the columns' types as the client | `SessionIssuesIT.routineCursorNeedsNoTypeSchema` |
+| `wrapper_call_in_transaction_gets_08007.py` | The wrapper takes every CALL for one that can commit | `SessionIssuesIT.wrapperReports40001ForACallInATransaction` |
+| `refresh_in_routine_conflicts_with_writers.py` | Only a statement that is not nested waives its reads | `BusySourceTest` |
+| `volatile_function_fails_refresh.py` | A volatile function counts as a write, even if it writes nothing | `BusySourceTest` |
+| `view_write_never_excludes_writers.py` | The later attempts lock the view instead of its table | None: it depends on timing, and the routing simulator did not show it |
+| `short_write_never_excludes_writers.py` | A statement that stays on the event loop never locks its table | None: it depends on timing, and the routing simulator did not show it |
+| `raise_lets_unique_index_accept_duplicate.py` | The scan for rows without an entry does not see open transactions | `Version3KnownIssuesTest` |
+| `upgrade_breaks_whole_row_views.py` | From version 4, the whole rows of two tables unite to a record without fields | `Version3KnownIssuesTest` |
+| `view_migration_uses_shadowed_alias.py` | The migration qualifies a column with an alias that a subquery shadows | `Version3KnownIssuesTest` |
+| `upgrade_shadows_enum_named_trigger.py` | A stored cast has no schema, and the built-in type takes precedence | `Version3KnownIssuesTest` |
+| `version_3_stores_unreadable_definitions.py` | `DefinitionCompatibility` compares only names and overloads | `Version3KnownIssuesTest` |
+| `upgrade_omits_monitoring_roles.py` | Only a new cluster's catalog has the predefined roles | `DataFormatIT.upgradeAddsTheMonitoringRoles` |
+| `filtered_transaction_stalls_subscriber.py` | One call decodes a whole transaction, and keep-alives are sent between calls | None: it depends on timing |
+| `successor_loads_catalog_after_election.py` | A follower without sessions loads the catalog only once a minute | None: it depends on timing |
+| `rejoined_node_locks_rows_for_departed_clients.py` | Deferred locks are retried without a check that the client is there | None: it depends on timing |
+| `pending_switchover_delays_slow_handover.py` | Both kinds of switchover share a monitor, which is held through the drain | None: it depends on timing |
+| `switchover_fails_lock_waiter.py` | `FailoverBacklog.isRecent` holds after a handover too | None: it depends on timing |
+| `switchover_fails_waiting_concurrent_index.py` | `commitsInSteps` is set from the statement's text, before its admission | None: it depends on timing |
+| `sigterm_waits_for_overlapping_transactions.py` | `TransactionDrainer.tryDrain` has no total deadline | None: it depends on timing |
+| `lagging_learner_postpones_priority_switchover.py` | A learner's snapshot counts as a bulk load | None: it depends on timing |
+| `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
+| `replay_reverses_trigger_values.py` | The replay draws new values for the first statement only | None: it depends on timing |
+| `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | None: it depends on timing |
+| `wrapper_rerun_takes_advisory_lock_twice.py` | The refusal after execution does not undo the session's lock changes | None yet |
+| `wrapper_reports_40001_for_domain_input.py` | The check runs in the type's input, of which the plan has no effect | None yet |
+| `wrapper_refuses_setval_over_view.py` | The wrapper does not repeat a refused query whose text calls `setval` | None yet |
+| `repeated_date_style_option_is_ignored.py` | `StartupParameters.addSetting` keeps only two values | None yet |

@@ -132,7 +132,7 @@ class MaintenanceIT {
       String backupId = runSql(cluster, followerId, "SELECT quorate_start_backup()");
       assertThat(runSql(cluster, followerId, "SELECT quorate_read_backup('" + backupId + "')"))
           .as("a format version that older backup commands refuse")
-          .startsWith("\\x00000004");
+          .startsWith("\\x00000005");
       String readerUrl = cluster.getJdbcUrl(1).replace("user=quorate", "user=reader");
       try (Connection connection = DriverManager.getConnection(readerUrl);
           Statement statement = connection.createStatement()) {

@@ -1,0 +1,48 @@
+# Cluster version 5, and what the fixes of losses cost
+
+- Area: Operations and security
+- Decision: Gate the new peer formats on a version whose raise from 4 migrates nothing
+- Measured: The ledger commits 29,452 writes a second against 28,336 before, in the quietest run of each; the other runs follow the host's steal
+
+## What it gates
+
+| Format | Bug |
+|---|---|
+| An intermediate reply to a commit whose deferred triggers change the session | [failover-in-commit](bugs/failover-in-commit-loses-trigger-state.md) |
+| A procedure's settings in its `COMMITTING` reply, and the `COMMITTED` reply | [failover-in-procedure](bugs/failover-in-procedure-empties-temporary-table.md) |
+| The digest of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
+| The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |
+| Domains as the types of parameters | [prepare-drops-domain](bugs/prepare-drops-parameter-domain.md) |
+| The publisher's time in the state of a table copy | A publisher's rewind during a copy |
+
+The second and fourth were first written at any version, since 8459effd reads them correctly. That would have made every such claim a
+matter of reading the old code, so they are gated too. Until the raise, those bugs remain.
+
+## The raise
+
+Every earlier raise verified all expression indexes and generated columns. This one changes no result, so it marks nothing: queries keep their indexes, and
+a generated column whose type was widened keeps its values. A fix that changes a stored result must add its migration here.
+
+Verifying the indexes on users' functions at the raise, to repair what 8459effd may have damaged, was rejected. The repair cannot know its writers'
+search path, and would disable healthy indexes. Scans now recheck such entries, and `quorate verify` reports the index.
+
+A cluster goes from version 3 to 5 in one step. Four of the testers' scripts wait for version 4 exactly, and so reach no verdict:
+`raise_lets_unique_index_accept_duplicate`, `upgrade_breaks_whole_row_views`, `upgrade_omits_monitoring_roles` and `view_migration_uses_shadowed_alias`.
+With `>= 4`, an independent tester (a model) saw each fail on 8459effd and on this build, so those bugs are open.
+
+## The ledger
+
+The fixes add comparisons and hashes to each statement and row lock, and a second read index to each password login. Logins were not timed.
+These runs alternate 8459effd and 6fc9d6d0 on one 32-core host, in closed loops of 15 s.
+
+```sh
+SYSTEMS=quorate NODE_CORES=4 THREADS=6 SHIPMENTS=300000 WARMUP=35 QUORATE_RUNS='hosts=followers,clients=384' benchmarks/compare.sh 1 15
+```
+
+| Round | 8459effd: writes a second (p99, ms; steal) | 6fc9d6d0 |
+|---|---|---|
+| 1 | 28,336 (25.8; 0.4%) | 19,242 (52.4; 13.7%) |
+| 2 | 26,233 (30.5; 1.7%) | 24,222 (29.5; 4.9%) |
+| 3 | 27,668 (25.0; 1.1%) | 29,452 (23.4; 0.0%) |
+
+The median is 12% lower, but all six runs are in the order of their steal. So they neither show nor exclude a loss of a few percent.

@@ -28,7 +28,10 @@ the fix, its cost and its test.
 | [catalog-and-schema-changes](catalog-and-schema-changes.md) | The catalog is keys in the row store, held in persistent maps | Creating 1,000 tables from 14.6 s to 3.6-7.9 |
 | [catalog-load-race](catalog-load-race.md) | A load compares the stamp before it decodes, and the cache evicts by recency | Loads on a coordinator fell from 1,685 in four faults to none |
 | [concurrent-schema-changes](concurrent-schema-changes.md) | Locks are derived from the changed records, and only commits share one lock | An index build no longer blocks an unrelated TRUNCATE; 25 random histories equal their serial runs |
+| [definition-meanings](definition-meanings.md) | After DDL, each affected text is bound in the old and the new catalog, and the two traces must be equal | No timings. `DefinitionMeaningTest` runs nine type changes against 15 kinds of definition |
+| [indexes-on-functions](indexes-on-functions.md) | An entry only locates a candidate; the row is read and tested | A count of 10,000 rows through a PL/pgSQL function takes 23 to 25 ms instead of 7 to 10; a lookup of one row takes under 1 ms in both |
 | [online-schema-changes](online-schema-changes.md) | Validation reads a fixed snapshot, and raising a limit takes no conflicting lock | Under load, no failed transaction, and a longest outage of 93 ms |
+| [schema-change-conflicts](schema-change-conflicts.md) | A statement is rerun if it takes a lock that a change committed since its start has held | All 4,385 generated pairs of statements equal a serial order; without the new locks, the 12 known races do not |
 | [stored-definitions](stored-definitions.md) | A literal is stored as the text of its value, and a view keeps its old names | Differences from PostgreSQL: from 72 and 10 in one seed to none |
 | [system-catalogs](system-catalogs.md) | Rows are derived from the catalog when they are read | A lookup of one table costs two to three times PostgreSQL's |
 
@@ -45,9 +48,11 @@ the fix, its cost and its test.
 |---|---|---|
 | [access-control](access-control.md) | Eight holes, each closed in a way that survives a rolling upgrade |  |
 | [cluster-version-4](cluster-version-4.md) | A node gives version 3's results until version 4 is raised, and only c8213dc3 can upgrade one node at a time | One rolling upgrade of five nodes at 414 writes a second lost nothing, with a longest write outage of 156 ms |
+| [cluster-version-5](cluster-version-5.md) | Gate the new peer formats on a version whose raise from 4 migrates nothing | The ledger commits 29,452 writes a second against 28,336 before, in the quietest run of each; the other runs follow the host's steal |
 | [cluster-version](cluster-version.md) | A replicated version decides which formats may be written |  |
 | [diagnostics](diagnostics.md) | Statements are measured in the session, and waits are collected on demand | Costs 0.60-0.74% of CPU samples |
 | [disaster-recovery](disaster-recovery.md) | An offline command applies a survivor's whole log to a copy of its rows, and makes it the only voter of a new cluster; outcomes in the lost terms are NULL | No timing; tests check the outcomes of kept, lost and rolled-back transactions on real processes |
+| [known-holes](known-holes.md) | A known hole stays only if PostgreSQL has it too, or if no node can detect it. The others are fixed. | Each PostgreSQL result below is one run on a new 15.18 server. |
 | [operator-trial](operator-trial.md) | The release archive is operated from the manual alone | A rolling upgrade under load lost none of 40,841 writes |
 | [peer-security](peer-security.md) | Mutual TLS with a P-256 key derived from the cluster secret | 128 handshakes from 844-1,201 ms to 217-322 |
 | [point-in-time-recovery](point-in-time-recovery.md) | A client archives committed events, and incremental backups use hard links | 308 MB of log in a 57 MB archive, for 34 ms of CPU each MB |
@@ -92,6 +97,7 @@ the fix, its cost and its test.
 | [executor-model](executor-model.md) | All operators of an execution share one frame of slots | A prepared point read takes 109-159 ns |
 | [index-bounds](index-bounds.md) | `ImpliedBounds` derives every bound that a condition does not state, and the condition stays a filter. A row comparison limits the key of one span. | 23 selective queries over 20,000 rows read at most twice PostgreSQL 15's rows plus five (`RowsReadIT`). |
 | [literal-templates](literal-templates.md) | The syntax tree and the binder approve each literal that becomes a parameter | Differences from PostgreSQL: from 61 in one seed to none in 30 |
+| [obsolete-plans](obsolete-plans.md) | Every use of a table compares the plan's commit with the table's last change | Not timed; `ObsoletePlanTest` combines statements, concurrent changes and isolation levels |
 | [parallel-queries](parallel-queries.md) | Fork and join over batches of key ranges | `count(*)` of 3 million rows from 470-583 ms to 82-94 |
 | [partitioning](partitioning.md) | Readers see every leaf with the root's column positions, writers use each leaf's own writer, and pruning reuses index bounds | Two scripts of 190 statements match PostgreSQL 15, hash placement included |
 | [plan-cache](plan-cache.md) | Statements and plans belong to the node | A point `UPDATE` from 32-71 µs to 1.5-2.8 |
@@ -198,8 +204,13 @@ the fix, its cost and its test.
 
 ## Bugs: fixed
 
+- [An added column captured the parameter of a body](bugs/added-column-captures-body-parameter.md)
+- [A new column shifted the values after `*` in a body](bugs/added-column-shifts-body-select-list.md)
+- [Adding a field did not rebuild an index on a function's result](bugs/added-field-skips-function-index.md)
 - [pg_advisory_xact_lock returned without its lock](bugs/advisory-lock-not-taken-when-stale.md)
 - [pg_advisory_unlock released nothing in a READ ONLY transaction](bugs/advisory-unlock-ignored-in-read-only.md)
+- [An aggregate's state could skip the check of its domain](bugs/aggregate-state-skips-domain-check.md)
+- [regproc and regtype constants were not tracked](bugs/alias-constants-lose-their-objects.md)
 - [Several type changes in one ALTER TABLE stored wrong values](bugs/alter-types-use-converted-values.md)
 - [A session kept its cached sequence values after a rolled-back `ALTER SEQUENCE`](bugs/altered-sequence-keeps-cache.md)
 - [Any role could turn off log_statement](bugs/any-role-disables-logging.md)
@@ -208,6 +219,10 @@ the fix, its cost and its test.
 - [archive list showed the batches of a bulk load as transactions](bugs/archive-list-misreports-bulk-load.md)
 - [`archive list --table` missed the transactions of its table](bugs/archive-list-misses-qualified-table.md)
 - [One wide row stopped the log archive for good](bugs/archive-stalls-on-wide-row.md)
+- [`ATTACH PARTITION` adopted a `NO INHERIT` check](bugs/attach-adopts-no-inherit-check.md)
+- [`ATTACH PARTITION` checked its rows against obsolete bounds](bugs/attach-checks-obsolete-ancestor-bounds.md)
+- [A routine could not add a partition while its caller only read the parent](bugs/attach-refused-in-reading-statement.md)
+- [In autocommit, a deferred foreign key was checked before the deferred triggers](bugs/autocommit-checks-precede-deferred-triggers.md)
 - [A timeout between two autocommit attempts was lost](bugs/autocommit-retry-loses-timeout.md)
 - [An automatic SAVEPOINT that is the first to meet a failover fails](bugs/automatic-savepoint-meets-failover.md)
 - [With automatic savepoints, a lost transaction could not be ended](bugs/automatic-savepoint-prevents-rollback.md)
@@ -217,63 +232,114 @@ the fix, its cost and its test.
 - [A batch with wide parameters got no keep-alive](bugs/batch-gets-no-keep-alive.md)
 - [A batch with generated keys hung at sizes that PostgreSQL handles](bugs/batch-with-keys-deadlocks.md)
 - [A binary FETCH converted the rows from text](bugs/binary-fetch-goes-through-text.md)
+- [A binary subscription refused an array of an enum](bugs/binary-subscription-refuses-enum-array.md)
 - [The snapshot of a Bind ignored another transaction's table lock](bugs/bind-snapshot-ignores-table-lock.md)
 - [A statement on a worker kept its lock on a deleted row](bugs/blocking-wait-keeps-lock-on-deleted-row.md)
+- [Checking a body ran a role's function as the superuser](bugs/body-check-runs-domain-as-superuser.md)
+- [A body did not depend on the columns that it reads](bugs/body-ignores-column-changes.md)
+- [A bound query that read only through a function missed the snapshot of its Bind](bugs/bound-portal-misses-function-snapshot.md)
 - [A bound portal followed a later search path, and an unnamed statement inferred its types again](bugs/bound-portal-resolves-names-late.md)
 - [Buffered rows kept the output settings of their computation](bugs/buffered-rows-keep-output-settings.md)
+- [A statement combined revoked privileges with newer rows](bugs/bulk-insert-ignores-revoke.md)
+- [A bulk insert omitted a partition that was newer than its plan](bugs/bulk-insert-keeps-obsolete-plan.md)
+- [A load without a primary key stored fewer rows than it reported](bugs/bulk-insert-overwrites-rows-without-primary-key.md)
 - [The new limit on the log refused bulk loads larger than --max-log-size](bugs/bulk-load-aborts-own-transaction.md)
 - [A bulk load and a switchover waited for each other](bugs/bulk-load-blocks-switchover.md)
+- [A load omitted a partition that was rewritten while it ran](bugs/bulk-query-omits-rewritten-partition.md)
 - [Cached plans retained every obsolete catalog](bugs/cached-plans-retain-catalogs.md)
+- [A statement used sequences and names from before its function's DDL](bugs/caller-keeps-catalog-after-nested-ddl.md)
 - [A cancel spared its own FETCH and failed the next](bugs/cancel-fails-later-fetch.md)
 - [A completed cancel failed a later statement if a cursor was open](bugs/cancel-fails-later-statement.md)
 - [A write that was canceled in a failover ran again and committed](bugs/cancel-lost-in-failover.md)
 - [A canceled pg_advisory_lock was granted later](bugs/canceled-advisory-upgrade-is-granted.md)
+- [The FETCH after a canceled one omitted rows](bugs/canceled-fetch-skips-rows.md)
 - [The 57014 of a ROLLBACK TO reaches the next statement](bugs/canceled-rollback-fails-next-statement.md)
+- [A cascade left a partitioned table's `OLD TABLE` empty](bugs/cascade-omits-partition-rows-from-old-table.md)
+- [`DROP COLUMN ... CASCADE` got 2BP01 for a column that a body writes](bugs/cascade-refused-for-written-column.md)
+- [An unindexed cascade scanned its table after each trigger that wrote](bugs/cascade-rescans-after-each-trigger.md)
 - [A snapshot that caught up during a commit could later get a needless 40001](bugs/catch-up-loses-snapshot.md)
 - [After a backward clock jump, the fault suite's nodes spun](bugs/clock-jumps-starve-fault-runs.md)
+- [After a clock was set back, a failover aborted transactions whose locks no one else had held](bugs/clock-step-refuses-replay.md)
 - [A brief clock step made restore --to-time omit later commits](bugs/clock-step-truncates-restore.md)
+- [Closed cursors and the plans of partitions retained uncounted heap](bugs/closed-cursors-and-partition-plans-retain-heap.md)
 - [Closing a paused portal got 57014 without a cancel](bugs/closing-paused-portal-gets-57014.md)
 - [A column from COLLATE "default" gave different results on different nodes](bugs/column-collation-differs-by-node.md)
 - [A comment with an asterisk turned off the wrapper's failover](bugs/comment-defeats-failover.md)
+- [`ON COMMIT DELETE ROWS` missed a deferred trigger's rows](bugs/commit-action-misses-deferred-trigger-rows.md)
+- [A commit discarded the checks of constraints that were newer than its start](bugs/commit-discards-newer-deferred-checks.md)
 - [The wrapper reported 40001 for a query that had committed](bugs/committed-query-gets-40001.md)
+- [A committed wide UPDATE stopped its slot](bugs/committed-wide-update-stops-slot.md)
+- [A comparison with a domain over an array rounded and checked its other operand](bugs/comparison-infers-array-domain.md)
+- [Concurrent transactions could together exceed the catalog's limit](bugs/concurrent-changes-exceed-catalog-limit.md)
+- [Concurrent table copies refused each other's memory](bugs/concurrent-copies-refuse-each-other.md)
+- [DDL that began while a load committed deleted the loaded rows](bugs/concurrent-ddl-discards-committed-load.md)
+- [Concurrent DDL ignored a function's result type](bugs/concurrent-ddl-ignores-result-type.md)
 - [CREATE INDEX CONCURRENTLY blocked and aborted writers](bugs/concurrent-index-blocks-writers.md)
 - [CREATE INDEX CONCURRENTLY ignored lock_timeout and deadlocks](bugs/concurrent-index-ignores-lock-timeout.md)
+- [`CREATE INDEX CONCURRENTLY` skipped the checks of other DDL](bugs/concurrent-index-skips-definition-checks.md)
 - [ON CONFLICT did not find a partial index whose predicate it implied](bugs/conflict-predicate-inference.md)
 - [COPY with a condition on a generated column skipped every row](bugs/copy-condition-reads-generated-column.md)
 - [A large COPY got 54000 after a concurrent ANALYZE, or with a deferrable constraint](bugs/copy-loses-bulk-path.md)
+- [A bulk `COPY` lost the rows that a domain's check inserted](bugs/copy-loses-rows-of-domain-check.md)
+- [A subscription never copied a table of several large rows](bugs/copy-of-large-rows-never-fits.md)
+- [One row of padded arrays ended each coordinator](bugs/copy-row-of-arrays-exhausts-heap.md)
 - [After a COPY timed out, each query got the previous query's rows](bugs/copy-timeout-returns-wrong-rows.md)
+- [`COPY TO` in SJIS wrote a yen sign as an unescaped backslash](bugs/copy-to-sjis-emits-unescaped-backslash.md)
 - [COPY ... WHERE and conflict targets ignored the time zone and search path](bugs/copy-where-ignores-time-zone.md)
 - [COPY stored zero for a bare number in an interval array](bugs/copy-zeroes-interval-array.md)
 - [A volatile CTE was reused for outer rows with equal values](bugs/correlated-volatile-cte-cached.md)
 - [CREATE TABLE AS and SELECT INTO refused parameters](bugs/create-table-as-parameters.md)
+- [CREATEROLE could set the password of a REPLICATION role](bugs/createrole-takes-over-replication-role.md)
 - [After a lost INSERT, currval returned a value that the successor issued again](bugs/currval-reveals-undurable-value.md)
 - [currval returned a discarded value after a redraw](bugs/currval-stale-after-redraw.md)
 - [currval was stale after a MERGE inserted only in its replay](bugs/currval-stale-after-replayed-merge.md)
+- [A cursor ignored DDL on a partition that it had yet to reach](bugs/cursor-misses-partition-change.md)
 - [A cursor returned what was committed after its DECLARE](bugs/cursor-reads-past-declare.md)
 - [An unread cursor used the settings of its DECLARE](bugs/cursor-uses-settings-of-declare.md)
+- [A custom plan merged two grouping keys](bugs/custom-plan-merges-grouping-keys.md)
+- [A null parameter skipped its domain's `NOT NULL`](bugs/custom-plan-skips-domain-check.md)
+- [A cutover dropped the reverse slot of another database](bugs/cutover-drops-reverse-slot-of-other-database.md)
+- [A cutover completed beside a prepared transaction](bugs/cutover-ignores-prepared-transaction.md)
+- [The cutover filled materialized views in UTC](bugs/cutover-refreshes-views-in-utc.md)
 - [A row store without its manifest was never quarantined](bugs/damaged-current-file-never-rebuilt.md)
 - [A log that was cut at startup forgot the voters that it had promoted](bugs/damaged-log-after-reboot-forgets-voters.md)
 - [A node that met a damaged block while it started halted](bugs/damaged-rows-at-start-halt.md)
+- [A database's default role stopped backups and the archiver](bugs/database-role-default-stops-archiver.md)
 - [DECLARE ran side effects with no FETCH](bugs/declare-runs-side-effects.md)
+- [One wide row ended each node that streamed it to several slots](bugs/decoding-wide-row-ends-nodes.md)
 - [One deep CHECK made every rename fail](bugs/deep-check-breaks-every-rename.md)
 - [The catalogs printed a default's constant as it was typed](bugs/default-printed-as-typed.md)
+- [A deferrable unique constraint stopped a subscription](bugs/deferrable-unique-stops-subscription.md)
 - [A deferred foreign key locked its parent row at the write](bugs/deferred-foreign-key-locks-early.md)
 - [A statement behind a deferred lock wait had no timeout, cancel or keep-alive](bugs/deferred-lock-wait-ignores-cancel.md)
+- [A deferred trigger's schema change leaked its transaction](bugs/deferred-trigger-ddl-leaks-transaction.md)
+- [A deferred trigger's schema change was stored but not announced](bugs/deferred-trigger-ddl-splits-catalog.md)
+- [A body called an overload that another role created later](bugs/definer-body-calls-later-overload.md)
+- [A new index or check did not conflict with a change of what its function uses](bugs/definition-does-not-lock-through-function.md)
 - [The rows of a portal could have other columns than its description](bugs/described-portal-returns-other-columns.md)
 - [`quorate dev` printed a restart command without shell quoting](bugs/dev-restart-command-unquoted.md)
 - [`DifferentialIT` stopped at seeds from 910001 and 920001](bugs/differential-seeds-stop-without-a-difference.md)
 - [DISCARD ALL returned before its advisory locks were released](bugs/discard-all-returns-before-unlock.md)
 - [A discarded temporary table blocked DROP TYPE](bugs/discarded-table-blocks-drop-type.md)
+- [A disk that hung in a spilled commit stopped writes for a second for each 2 MB](bugs/disk-hang-in-spilled-commit-stops-writes.md)
 - [`VARIADIC` was accepted after `DISTINCT` or `ALL`](bugs/distinct-variadic-accepted.md)
 - [A `DO` block ignored the `lock_timeout` that it set](bugs/do-block-ignores-own-lock-timeout.md)
 - [A serializable DO block read a new index without most of its entries](bugs/do-block-reads-incomplete-index.md)
 - [A `DO` handler caught a failover's lock timeout](bugs/do-handler-catches-interrupt.md)
+- [A domain's new constraint skipped other sessions' temporary tables](bugs/domain-validation-misses-temporary-table.md)
+- [DROP OWNED dropped pg_catalog](bugs/drop-owned-drops-pg-catalog.md)
+- [DROP OWNED left privileges on the system schemas](bugs/drop-owned-restores-system-schema-grant.md)
 - [Dropping an enum that a view named by its array type made the database unreadable](bugs/dropped-enum-makes-catalog-unreadable.md)
 - [Dropping an enum removed all temporary tables of another session](bugs/dropped-enum-removes-temporary-tables.md)
+- [DROP ATTRIBUTE made two partition bounds equal](bugs/dropped-field-hides-partition.md)
+- [A dropped function made another session's temporary table unreadable](bugs/dropped-function-breaks-temporary-table.md)
 - [A restarted node kept the dropped schema public](bugs/dropped-public-schema-survives-on-follower.md)
 - [A dropped superuser still administered the cluster in its open transaction](bugs/dropped-superuser-administers-cluster.md)
+- [`pg_depend` lacked the keys that a body needs](bugs/dump-omits-body-dependency-on-key.md)
+- [A dump replaced a user's `uuid_generate_v4`](bugs/dump-replaces-user-uuid-function.md)
 - [PostgreSQL's dump of a view with a whole row did not restore](bugs/dumped-whole-row-cast.md)
 - [Two equal foreign keys cascaded an update twice](bugs/duplicate-foreign-key-cascades-twice.md)
+- [A parameter of `EXECUTE ... USING` lost its domain](bugs/dynamic-parameter-loses-domain.md)
 - [A query that started at Bind used the settings of its Bind](bugs/early-start-uses-settings-of-bind.md)
 - [An emptied node joined the old cluster after a disaster recovery](bugs/emptied-node-joins-old-cluster.md)
 - [An archive that was interrupted before its first event began again later](bugs/empty-archive-forgets-its-start.md)
@@ -283,47 +349,72 @@ the fix, its cost and its test.
 - [The enum keys of a resolved autocommit write could not be read](bugs/enum-keys-unreadable-after-resolved-commit.md)
 - [A statement got XX000 for an enum label that was added while it waited](bugs/enum-label-internal-error.md)
 - [An Execute message for a declared cursor returned wrong rows](bugs/execute-of-cursor-returns-wrong-rows.md)
+- [`EXECUTE` passed an argument of a user-defined type as text](bugs/execute-passes-user-type-as-text.md)
 - [EXISTS over a locking LIMIT wrote the whole table](bugs/exists-reruns-locking-limit.md)
 - [EXISTS with LIMIT 1 kept a changed row after a lock wait](bugs/exists-with-limit-keeps-changed-row.md)
 - [A batch that got 40001 stayed queued, and committed twice](bugs/failed-batch-runs-twice.md)
+- [One session's failed `COMMIT` made a failover abort the transactions of others](bugs/failed-commit-refuses-unrelated-replay.md)
 - [A row on which CREATE INDEX CONCURRENTLY had failed could not be corrected or deleted](bugs/failed-concurrent-index-blocks-row.md)
 - [The rows of failed bulk loads accumulated on disk](bugs/failed-loads-accumulate-on-disk.md)
+- [A wrong `--reverse` wrote the cluster's password to the source's log](bugs/failed-reverse-logs-cluster-password.md)
 - [A driver reported a commit of a transaction that was lost at SAVEPOINT](bugs/failed-savepoint-commit-reports-success.md)
 - [Django's atomic() returned normally after a transaction was lost at ROLLBACK TO SAVEPOINT](bugs/failed-savepoint-rollback-is-silent-in-django.md)
 - [A driver reported a commit of a transaction that was lost at ROLLBACK TO SAVEPOINT](bugs/failed-savepoint-rollback-loses-commit.md)
+- [An error in the raise of the cluster version would halt each coordinator in turn](bugs/failed-version-raise-halts-coordinators.md)
 - [A write in a failover's backlog waited over 3 s for a row lock](bugs/failover-backlog-holds-row-waiters.md)
 - [A failover's replay keeps sequence values that followed an inserted key or a locking view](bugs/failover-breaks-sequence-lock-order.md)
+- [A commit that succeeded through a failover lost what its deferred triggers did to the session](bugs/failover-in-commit-loses-trigger-state.md)
+- [A failover in a procedure lost its committed settings and temporary tables](bugs/failover-in-procedure-empties-temporary-table.md)
+- [After a failover, a cursor that read through a function continued on a later snapshot](bugs/failover-moves-cursor-snapshot.md)
+- [After a failover, a statement that had consumed a slot ran again](bugs/failover-retry-loses-slot-changes.md)
 - [The wrapper exceeded failoverTimeout](bugs/failover-timeout-is-exceeded.md)
 - [A partly read `FETCH` portal ignored a later `SET TimeZone`](bugs/fetch-portal-keeps-output-settings.md)
+- [A change of fields ignored the defaults of parameters](bugs/field-change-ignores-parameter-default.md)
+- [A change of fields ignored trigger conditions](bugs/field-change-ignores-trigger-condition.md)
 - [Dropping the enum of a column indexed as (table).column made the database unreadable](bugs/field-index-makes-catalog-unreadable.md)
 - [Clients within the documented limits used up a node's file descriptors](bugs/file-limit-halts-node.md)
 - [A query with many subqueries over wide rows was refused on an idle node](bugs/finished-subqueries-keep-wide-rows.md)
 - [A Flyway migration was applied twice after DDL on another object with the same name](bugs/flyway-migration-conflicts-with-same-name.md)
 - [A Flyway migration with `GRANT` or `ANALYZE` committed at every retry](bugs/flyway-migration-with-grant-commits-repeatedly.md)
+- [Recursion inside FOREACH exhausted the heap](bugs/foreach-arrays-exhaust-heap.md)
 - [A foreign key action ran the child's expressions with the caller's privileges](bugs/foreign-key-action-runs-as-caller.md)
 - [Foreign key actions ran out of row order](bugs/foreign-key-actions-out-of-row-order.md)
 - [A child was accepted although its own statement then removed the parent](bugs/foreign-key-check-precedes-removal.md)
+- [A foreign key's error showed an unreadable key of the parent](bugs/foreign-key-error-shows-parent-key.md)
 - [A parent was deleted while a child with a new primary key referenced it](bugs/foreign-key-misses-moved-child.md)
+- [Foreign keys ignored a partition that the statement's trigger had added](bugs/foreign-key-misses-partition-added-by-trigger.md)
 - [A foreign key to a narrower, comparable type got 42804](bugs/foreign-key-to-a-narrower-type.md)
+- [Parallel scans rebuilt a transaction's index of writes at the same time](bugs/forks-rebuild-write-index-together.md)
+- [A function beside `txid_current()` read at a new snapshot](bugs/forwarded-query-leaves-snapshot.md)
 - [A reader got an internal error when its node's disk filled](bugs/full-disk-gives-internal-error.md)
 - [A node with a full disk halted at a large commit](bugs/full-disk-large-commit-halts.md)
 - [Followers with full disks counted as having space](bugs/full-followers-count-as-healthy.md)
 - [An UPDATE from a FULL JOIN skipped a row that had changed](bugs/full-join-update-lost.md)
+- [Each function call of a migration read the whole catalog](bugs/function-call-rereads-catalog-log.md)
+- [A long scan of an index on a user's function got 53200](bugs/function-index-scan-exhausts-budget.md)
+- [The domain of a generated column was checked in UTC](bugs/generated-column-checks-domain-in-utc.md)
 - [A follower computed a generated column with its own time zone rules](bugs/generated-column-uses-follower-time-zone.md)
 - [A getter between transactions got 40001, and failed the next transaction](bugs/getter-between-transactions-gets-40001.md)
 - [A getter threw 40001 after a resolved commit](bugs/getter-reports-commit-as-rolled-back.md)
+- [The entries of large GIN values exhausted the heap](bugs/gin-entries-exhaust-heap.md)
+- [A function with a handler did not find a cursor of the coordinator](bugs/handler-hides-coordinator-cursor.md)
 - [An exception handler hid a write that a stale snapshot refused](bugs/handler-hides-refused-write.md)
 - [A voter that could not stand did not name the nodes that it awaited](bugs/health-omits-awaited-former-members.md)
 - [DECLARE WITH HOLD sent its command tag before its error](bugs/held-cursor-tag-precedes-error.md)
 - [Concurrent queries that each held a wide row exhausted the heap](bugs/held-rows-exhaust-heap.md)
+- [`/status` showed the duplicate keys of an index without a login](bugs/http-status-shows-duplicate-keys.md)
+- [Idle connections to the HTTP port failed health checks](bugs/idle-connections-fail-health-checks.md)
 - [Hours without a write did not count toward the expiry of idempotency keys](bugs/idle-hours-delay-key-expiry.md)
 - [With pgjdbc's autosave, an ignored error of setSavepoint undid earlier rows](bugs/ignored-savepoint-error-undoes-rows.md)
 - [A simulation demanded a commit from a cluster without a quorum](bugs/implicit-block-simulation-needs-quorum.md)
 - [NULLIF, CASE, VARIADIC and interval input resolved types differently](bugs/implicit-cast-differences.md)
 - [CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema](bugs/index-if-not-exists-skips-privilege.md)
+- [An index rebuild ran the table owner's function under another role's search path](bugs/index-rebuild-uses-callers-search-path.md)
 - [An index's enum type was resolved with the reader's search path](bugs/index-uses-readers-search-path.md)
+- [A parameter that was cast to a domain was truncated](bugs/inferred-domain-parameter-changes-value.md)
 - [An infinite RANGE offset gave wrong frames](bugs/infinite-range-offset.md)
 - [INSERT ... SELECT stored the wrong lastval() or currval()](bugs/insert-select-lastval.md)
+- [An interrupted cutover left the way back disabled](bugs/interrupted-cutover-leaves-reverse-disabled.md)
 - [A dump changed the default of an interval column with fields](bugs/interval-default-dumped-without-fields.md)
 - [A JDK update overwrote generated values that call a user's function](bugs/jdk-update-overwrites-generated-values.md)
 - [`quorate verify` missed rows outside the bounds of their partition](bugs/jdk-update-strands-rows-in-partition.md)
@@ -371,21 +462,30 @@ the fix, its cost and its test.
 - [The log could take the space that a full disk needed to recover](bugs/kl7-full-disk-accounting.md)
 - [An extended-protocol COPY committed at CopyDone](bugs/kl8-copy-commits-at-copy-done.md)
 - [A prefetched reply changed the session's settings before its turn](bugs/kl9-prefetched-settings-applied-early.md)
+- [RENAME VALUE ignored trigger conditions and bodies](bugs/label-rename-breaks-trigger-condition.md)
+- [RENAME VALUE ignored the defaults of parameters](bugs/label-rename-ignores-parameter-default.md)
+- [An index on a user's function yielded deleted and non-matching rows](bugs/label-rename-leaves-index-entries.md)
 - [Renaming a label also changed equal text in a default](bugs/label-rename-rewrites-text.md)
 - [An old and an empty disk elected an intact laggard of their three-voter period](bugs/laggard-elected-in-obsolete-configuration.md)
 - [An old disk judged a candidate by its own configuration](bugs/laggard-of-a-later-configuration-elected.md)
 - [A node could not restart once the catalog was over half of its heap](bugs/large-catalog-prevents-restart.md)
+- [One large published value ended each coordinator](bugs/large-published-value-stops-every-coordinator.md)
 - [A statement of over 128 KB hung behind a deferred lock wait](bugs/large-statement-hangs-session.md)
 - [lastval returned another sequence's value after a repeated draw](bugs/lastval-stale-after-sequence-reset.md)
+- [A `COPY` that became a bulk load ran index functions on other rows as its own role](bugs/late-load-indexes-as-copying-role.md)
 - [A statement that met the end of a 2 s stall deposed the coordinator at once](bugs/late-waiter-deposes-coordinator.md)
 - [A recheck took a lateral row for absent if no column of its source was read](bugs/lateral-recheck-gives-nulls.md)
+- [Learners could outvote the voters in a verification](bugs/learners-outvote-voters-in-verification.md)
 - [LIKE gave the wrong error for a check or index with a whole-row reference](bugs/like-copies-whole-row-reference.md)
+- [The channels of each savepoint exhausted the heap](bugs/listened-channels-exhaust-heap.md)
 - [A locale with its own digits corrupted password verifiers](bugs/locale-digits-corrupt-password-verifier.md)
 - [A session with an advisory lock got the coordinator's quorate_status()](bugs/lock-holder-gets-coordinator-status.md)
 - [`LOCK` of a view got 42809](bugs/lock-of-a-view.md)
 - [A lock timeout within a savepoint aborted the whole transaction](bugs/lock-timeout-in-savepoint-aborts-transaction.md)
 - [Queries of quorate_locks beside a transaction with wide keys ended the coordinator](bugs/lock-view-exhausts-heap.md)
 - [A locked join with ORDER BY and LIMIT returned wrong rows](bugs/locked-join-wrong-rows.md)
+- [`FOR UPDATE` by key did not lock its partition in a custom plan](bugs/locked-partition-row-is-truncated.md)
+- [A READ COMMITTED cursor got 40001 for DDL on a later partition](bugs/locking-cursor-fails-for-partition-default.md)
 - [A view with FOR KEY SHARE took no lock](bugs/locking-view-takes-no-lock.md)
 - [DDL without the schema lock did not validate the names and views that it read](bugs/lockless-ddl-reads-not-validated.md)
 - [log_statement was accepted, and logged nothing](bugs/log-statement-logs-nothing.md)
@@ -394,20 +494,37 @@ the fix, its cost and its test.
 - [A long writer got 40001 after writes to unrelated key ranges](bugs/long-writer-fails-on-unrelated-ddl.md)
 - [A rebooted node with a damaged or quarantined log ignored the newer voters](bugs/loss-in-metadata-is-ignored.md)
 - [An empty disk ignored a mark that named one newer voter](bugs/mark-with-one-newer-voter-is-ignored.md)
+- [A materialized view pruned partitions in UTC](bugs/materialized-view-prunes-in-utc.md)
 - [A MERGE deleted the children of a surviving parent](bugs/merge-cascade-deletes-moved-children.md)
 - [MERGE got 21000 for a deleted row whose key another target had taken](bugs/merge-reused-key-gets-21000.md)
 - [MERGE did not recheck the second match of a changed row](bugs/merge-skips-recheck-on-second-match.md)
 - [The status metrics vanished after a node rebuilt its rows](bugs/metrics-vanish-after-rebuild.md)
+- [An `ENABLE ALWAYS` trigger fired again during a migration](bugs/migrate-duplicates-rows-of-always-trigger.md)
+- [`quorate migrate` gave the source's roles the privileges of the cluster's](bugs/migrate-grants-existing-roles.md)
+- [`quorate migrate` hung on a silent node](bugs/migrate-hangs-on-silent-node.md)
+- [A `NOT VALID` check kept a migration from ever ending](bugs/migrate-never-copies-rows-of-not-valid-check.md)
+- [`quorate migrate` printed the password of a user mapping](bugs/migrate-prints-user-mapping-password.md)
+- [`quorate migrate` reported that it followed another source](bugs/migrate-reports-other-source-as-followed.md)
+- [A migration that an earlier release began with `--skip-refused` could not finish](bugs/migration-of-previous-release-cannot-finish.md)
 - [During an upgrade, a dump includes an index whose build had failed](bugs/mixed-dump-has-failed-index.md)
 - [In a rolling upgrade, pg_dump through a 0.1.0 node omits some indexes](bugs/mixed-dump-omits-indexes.md)
 - [Under ZGC, the largest transaction of narrow rows can get 53200](bugs/narrow-transaction-fills-zgc-heap.md)
+- [`ANALYZE` in a function freed the table that its caller was loading](bugs/nested-analyze-frees-loading-temporary-table.md)
+- [A function attached the parent of the partition that its caller wrote](bugs/nested-attach-of-ancestor-hides-row.md)
+- [A deferrable exclusion constraint admitted overlapping rows](bugs/nested-insert-passes-exclusion-constraint.md)
+- [A load in a function could be invisible to the rest of its READ COMMITTED transaction](bugs/nested-load-leaves-older-view.md)
+- [A function's `ALTER TYPE` lost the row of its calling statement](bugs/nested-type-change-loses-rows.md)
+- [A trigger's lock hid a schema change from its statement](bugs/nested-write-hides-schema-change.md)
 - [Expressions within the nesting limit overflowed the stack](bugs/nesting-limit-overflows-stack.md)
 - [A new archive did not continue a backup that started with it](bugs/new-archive-misses-running-backup.md)
 - [A new enum label gave a READ COMMITTED statement a new snapshot](bugs/new-label-rerun-changes-snapshot.md)
 - [Five kinds of transaction got 40001 in a failover instead of a replay](bugs/no-replay-after-unlisted-statement.md)
+- [A cluster that kept replacing nodes would outgrow its metadata](bugs/node-ids-outgrow-metadata.md)
 - [Without a UTF-8 locale, a secret lost its non-ASCII characters](bugs/non-ascii-secret-loses-characters.md)
 - [`NOT EXISTS` was tested again after a lock wait](bugs/not-exists-rechecked-after-lock-wait.md)
 - [The notices of a statement were buffered without a limit](bugs/notices-are-unbounded.md)
+- [Many notifications for many listeners stopped apply](bugs/notification-fan-out-stalls-apply.md)
+- [`NULLIF` stored a null in a `NOT NULL` domain](bugs/nullif-stores-null-in-domain.md)
 - [After a cancel, every prepared statement of psqlODBC got 42P05](bugs/odbc-cancel-of-deallocate.md)
 - [psqlODBC continues in a new transaction after its own statement fails](bugs/odbc-continues-in-new-transaction.md)
 - [psqlODBC reported a commit of a transaction that was lost in SQLDescribeCol](bugs/odbc-describe-hides-lost-transaction.md)
@@ -421,12 +538,23 @@ the fix, its cost and its test.
 - [Old disks ignored new voters whose incarnations they already had](bugs/old-disk-knows-new-voter-incarnation.md)
 - [Old disks with no sign of the cluster's growth could elect a coordinator](bugs/old-disks-without-evidence.md)
 - [A session on a node of 0.1.0 got a temporary table that its node ignored](bugs/old-node-gets-temporary-table.md)
+- [`ON COMMIT DROP` also dropped a temporary table that used the row type](bugs/on-commit-drop-removes-other-table.md)
 - [One open transaction made the log fill every disk](bugs/open-transaction-fills-every-disk.md)
+- [An open transaction kept revoked privileges without bound](bugs/open-transaction-keeps-revoked-privileges.md)
+- [Operator commands called a user's overload as the superuser](bugs/operator-command-runs-user-function.md)
 - [A recheck took a subquery under OR or NOT for a semijoin](bugs/optional-filter-recheck-skips-row.md)
 - [A recheck took a subquery in an outer join's ON for a semijoin](bugs/outer-join-recheck-drops-match.md)
+- [A `regproc` constant prevented overloads of its function](bugs/overload-refused-under-regproc-constant.md)
 - [A valid P-521 certificate was refused](bugs/p521-certificate-refused.md)
 - [Three large COPYs into empty tables at once got 53200](bugs/parallel-copy-limited-by-memory.md)
+- [A parameter kept the collation of its first use](bugs/parameter-keeps-collation.md)
+- [A parent's `SET NOT NULL` raced with a partition's `DROP NOT NULL`](bugs/parent-not-null-races-with-partition.md)
 - [The parser accepted three forms that PostgreSQL's grammar refuses](bugs/parser-accepts-three-invalid-forms.md)
+- [A trigger's new partition hid its statement's row](bugs/partition-added-during-write-hides-row.md)
+- [A node with other time zone rules routed rows](bugs/partition-key-ignores-time-zone-data.md)
+- [A change of a function ran another role's partition key as the superuser](bugs/partition-recheck-runs-key-as-superuser.md)
+- [A partition was removed under a new foreign key](bugs/partition-removed-under-new-foreign-key.md)
+- [The replica identity of a partitioned table did not restore](bugs/partitioned-replica-identity-does-not-restore.md)
 - [A long password held the schema lock and could not be canceled](bugs/password-normalization-blocks-all-ddl.md)
 - [Constants were shown if the word "password" came after the 1,024th character](bugs/password-redaction-after-truncation.md)
 - [A node that a test had paused still answered a request](bugs/paused-node-answers-a-request.md)
@@ -436,10 +564,13 @@ the fix, its cost and its test.
 - [A paused portal locked one row more than it returned](bugs/paused-portal-locks-extra-row.md)
 - [A one-row query of nextval with a row limit prevented a replay](bugs/paused-portal-prevents-replay.md)
 - [Idle paused portals took all of the coordinator's workers](bugs/paused-portals-exhaust-workers.md)
+- [A deferred trigger event outlived changes of its types and its trigger](bugs/pending-event-outlives-its-types.md)
+- [A pending login ignored NOLOGIN and REVOKE CONNECT](bugs/pending-login-ignores-nologin.md)
 - [A permanent definition could name a temporary relation](bugs/permanent-default-names-temporary-sequence.md)
 - [One large bytea value made pg_dump fail](bugs/pg-dump-fails-on-large-bytea.md)
 - [A pipeline's first statement checked deferred constraints at once](bugs/pipeline-checks-deferred-constraint-early.md)
 - [Prefetched statements shared one statement_timestamp()](bugs/pipeline-reuses-statement-timestamp.md)
+- [A pipelined COMMIT did not compute its `WITH HOLD` cursor](bugs/pipelined-commit-skips-held-cursor.md)
 - [A pool without autocommit lent the previous borrower's schema](bugs/pool-leaks-schema.md)
 - [A pool's close threw an error of class 08 just after a commit](bugs/pool-reset-fails-after-commit.md)
 - [A pool's reset of a schema that was never committed threw 08001 after a commit](bugs/pool-schema-reset-fails-after-commit.md)
@@ -447,17 +578,23 @@ the fix, its cost and its test.
 - [A portal read its time values in the time zone of its Execute](bugs/portal-reads-values-in-later-time-zone.md)
 - [After a power loss, four voters waited for a member that had rebooted before its removal](bugs/power-loss-waits-for-rebooted-former-member.md)
 - [A cancel of a forwarded pipeline was discarded](bugs/prefetched-pipeline-loses-cancel.md)
+- [A prefix cache entry had the key of a row width](bugs/prefix-cache-key-collides-with-row-width.md)
+- [`PREPARE` dropped the domain of a parameter](bugs/prepare-drops-parameter-domain.md)
 - [A prepared statement kept an enum label after an acknowledged migration](bugs/prepared-enum-literal-misses-acknowledged-ddl.md)
 - [A statement prepared beside unrelated DDL read its time literal in a later time zone](bugs/prepared-literal-uses-later-time-zone.md)
 - [After ADD COLUMN, postgres.js got 0A000 from every run of a prepared query](bugs/prepared-result-change-follows-bind.md)
 - [A prepared SELECT * returned values under each other's names](bugs/prepared-statement-swaps-columns.md)
 - [A prepared statement's time literal kept its value just after an acknowledged migration](bugs/prepared-time-literal-misses-acknowledged-ddl.md)
+- [Printing a body ran its owner's function as the reader](bugs/printed-body-runs-domain-as-reader.md)
+- [A dump truncated the default of a `bit` parameter](bugs/printed-default-truncates-bit-string.md)
 - [A printed `IN` list or `BETWEEN` could reload with another meaning, or not at all](bugs/printed-in-list-changes-meaning.md)
+- [A dump changed the type of `NULLIF` over dates](bugs/printed-nullif-changes-date-type.md)
 - [A long privilege list ended the node](bugs/privilege-list-ends-node.md)
 - [Seven privilege rules differed from PostgreSQL](bugs/privilege-rules-differ.md)
 - [The manual promised less than before, in places that the known issues omitted](bugs/promises-narrowed-in-the-manual.md)
 - [verify and prune accepted a backup of another history](bugs/prune-accepts-backup-of-other-history.md)
 - [An UPDATE of the documented size got 53200 after a large commit of wide rows](bugs/pruned-commit-retains-wide-rows.md)
+- [A migration made PostgreSQL 18 refuse updates](bugs/publication-breaks-updates-on-postgres-18.md)
 - [A query succeeded in a session that had lost its advisory lock](bugs/query-succeeds-after-advisory-lock-loss.md)
 - [A query timeout kept the wrapper on a paused node for 11 s](bugs/query-timeout-blocks-failover.md)
 - [A DDL statement that only waited made a writer fail with 40P01](bugs/queued-ddl-causes-false-deadlock.md)
@@ -470,33 +607,55 @@ the fix, its cost and its test.
 - [A READ ONLY transaction without a lock or an ID failed in a failover](bugs/read-only-sequence-reader-fails-in-failover.md)
 - [An unlock on a replica returned false and kept the lock](bugs/read-only-unlock-keeps-lock.md)
 - [A laggard never reached a member that had moved while it was down](bugs/readded-member-unreachable-for-laggard.md)
+- [A table that left and returned during its copy kept the old copy](bugs/readded-table-keeps-outdated-copy.md)
 - [A transaction that only read got 40001 in a failover after a long query](bugs/reader-fails-after-hand-over.md)
 - [A transaction that only read got 40001 at COMMIT](bugs/reader-fails-at-lost-commit.md)
 - [A reader got 40001 at its second advisory lock](bugs/reader-fails-at-second-advisory-lock.md)
 - [A transaction that only read got 40001 for a sequence's last_value](bugs/reader-of-sequence-fails-when-stale.md)
+- [`REASSIGN OWNED` gave the coordinator another catalog than the other nodes](bugs/reassign-owned-splits-catalog.md)
 - [A slow rebuild discarded its files when its source restarted](bugs/rebuild-discards-files-after-source-restart.md)
+- [A rebuild computed an index with another function than every session](bugs/rebuild-drops-schema-from-search-path.md)
 - [The coordinator trimmed the log that a rebuilt node was about to read](bugs/rebuild-restarts-after-log-trim.md)
 - [A node with a replaced disk elected itself in a configuration from the cluster's past](bugs/rebuilding-node-elects-itself.md)
 - [A rebuilding node took over alone, and halted every intact node](bugs/rebuilding-node-halts-cluster.md)
+- [After a lock wait, a long READ COMMITTED statement did not test a volatile condition again](bugs/recheck-omits-volatile-condition.md)
+- [A recheck called a derived table's volatile function again](bugs/recheck-repeats-derived-table-call.md)
 - [The second match of a changed row was not rechecked](bugs/recheck-skipped-on-second-match.md)
+- [A function's record skipped the checks of its domains](bugs/record-result-skips-domain-check.md)
 - [recover, run by root, left a directory that the node could not open](bugs/recover-as-root-breaks-node.md)
 - [recover said that nothing was changed after it cut a log](bugs/recover-claims-no-change.md)
 - [A disk image with a trust mark became a second coordinator](bugs/recovered-disk-image-forms-second-cluster.md)
+- [`recover --new-cluster` could recommend the survivor with fewer commits](bugs/recovery-ranks-survivor-by-short-log.md)
 - [Recursive queries did not follow PostgreSQL's rules for a self-reference](bugs/recursive-reference-rules.md)
+- [A referenced partition could become UNLOGGED](bugs/referenced-partition-becomes-unlogged.md)
 - [A refused Parse or Bind of a savepoint command was not reported at COMMIT](bugs/refused-savepoint-preparation-is-silent.md)
 - [A removed member's temporary tables were never freed](bugs/removed-member-keeps-temporary-tables.md)
 - [Another session's rename changed the meaning of a temporary table's expression](bugs/rename-breaks-temporary-expressions.md)
 - [A rename broke a table whose CHECK or index used its whole row](bugs/rename-breaks-whole-row-expression.md)
+- [A routine could not be renamed once its body qualified a parameter](bugs/rename-refused-after-qualified-parameter.md)
 - [ALTER TABLE ... RENAME TO took no table lock, so a rename-and-copy migration lost commits](bugs/rename-takes-no-table-lock.md)
+- [A stream omitted all changes after its publication was renamed](bugs/renamed-publication-skips-changes.md)
+- [A repeated cutover kept stale sequences, and sent a late write back](bugs/repeated-cutover-keeps-stale-sequences.md)
 - [A repeated empty group captured NULL](bugs/repeated-empty-group.md)
+- [A repeated `quorate migrate --skip-refused` copied old rows into live tables](bugs/repeated-migrate-copies-rows-again.md)
 - [A repeated restore with one cluster ID reused transaction IDs](bugs/repeated-restore-reuses-transaction-ids.md)
 - [The archiver joined the histories of two restores with one cluster ID](bugs/repeated-restore-splices-archive.md)
 - [member replace failed when it was repeated after its end](bugs/replace-is-not-repeatable.md)
 - [Replacing every disk in turn lost a replication slot](bugs/replaced-disks-lose-slot.md)
+- [Replacing a field shifted the fields of stored literals](bugs/replaced-field-shifts-stored-literal.md)
+- [Replacing a partition key's function left rows in the wrong partitions](bugs/replaced-function-misplaces-partition-rows.md)
+- [Replacing a function left another session's temporary index stale](bugs/replaced-function-skips-temporary-index.md)
 - [In a failover, a waiter can get a lock before its holder's replay](bugs/replay-follows-later-lock-holder.md)
 - [A replay stored a value that setval had rewound under a table lock](bugs/replay-keeps-value-after-setval.md)
+- [A replay got 40001 although no one had held its locks](bugs/replay-refused-after-clock-jumps.md)
 - [A replay used a row ID that no durable commit had reserved](bugs/replay-reuses-undurable-row-id.md)
+- [The coordinator gave an update the sequence value that a local run drew for an insertion](bugs/replay-reuses-value-behind-row-lock.md)
+- [A subscription took an unchanged publisher for a restored one](bugs/replay-verifier-stops-after-added-table.md)
+- [A READ ONLY transaction committed a row](bugs/replay-writes-in-read-only-transaction.md)
+- [A query that had consumed a slot was started again on the coordinator](bugs/rerouted-query-loses-slot-changes.md)
+- [A rerun gave a row a sequence value from before that row's last write](bugs/rerun-gives-row-an-older-sequence-value.md)
 - [A statement that moved to a worker kept sequence values whose lock it had released](bugs/rerun-keeps-sequence-value-without-lock.md)
+- [A function that ran again stored a sequence value from before its lock wait](bugs/rerun-reuses-value-behind-row-lock.md)
 - [A restart of the coordinator discarded the daily comparison](bugs/restart-skips-daily-comparison.md)
 - [A portal that ran again within a savepoint failed after ROLLBACK TO](bugs/restarted-portal-fails-after-rollback-to.md)
 - [A bound query got 42501 after SET ROLE, and showed another search path](bugs/restarted-portal-role-and-search-path.md)
@@ -506,51 +665,88 @@ the fix, its cost and its test.
 - [The documented retry loops gave up on 53000](bugs/retry-loops-fail-on-overload.md)
 - [The documented retry loops gave up on a failover's refusal](bugs/retry-loops-give-up-in-failover.md)
 - [A role without SELECT read a table through a whole-row reference](bugs/returning-whole-row-without-select.md)
+- [The source could not apply the updates of the way back](bugs/reverse-subscription-cannot-apply-updates.md)
+- [The way back lost the rows of a new partition](bugs/reverse-subscription-omits-new-partition.md)
 - [A dropped role's open transaction could go on writing a table that it had written](bugs/revoked-role-keeps-writing.md)
+- [A publisher's rewind during table copies was noticed only while its log was behind](bugs/rewind-during-table-copy-skips-changes.md)
 - [A concurrent setval reversed a transaction's serial IDs](bugs/rewind-reverses-ids.md)
+- [A subscription skipped the commits of a publisher that had gone back](bugs/rewound-publisher-changes-are-skipped.md)
+- [A rewrite that added a `serial` column got 40001 from unrelated DDL](bugs/rewrite-fails-for-unrelated-ddl.md)
+- [A withdrawn membership gave an open transaction the wrong policies](bugs/role-move-drops-restrictive-policy.md)
 - [After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit](bugs/rollback-misses-commit-after-schema-change.md)
 - [A rolled-back `ALTER SEQUENCE` moved the stored sequence](bugs/rolled-back-alter-sequence-moves-sequence.md)
 - [A parameter that was a ROLLUP key became NULL in other outputs](bugs/rollup-nulls-parameter.md)
 - [ROLLUP treated two names of one column as one key](bugs/rollup-of-aliased-columns.md)
+- [Routines were refused for garbage and shared values](bugs/routine-memory-counts-garbage-and-shared-values.md)
+- [Recursive calls exhausted the heap](bugs/routine-variables-exhaust-heap.md)
 - [set_config under a row limit reported success and set nothing](bugs/row-limit-discards-set-config.md)
 - [A portal ran past its row limit if a view had the side effects](bugs/row-limit-ignored-through-view.md)
 - [`ROW(...) IS NULL` ran the volatile calls of every field](bugs/row-null-test-evaluates-all-fields.md)
+- [A hung read of a spilled transaction's files was not detected](bugs/row-store-hang-beside-spilled-locks-is-not-detected.md)
 - [A volatile row subquery ran once for each column](bugs/row-subquery-runs-per-column.md)
+- [A concurrent `DROP COLUMN` shifted the fields of a row variable](bugs/row-variable-keeps-dropped-column.md)
 - [Scans of narrow tables loaded the wide rows of others, past `--memory`](bugs/scans-load-wide-rows-of-other-tables.md)
 - [New indexes and sequences of a table did not need CREATE on its schema](bugs/schema-create-privilege-not-checked.md)
 - [The holder of the schema lock queued behind other long statements](bugs/schema-lock-holder-queues.md)
 - [A `setSchema` that met its node's failure survived the rollback](bugs/schema-set-in-lost-transaction-leaks.md)
 - [A row lock ignores a `lock_timeout` that its query's select list sets](bugs/select-list-lock-timeout-ignored.md)
+- [A type change of both sides of a partitioned table's key to itself failed](bugs/self-referencing-partitions-refuse-type-change.md)
 - [Sequence values ignored the order of a row lock if the row's bytes were unchanged](bugs/sequence-drawn-before-row-lock.md)
 - [A query ignored its own `set_config('lock_timeout', ...)`](bugs/set-config-lock-timeout-ignored.md)
 - [SET SCHEMA, OWNER TO and the row security actions blocked no writer](bugs/set-schema-loses-concurrent-row.md)
 - [A lost reply to COMMIT erased all of the session's sequence values](bugs/settled-commit-erases-currval.md)
+- [A parameter that was assigned to a domain was rounded for its other uses too](bugs/shared-parameter-takes-domain-modifier.md)
 - [Small requests got 53200 while large transactions filled the budget](bugs/short-parameter-refused.md)
 - [SKIP LOCKED and NOWAIT kept the lock of a deleted row's key](bugs/skip-locked-keeps-lock-of-deleted-row.md)
 - [SKIP LOCKED omitted a row whose key had changed](bugs/skip-locked-omits-moved-row.md)
+- [`--skip-refused` let a cutover omit a new partition](bugs/skip-refused-omits-new-partition.md)
+- [A row whose move was skipped was in no transition table](bugs/skipped-move-missing-from-old-table.md)
+- [A subscription missed a gap before its first stream](bugs/slot-gap-before-first-stream-is-ignored.md)
+- [A slot's changes were lost if reading them began a transaction block](bugs/slot-read-in-block-loses-changes.md)
 - [Where a majority was slow, one takeover after another timed out](bugs/slow-majority-never-completes-takeover.md)
 - [Writes and logins were held while a node applied the log after a failover](bugs/slow-takeover-holds-writes-and-logins.md)
+- [`SlowTakeoverTest` failed on a busy host](bugs/slow-takeover-test-races-with-view.md)
+- [Small definitions filled the heap below their limit](bugs/small-definitions-fill-heap-below-limit.md)
 - [One follower that is short of disk aborts transactions on healthy nodes](bugs/small-follower-disk-aborts-transactions.md)
 - [Five narrow forms gave other values than PostgreSQL](bugs/small-type-resolution-differences.md)
+- [A query sorted and grouped the rows of a locking subquery by their values before the wait](bugs/sort-above-lock-is-omitted.md)
 - [PostgreSQL's dump of a sorted VALUES view did not restore](bugs/sorted-values-view-does-not-restore.md)
 - [A correlated subquery got the rows of a sorted view in reverse order](bugs/sorted-view-reversed.md)
 - [Spilled hash joins took a node's resident size past `--memory`](bugs/spilled-joins-raise-resident-size.md)
+- [A READ COMMITTED write missed a row that a spilled transaction had renumbered](bugs/spilled-key-reuse-loses-update.md)
 - [A spill changed the fields of records](bugs/spilled-record-arrays.md)
+- [A STABLE function used a temporary index that was newer than its rows](bugs/stable-function-reads-later-temporary-index.md)
+- [The number of calls of a STABLE function revealed hidden rows](bugs/stable-operand-reveals-hidden-rows.md)
 - [An INSERT was acknowledged with the leftover reply of a failed pipeline](bugs/stale-prefetched-reply-loses-insert.md)
+- [A transaction whose reads had failed validation committed a function's writes](bugs/stale-reader-commits-function-write.md)
 - [A commit that stalled for 100 ms looked like a step of the clock](bugs/stalled-commit-looks-like-clock-step.md)
+- [A stalled consumer delayed the other slots of its node](bugs/stalled-consumer-throttles-other-slots.md)
 - [A follower with a stalled disk kept its row locks](bugs/stalled-follower-keeps-row-locks.md)
+- [A body needed its caller's USAGE of each schema](bugs/standard-body-needs-schema-usage.md)
 - [Stopping the coordinator beside a large commit delays other writes for over 3 s](bugs/stop-beside-a-large-commit-delays-writes.md)
 - [Closing a portal that had written got 57014 under log backpressure](bugs/stopped-portal-fails-under-backpressure.md)
+- [A canceled procedure kept the session state of the transaction that it rolled back](bugs/stopped-procedure-keeps-uncommitted-state.md)
+- [A stored literal lost the schema of its type](bugs/stored-literal-loses-type-schema.md)
 - [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A setval in a view or a default ran twice after a lost reply](bugs/stored-setval-runs-twice.md)
+- [A correlated subquery called its volatile set-returning function once for each outer row](bugs/subquery-repeats-volatile-function.md)
+- [A subscription ignored the settings of its database](bugs/subscription-ignores-database-settings.md)
+- [A subscription's triggers saw many transactions as one](bugs/subscription-merges-trigger-transactions.md)
 - [A subscription or a migration can silently omit changes](bugs/subscription-omits-changes.md)
+- [A subscription refused a `TRUNCATE` of tables that a partitioned table references](bugs/subscription-refuses-truncate-of-partitions.md)
+- [A deferred check ran the table owner's function as the subscription's owner](bugs/subscription-truncate-defers-check-to-superuser.md)
+- [A subscription's worker freed the temporary table of another](bugs/subscription-workers-share-process-id.md)
 - [Swapping could void the high-water mark](bugs/swapping-voids-high-water-mark.md)
 - [quorate_switchover() waited for its own transaction](bugs/switchover-blocked-by-own-transaction.md)
 - [A switchover failed a transaction whose first command was SAVEPOINT](bugs/switchover-fails-savepoint-transaction.md)
+- [A table copy blocked a synchronous publisher forever](bugs/table-copy-blocks-synchronous-publisher.md)
+- [A table copy decoded UTF-8 with the database's `client_encoding`](bugs/table-copy-decodes-with-default-client-encoding.md)
+- [A table copy waited forever on a lost connection](bugs/table-copy-waits-forever-after-publisher-reboot.md)
 - [Temporary DDL kept names that it had resolved before an awaited rename](bugs/temporary-claim-misses-awaited-rename.md)
 - [A temporary table from a rolling upgrade lost its default when the sequence was renamed](bugs/temporary-default-lost-after-upgrade.md)
 - [A temporary table's default failed after another session dropped its sequence](bugs/temporary-default-outlives-sequence.md)
 - [A temporary table's dropped default returns with a new sequence of the same name](bugs/temporary-default-uses-recreated-sequence.md)
+- [The temporary definitions of idle sessions exhausted the heap](bugs/temporary-definitions-exhaust-heap.md)
 - [A large temporary table with an enum got 40001 beside unrelated DDL](bugs/temporary-enum-table-fails-on-unrelated-ddl.md)
 - [DDL on a temporary table got 40001 after any unrelated schema change](bugs/temporary-index-fails-on-unrelated-ddl.md)
 - [Renaming a temporary table got 40001 beside unrelated DDL](bugs/temporary-rename-conflicts-with-any-ddl.md)
@@ -562,15 +758,19 @@ the fix, its cost and its test.
 - [A slow scan of tombstones looked like a hung disk, and deposed three coordinators](bugs/tombstone-scan-deposes-coordinators.md)
 - [`transaction_deferrable` always showed `off`](bugs/transaction-deferrable-shows-off.md)
 - [A transaction of the size that the docs promised got 54000](bugs/transaction-limit-below-documented.md)
+- [A large error in another client encoding blocked an event loop](bugs/transcoded-error-blocks-event-loop.md)
 - [A trim overtook a cut that waited for a stalled log](bugs/trim-overtakes-queued-cut.md)
 - [A large commit with a range deletion was copied twice into native memory](bugs/truncate-and-reload-bypasses-ingestion.md)
+- [A `TRUNCATE` of many partitions stopped apply on every replica](bugs/truncate-of-many-partitions-stalls-replicas.md)
 - [A single node that had lost its rows suggested trusting its empty disk](bugs/trusted-node-without-data.md)
 - [Flyway applied a migration twice, and failed one of over a minute](bugs/try-lock-misses-previous-holder.md)
+- [ALTER TYPE ignored partition keys](bugs/type-change-breaks-partition-key.md)
 - [ALTER COLUMN TYPE still omitted some implicit casts](bugs/type-change-omits-some-casts.md)
 - [ALTER COLUMN TYPE changed the meaning of a stored expression](bugs/type-change-reinterprets-literal.md)
 - [ALTER COLUMN TYPE kept a constraint's mode, and got 55006 needlessly](bugs/type-change-with-deferred-constraints.md)
 - [A rollback kept the draws after an `ALTER SEQUENCE` that changed no value](bugs/unchanged-alter-sequence-keeps-draws.md)
 - [A node served uncommitted log events while it installed a snapshot](bugs/uncommitted-events-during-snapshot-install.md)
+- [A spilled transaction that did not fit three disks left no quorum](bugs/uncommitted-spill-fills-followers-at-every-start.md)
 - [The documented undo command failed on three kinds of table](bugs/undo-fails-on-some-tables.md)
 - [The documented undo procedure set the live sequences back](bugs/undo-procedure-rewinds-sequence.md)
 - [The documented undo command copied no row of a table outside public](bugs/undo-skips-qualified-table.md)
@@ -581,7 +781,10 @@ the fix, its cost and its test.
 - [An update between two timestamps that equal no date skipped its foreign key](bugs/unmatched-timestamp-update-is-unchecked.md)
 - [A role without privileges blocked all DDL with BEGIN; ANALYZE](bugs/unprivileged-role-holds-schema-lock.md)
 - [Without I/O counters, a hung read went unnoticed](bugs/unreadable-io-counters-hide-hung-read.md)
+- [Unrelated DDL restarted a write at each partition](bugs/unrelated-ddl-restarts-partitioned-write.md)
+- [A READ COMMITTED write missed the commit of the previous `LOCK TABLE` holder](bugs/update-misses-commit-of-table-locker.md)
 - [An upgrade changes the type of a stored NULLIF](bugs/upgrade-breaks-nullif-definitions.md)
+- [An upgrade changed stored definitions with `NULLIF` of a domain](bugs/upgrade-changes-stored-nullif.md)
 - [In a rolling upgrade, older nodes trust index entries that a newer coordinator computed](bugs/upgrade-failover-accepts-duplicate.md)
 - [A coordinator of 0.1.0 ignored session_replication_role](bugs/upgrade-ignores-replication-role.md)
 - [After an upgrade, rows violated a check that was marked valid](bugs/upgrade-leaves-violated-check.md)
@@ -592,6 +795,8 @@ the fix, its cost and its test.
 - [DDL in a mixed cluster stored expressions that 0.1.0 cannot bind](bugs/upgrade-stores-unreadable-definition.md)
 - [A coordinator of 0.1.0 deleted a permanent table in place of a temporary one](bugs/upgrade-temp-table-deletes-permanent.md)
 - [ADD COLUMN corrupted a whole-row index that d28f5e9 had stored](bugs/upgraded-whole-row-index-goes-stale.md)
+- [A `BEGIN ATOMIC` body with an upsert did not restore](bugs/upsert-body-does-not-restore.md)
+- [pgjdbc's `DateStyle=ISO` discarded the field order of the URL](bugs/url-date-style-is-ignored.md)
 - [`VALUES` accepted `FOR UPDATE OF "*VALUES*"`](bugs/values-accepts-named-locking-clause.md)
 - [A star in VALUES was one record](bugs/values-star-not-expanded.md)
 - [quorate verify failed a table with a check on the text of a float](bugs/verify-fails-check-of-float-text.md)
@@ -599,6 +804,8 @@ the fix, its cost and its test.
 - [verify never ended while a member was cut off from the coordinator](bugs/verify-hangs-on-partitioned-member.md)
 - [A default statement_timeout canceled verify](bugs/verify-inherits-statement-timeout.md)
 - [verify passed without comparing any index](bugs/verify-skips-indexes-with-exit-0.md)
+- [`quorate verify` ran a database owner's function as the superuser](bugs/verify-uses-database-owners-search-path.md)
+- [A write through a view did not lock the view](bugs/view-change-loses-concurrent-row.md)
 - [A short query that named a large view many times ended its node](bugs/view-expansion-ends-node.md)
 - [Locking through a view checked the caller's privilege on the table](bugs/view-lock-checks-base-table.md)
 - [Equal volatile calls shared one value](bugs/volatile-calls-merged.md)
@@ -617,8 +824,12 @@ the fix, its cost and its test.
 - [The wrapper's commit computed every unread row](bugs/wrapper-commit-drains-cursor.md)
 - [The wrapper did not follow `readOnlyMode` in autocommit](bugs/wrapper-ignores-read-only-mode.md)
 - [`DatabaseMetaData` did not follow its connection to another node](bugs/wrapper-metadata-stays-on-failed-node.md)
+- [A connection of the JDBC wrapper moved without the state that a routine had created](bugs/wrapper-moves-without-routine-state.md)
 - [`getNotifications` with a timeout ended a healthy session](bugs/wrapper-notification-wait-resets-socket.md)
+- [The JDBC wrapper reported 40001 for a call that had changed a replication slot](bugs/wrapper-reports-40001-for-slot-function.md)
+- [The JDBC wrapper reported 40001 for a query that had committed a write](bugs/wrapper-reports-40001-for-unseen-write.md)
 - [The wrapper retried a write with a consumed Reader](bugs/wrapper-retries-consumed-reader.md)
+- [The JDBC wrapper's retry repeated effects that no rollback undoes](bugs/wrapper-retry-repeats-routine-effects.md)
 - [Through the wrapper, an autocommit UPDATE of a whole table never succeeded beside inserts](bugs/wrapper-whole-table-update-never-succeeds.md)
 - [Another session's read after a write's lock wait missed the previous holder's commit](bugs/write-after-lock-wait-misses-commit.md)
 - [A short write timed out because it repeated earlier long queries](bugs/write-after-long-reads-times-out.md)
@@ -634,6 +845,7 @@ the fix, its cost and its test.
 - [Scans next to a wide table can take a node past `--memory`](bugs/coordinator-exceeds-memory-in-the-mix.md)
 - [A failed wait for a deferred lock aborts the whole transaction, despite a savepoint](bugs/deferred-lock-failure-loses-savepoint.md)
 - [Some differences from PostgreSQL were documented instead of removed](bugs/differences-added-to-the-manual.md)
+- [A function's parameter ignores the collation of its argument](bugs/function-ignores-argument-collation.md)
 - [An upgrade from 0.1.0 does not close its privilege holes by itself](bugs/kd5-earlier-holes.md)
 - [READ COMMITTED can get 40001 with no failover](bugs/ke10-read-committed-gets-40001.md)
 - [Short writes are slow beside several memory-hungry loads](bugs/ke13-resource-mix-latency.md)
@@ -649,10 +861,14 @@ the fix, its cost and its test.
 - [The benchmark of 34,000 connections asks for no transaction IDs](bugs/kt5-benchmark-omits-transaction-ids.md)
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
 - [`LOCK` also keeps the lock of a table that was renamed while it waited](bugs/lock-keeps-renamed-table.md)
-- [A replay got 40001 although no one had held its locks](bugs/replay-refused-after-clock-jumps.md)
+- [Reproduced bugs that no fix has been tried for](bugs/open-scripts.md)
+- [A stream skipped the changes between two publications of one name](bugs/recreated-publication-skips-changes.md)
+- [`REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` can commit a cycle](bugs/refresh-is-not-serializable.md)
+- [A replay that locked other rows ignored the new holder of its original lock](bugs/replay-ignores-holder-of-original-lock.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
 - [A reader gets 40001 for an ID, a sequence value or an advisory lock](bugs/stale-reader-cannot-take-id-or-lock.md)
 - [A reader that runs on the coordinator can get 40001 in a failover](bugs/streamed-reader-fails-in-failover.md)
+- [Single-row upserts and deletes on a secondary unique index deadlock](bugs/upsert-deadlocks-with-delete.md)
 
 ## Bugs: refuted
 

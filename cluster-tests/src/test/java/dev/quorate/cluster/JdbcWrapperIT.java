@@ -567,6 +567,21 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void immediateEffectCanReadAViewWithAVolatileFunction() throws Exception {
+    executeDirectly(
+        """
+        CREATE SEQUENCE view_counter;
+        CREATE FUNCTION get_seven() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN 7; END$$;
+        CREATE VIEW seven AS SELECT get_seven() AS id\
+        """);
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      assertThat(statement.execute("SELECT setval('view_counter', id) FROM seven")).isTrue();
+      assertThat(statement.execute("SELECT pg_stat_reset() FROM seven")).isTrue();
+    }
+  }
+
+  @Test
   void connectionMovesAfterAnErrorHasUndoneItsSetter() throws Exception {
     try (Connection connection = connect()) {
       connection.setAutoCommit(false);

@@ -34,6 +34,7 @@ record AutoCommitWrite(
         if (!(SqlErrors.isConflict(e) || physical.getQueryExecutor().willHealOnRetry(e))
             || physical.isClosed()
             || !execution.isRepeatable().getAsBoolean()
+            || execution.hasImmediateEffect().getAsBoolean()
             || attempt == MAX_AUTOCOMMIT_ATTEMPTS) {
           throw e;
         }

@@ -52,7 +52,8 @@ final class ConnectionHandler implements Invocation.Handler {
   /**
    * One of a statement's {@code execute} calls.
    *
-   * @param isRepeatable whether it can be made again after a rollback, with the effects of one run
+   * @param isRepeatable whether it can be made again after a rollback, with the effects of one run,
+   *     apart from those of {@code hasImmediateEffect}
    */
   record Execution(
       Invocation call,
@@ -476,7 +477,9 @@ final class ConnectionHandler implements Invocation.Handler {
       if (autoCommit
           && SqlErrors.isHiddenWriteRefusal(e)
           && !execution.hasSeveralStatements().getAsBoolean()
-          && execution.isRepeatable().getAsBoolean()) {
+          && execution.isRepeatable().getAsBoolean()
+          && !(SqlErrors.isRefusalAfterExecution(e)
+              && execution.hasImmediateEffect().getAsBoolean())) {
         return new AutoCommitWrite(this, connector, physical, execution).executeWithRetries();
       }
       throw e;

@@ -8,6 +8,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
 
 /** Classifies pgjdbc's errors, and creates the driver's own. */
 final class SqlErrors {
@@ -33,6 +34,13 @@ final class SqlErrors {
   static boolean isHiddenWriteRefusal(SQLException error) {
     return "25P01".equals(error.getSQLState())
         && String.valueOf(error.getMessage()).contains(NodeConnector.REFUSE_HIDDEN_WRITES);
+  }
+
+  /** A refusal without a detail is based on the plan, so nothing of its query has run. */
+  static boolean isRefusalAfterExecution(SQLException refusal) {
+    return refusal instanceof PSQLException error
+        && error.getServerErrorMessage() != null
+        && error.getServerErrorMessage().getDetail() != null;
   }
 
   /** pgjdbc reports {@code maxResultBuffer} as a communication error that no I/O error caused. */

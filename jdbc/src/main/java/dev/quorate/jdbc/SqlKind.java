@@ -134,9 +134,9 @@ enum SqlKind {
       return READ;
     }
     return switch (words.group(1).toLowerCase(Locale.ROOT)) {
-      case "select", "values" -> classifyQuery(sql);
+      case "select", "values", "table" -> classifyQuery(sql);
       case "with" -> classifyQueryWithTarget(sql);
-      case "show", "table" -> READ;
+      case "show" -> READ;
       case "insert", "update", "delete", "merge", "truncate", "notify" -> WRITE;
       // Some DDL cannot run in a transaction block, so it is never wrapped in one.
       case "create",

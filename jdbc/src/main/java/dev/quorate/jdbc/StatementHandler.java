@@ -128,8 +128,7 @@ final class StatementHandler implements Invocation.Handler {
               () ->
                   !isBatch
                       && streamParameters.isEmpty()
-                      && effectVersion.equals(SessionReport.getIrreversibleEffectVersion(physical))
-                      && !SqlKind.hasImmediateEffect(String.valueOf(sql)),
+                      && effectVersion.equals(SessionReport.getIrreversibleEffectVersion(physical)),
               () -> SqlKind.hasImmediateEffect(String.valueOf(sql)),
               () -> SqlKind.hasSeveralStatements(String.valueOf(sql)),
               commit));

@@ -48,6 +48,7 @@ class SqlKindTest {
           WRITE   | VALUES (pg_catalog."quorate_set_idempotency_key"('k'))
           READ    | SELECT quorate_idempotency_status(?), * FROM quorate_locks
           IMMEDIATE_EFFECT | SELECT setval('s', 1)
+          IMMEDIATE_EFFECT | TABLE a UNION SELECT setval('s', 1)
           IMMEDIATE_EFFECT | SELECT quorate_switchover ()
           IMMEDIATE_EFFECT | SELECT pg_create_logical_replication_slot('s', 'pgoutput')
           IMMEDIATE_EFFECT | SELECT pg_drop_replication_slot('s')

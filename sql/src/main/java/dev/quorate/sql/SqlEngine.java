@@ -2,6 +2,7 @@ package dev.quorate.sql;
 
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.TypedLiteral;
+import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -426,8 +427,8 @@ public final class SqlEngine {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount);
     }
-    if (compiled.effects().contains(Effect.WRITES_ROWS)) {
-      refuseHiddenWrite(statement, context);
+    if (compiled.effects().contains(Effect.WRITES_ROWS) && forbidsHiddenWrite(statement, context)) {
+      throw createHiddenWriteRefusal();
     }
     admitEffects(compiled.effects(), context);
     if (!transaction.isBlocking() && compiled.lengthPredictor().trySkipAttempt()) {
@@ -580,28 +581,40 @@ public final class SqlEngine {
    * A client that resolves each commit by its ID must run a writing query in a block, but cannot
    * see a write behind a view.
    */
-  private void refuseHiddenWrite(SqlStatement statement, ExecutionContext context) {
-    if (!context.getSession().isInTransactionBlock()
+  private boolean forbidsHiddenWrite(SqlStatement statement, ExecutionContext context) {
+    PlanEffects textEffects = statement.getSyntacticEffects();
+    // Every wrapper reports 08007 for setval, and does not repeat it. Not all know slot functions.
+    boolean isNeverRetried =
+        textEffects.contains(Effect.PREVENTS_RETRY)
+            && !textEffects.contains(Effect.ADMINISTERS_CLUSTER);
+    return !context.getSession().isInTransactionBlock()
         && !context.isNested()
         && statement.isQueryWithoutWrites()
-        && !statement.getSyntacticEffects().contains(Effect.WRITES_ROWS)
+        && !textEffects.contains(Effect.WRITES_ROWS)
+        && !isNeverRetried
         && context.getSession().getSettings().isWrapperSession()
-        && !classifier.callsEvidentUserFunction(statement.getSyntaxTree())) {
-      throw new SqlException(
-          SqlState.NO_ACTIVE_SQL_TRANSACTION,
-          "a query that can write needs a transaction block under quorate.refuse_hidden_writes");
-    }
+        && !classifier.callsEvidentUserFunction(statement.getSyntaxTree());
+  }
+
+  private static SqlException createHiddenWriteRefusal() {
+    return new SqlException(
+        SqlState.NO_ACTIVE_SQL_TRANSACTION,
+        "a query that can write needs a transaction block under quorate.refuse_hidden_writes");
   }
 
   /**
    * No plan shows that a STABLE function calls a writing one. This follows the query's execution,
-   * where no exception handler of a routine can catch the refusal.
+   * where no exception handler of a routine can catch the refusal. The wrapper runs the query
+   * again, and knows this case by the error's detail.
    */
   private void refuseNestedWrite(
       SqlStatement statement, CompiledStatement compiled, ExecutionContext context) {
     if (compiled.effects().contains(Effect.RUNS_UNANALYZED_CODE)
-        && context.getTransaction().hasEffects()) {
-      refuseHiddenWrite(statement, context);
+        && context.getTransaction().hasEffects()
+        && forbidsHiddenWrite(statement, context)) {
+      AdvisoryLocks.undoSessionLockChanges(context.getSession());
+      throw createHiddenWriteRefusal()
+          .with(SqlException.Field.DETAIL, "The query has run, and is rolled back.");
     }
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.server.session;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.settings.LoginSettings;
 import dev.quorate.sql.settings.Settings;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,16 +30,15 @@ final class StartupParameters {
   }
 
   /**
-   * The values are applied in order, and a DateStyle changes only the fields that it names. So an
-   * earlier value of that setting stays in {@code settings}, under another spelling.
+   * A later value replaces an earlier one, but a DateStyle changes only the fields that it names.
    */
   private static void addSetting(Map<String, String> settings, String name, String value) {
-    String earlierValue = settings.remove(name);
-    if (earlierValue != null && name.equalsIgnoreCase(Settings.DATE_STYLE)) {
-      settings.put(
-          name.equals(Settings.DATE_STYLE) ? "datestyle" : Settings.DATE_STYLE, earlierValue);
+    if (name.equalsIgnoreCase(Settings.DATE_STYLE)) {
+      settings.merge(Settings.DATE_STYLE, value, LoginSettings::combineDateStyles);
+    } else {
+      settings.remove(name);
+      settings.put(name, value);
     }
-    settings.put(name, value);
   }
 
   /** Returns whether the connection is for logical replication. */

@@ -19,6 +19,14 @@ class ClientSettingsTest extends WireSessionTest {
   }
 
   @Test
+  void everyDateStyleOptionIsApplied() throws SQLException {
+    String options = "-c%20DateStyle=DMY%20-c%20DateStyle=SQL%20-c%20datestyle=Postgres";
+    try (Connection connection = cluster.connect(nodeId, "user=quorate&options=" + options)) {
+      assertThat(TestCluster.queryValue(connection, "SHOW DateStyle")).isEqualTo("ISO, DMY");
+    }
+  }
+
+  @Test
   void portalKeepsTheFieldOrderOfItsBind() throws IOException {
     client.query("BEGIN; SET DateStyle = 'German'");
     client.parse("", "SELECT $1::date, '03/04/2026'::date, $2::timestamptz");

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** What a node refuses for the JDBC wrapper. {@code JdbcWrapperIT} has the wrapper's part. */
@@ -58,6 +59,11 @@ class WrapperSessionTest extends WireSessionTest {
     try (Connection connection = connectAsWrapper()) {
       assertThat(queryValue(connection, "TABLE stable_view")).isEqualTo("1");
       assertThat(queryValue(connection, "SELECT get_volatile()")).isEqualTo("1");
+      execute(connection, "CREATE SEQUENCE counter");
+      assertThat(
+              queryValue(
+                  connection, "SELECT setval('counter', max(get_volatile)) FROM volatile_view"))
+          .isEqualTo("1");
       assertThat(
               connection
                   .unwrap(PGConnection.class)
@@ -66,6 +72,44 @@ class WrapperSessionTest extends WireSessionTest {
           .isEqualTo(1);
       execute(connection, "CREATE TEMP TABLE scratch (id int)");
       execute(connection, "DISCARD ALL");
+    }
+  }
+
+  @Test
+  void refusalAfterExecutionRestoresSessionLockCounts() throws IOException, SQLException {
+    client.query(
+        """
+        CREATE TABLE access_log (id int);
+        CREATE FUNCTION log_access() RETURNS int LANGUAGE sql AS 'INSERT INTO access_log VALUES (1) RETURNING 1';
+        CREATE FUNCTION get_logged() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN RETURN log_access(); END$$;
+        CREATE VIEW logged_view AS SELECT get_logged()\
+        """);
+    try (Connection connection = connectAsWrapper()) {
+      execute(connection, "SELECT pg_advisory_lock(1)");
+      assertSqlState(
+          "25P01",
+          () ->
+              execute(
+                  connection,
+                  "SELECT pg_advisory_lock(1), pg_try_advisory_lock(2), * FROM logged_view"));
+
+      assertThat(queryValue(connection, "SELECT pg_advisory_unlock(2)")).isEqualTo("f");
+      assertThat(queryValue(connection, "SELECT pg_advisory_unlock(1)")).isEqualTo("t");
+      assertThat(queryValue(connection, "SELECT pg_advisory_unlock(1)")).isEqualTo("f");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The input of a literal runs the check during planning, and adds no plan effect")
+  void writeOfADomainCheckInALiteralIsRefused() throws IOException, SQLException {
+    client.query(
+        """
+        CREATE TABLE check_log (id int);
+        CREATE FUNCTION log_check() RETURNS bool LANGUAGE sql AS 'INSERT INTO check_log VALUES (1) RETURNING true';
+        CREATE DOMAIN logged_text AS text CHECK (log_check())\
+        """);
+    try (Connection connection = connectAsWrapper()) {
+      assertSqlState("25P01", () -> execute(connection, "SELECT '{a}'::logged_text[]"));
     }
   }
 

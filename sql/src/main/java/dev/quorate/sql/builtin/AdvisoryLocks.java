@@ -182,8 +182,8 @@ public final class AdvisoryLocks implements SessionState.Resource {
   }
 
   /**
-   * The JDBC wrapper repeats a block of its own, or a query whose routine has written. No {@link
-   * #undoSessionLockChanges} precedes either.
+   * The JDBC wrapper repeats a block of its own without {@link #undoSessionLockChanges}. A
+   * routine's change counts as irreversible outside a block too.
    */
   private static void preventWrapperRetry(ExecutionContext context) {
     SessionState session = context.getSession();

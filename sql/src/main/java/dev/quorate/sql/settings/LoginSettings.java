@@ -5,6 +5,7 @@ import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DateStyle;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -22,6 +23,12 @@ public final class LoginSettings {
             entry.getKey().equalsIgnoreCase(AVOID_COORDINATOR)
                 && SettingValues.normalizeBoolean(AVOID_COORDINATOR, entry.getValue())
                     .equals("on"));
+  }
+
+  /** Returns the DateStyle that results from two values of a startup message. */
+  public static String combineDateStyles(String earlierValue, String laterValue) {
+    DateStyle earlier = SettingValues.parseDateStyle(earlierValue, DateStyle.DEFAULT);
+    return SettingValues.parseDateStyle(laterValue, earlier).toString();
   }
 
   /**

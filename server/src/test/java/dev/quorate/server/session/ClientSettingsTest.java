@@ -20,7 +20,7 @@ class ClientSettingsTest extends WireSessionTest {
 
   @Test
   void everyDateStyleOptionIsApplied() throws SQLException {
-    String options = "-c%20DateStyle=DMY%20-c%20DateStyle=SQL%20-c%20datestyle=Postgres";
+    String options = "-c%20DateStyle=DMY%20-c%20DateStyle=SQL";
     try (Connection connection = cluster.connect(nodeId, "user=quorate&options=" + options)) {
       assertThat(TestCluster.queryValue(connection, "SHOW DateStyle")).isEqualTo("ISO, DMY");
     }

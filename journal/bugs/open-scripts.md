@@ -41,15 +41,15 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `upgrade_omits_monitoring_roles.py` | Only a new cluster's catalog has the predefined roles | `DataFormatIT.upgradeAddsTheMonitoringRoles` |
 | `filtered_transaction_stalls_subscriber.py` | One call decodes a whole transaction, and keep-alives are sent between calls | None: it depends on timing |
 | `successor_loads_catalog_after_election.py` | A follower without sessions loads the catalog only once a minute | None: it depends on timing |
-| `rejoined_node_locks_rows_for_departed_clients.py` | Deferred locks are retried without a check that the client is there | None: it depends on timing |
+| `rejoined_node_locks_rows_for_departed_clients.py` | Deferred locks are retried without a check that the client is there | `DeferredLockTest.rejoinedFollowerProbesItsClientBeforeItTakesLocks` |
 | `pending_switchover_delays_slow_handover.py` | Both kinds of switchover share a monitor, which is held through the drain | None: it depends on timing |
-| `switchover_fails_lock_waiter.py` | `FailoverBacklog.isRecent` holds after a handover too | None: it depends on timing |
+| `switchover_fails_lock_waiter.py` | `FailoverBacklog.isRecent` holds after a handover too | `FailoverLockWaitTest.writeAfterASwitchoverWaitsForTwoHolders` |
 | `switchover_fails_waiting_concurrent_index.py` | `commitsInSteps` is set from the statement's text, before its admission | None: it depends on timing |
 | `sigterm_waits_for_overlapping_transactions.py` | `TransactionDrainer.tryDrain` has no total deadline | None: it depends on timing |
 | `lagging_learner_postpones_priority_switchover.py` | A learner's snapshot counts as a bulk load | None: it depends on timing |
 | `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
-| `replay_reverses_trigger_values.py` | The replay draws new values for the first statement only | None: it depends on timing |
-| `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | None: it depends on timing |
+| `replay_reverses_trigger_values.py` | The replay draws new values for the first statement only | `TransactionKnownIssuesTest.replayKeepsTheOrderOfSequenceValues` |
+| `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | `TransactionKnownIssuesTest.staleReaderDrawsSequenceValuesInFewRoundTrips` |
 | `wrapper_rerun_takes_advisory_lock_twice.py` | The refusal after execution does not undo the session's lock changes | None yet |
 | `wrapper_reports_40001_for_domain_input.py` | The check runs in the type's input, of which the plan has no effect | None yet |
 | `wrapper_refuses_setval_over_view.py` | The wrapper does not repeat a refused query whose text calls `setval` | None yet |

@@ -98,4 +98,44 @@ class KnownDifferencesTest extends DatabaseTest {
     other.execute("SET lock_timeout = 1; SET default_transaction_isolation = 'read committed'");
     assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 1)")).isEqualTo("55P03");
   }
+
+  @Test
+  @ExpectedToFail("The commit cannot carry a new definition of a table of the session")
+  void procedureCanCommitAfterAlteringATemporaryTable() {
+    session.execute("CREATE TEMP TABLE scratch (id int)");
+    assertThat(session.getSqlState("DO $$BEGIN ALTER TABLE scratch ADD note text; COMMIT; END$$"))
+        .isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("The temporary tables of other sessions are not in the shared catalog")
+  void ownerOfATemporaryTableCannotBeDropped() {
+    other.execute("CREATE ROLE importer");
+    session.execute("SET ROLE importer; CREATE TEMP TABLE scratch (id int)");
+    assertThat(other.getSqlState("DROP ROLE importer")).isEqualTo("2BP01");
+  }
+
+  @Test
+  @ExpectedToFail("pg_shdepend lists only the objects of the current database")
+  void sharedDependenciesIncludeOtherDatabases() {
+    session.execute("CREATE ROLE biller");
+    session.execute("CREATE DATABASE billing OWNER biller");
+    try (TestSession billing = database.connectTo("billing", "biller")) {
+      billing.execute("CREATE TABLE invoice (id int)");
+      String query =
+          "SELECT deptype FROM pg_shdepend WHERE classid = 'pg_class'::regclass AND refobjid = 'biller'::regrole";
+      assertThat(List.of(billing.query(query), session.query(query))).containsOnly(List.of("o"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A publication change takes the cluster's schema lock exclusively")
+  void publicationChangeDoesNotBlockTheDdlOfAnotherDatabase() {
+    session.execute("CREATE DATABASE billing");
+    try (TestSession billing = database.connectTo("billing", "quorate")) {
+      session.execute("BEGIN; CREATE PUBLICATION changes FOR ALL TABLES");
+      billing.execute("SET lock_timeout = 1");
+      assertThat(billing.getSqlState("CREATE TABLE invoice (id int)")).isEqualTo("00000");
+    }
+  }
 }

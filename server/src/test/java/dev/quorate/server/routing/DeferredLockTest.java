@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once its idle session has taken it, a deferred lock blocks others as any row lock does. */
 class DeferredLockTest extends ScriptedClusterTest {
@@ -35,5 +39,29 @@ class DeferredLockTest extends ScriptedClusterTest {
     assertThat(pending.isDone()).isNotEqualTo(waitsForCommit);
     assertThat(holder.query("COMMIT")).isEqualTo("C(COMMIT)");
     assertThat(holder.awaitLastReply(pending)).isEqualTo(expectedReply);
+  }
+
+  /** A keep-alive is the node's only way to detect a client that left during the partition. */
+  @Test
+  @Timeout(120)
+  @ExpectedToFail("The first attempt with a route takes the locks, however long the outage was")
+  void rejoinedFollowerProbesItsClientBeforeItTakesLocks() {
+    ClientConnection holder = connect(FOLLOWER);
+    holder.query(
+        "CREATE TABLE item (id int PRIMARY KEY, weight int); INSERT INTO item VALUES (1, 0);"
+            + " SET quorate.local_execution = always");
+    holder.query("BEGIN; UPDATE item SET weight = weight + 1 WHERE id = 1");
+    cluster.getNode(FOLLOWER).endTerm(cluster.getTermLog().getTerm(), false);
+    List.copyOf(cluster.connections).forEach(connection -> connection.serverEnd.closeNow());
+    cluster.loop.runFor(14_000_000);
+    assertThat(cluster.getCoordinator().listLocks()).isEmpty();
+    int keepAliveCount = holder.getKeepAliveCount();
+    cluster.getNode(FOLLOWER).rejoinTerm();
+    cluster.loop.runFor(DEFERRAL_MICROS);
+
+    if (holder.getKeepAliveCount() == keepAliveCount) {
+      assertThat(queryInOtherSession("SELECT FROM item FOR UPDATE NOWAIT"))
+          .isEqualTo("D() C(SELECT 1)");
+    }
   }
 }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The holder of a lock is slow just after a failover. */
 @Timeout(60)
@@ -139,6 +140,33 @@ class FailoverLockWaitTest {
             .equals("2"));
 
     assertEndsWithinThreeSeconds(startStatement(FOLLOWER, UPDATE));
+  }
+
+  /** It repeats, since the refusal needs a check of the waiter during the first holder's second. */
+  @Test
+  @ExpectedToFail("Every term but the first counts as a failover")
+  void writeAfterASwitchoverWaitsForTwoHolders() throws Exception {
+    String lockingUpdate = "BEGIN ISOLATION LEVEL READ COMMITTED; " + UPDATE;
+    String lockWaits = "SELECT count(*) FROM quorate_activity WHERE wait_event = 'tuple'";
+    for (int count = 0; count < 3; count++) {
+      // No transaction is open, and no node is told of an election.
+      cluster.database.restartTerm();
+      cluster.announceCoordinator(COORDINATOR);
+      Connection secondHolder = connect(FOLLOWER);
+      execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+      Future<?> secondLock =
+          startInBackground(() -> execute(secondHolder, lockingUpdate + " RETURNING k"));
+      Connection observer = connect(FOLLOWER);
+      waitUntil(() -> queryValue(observer, lockWaits).equals("1"));
+      Future<?> write = startStatement(FOLLOWER, lockingUpdate + " RETURNING k; COMMIT");
+      Thread.sleep(1_000);
+      execute(holder, "COMMIT");
+      secondLock.get();
+
+      assertThatThrownBy(() -> write.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      execute(secondHolder, "COMMIT");
+      write.get();
+    }
   }
 
   @Test

@@ -263,6 +263,25 @@ class DomainValueTest extends WireSessionTest {
     assertThat(queryValue("SELECT ascii(fold_case(chr(201) COLLATE \"C\"))")).isEqualTo("201");
   }
 
+  @Test
+  @ExpectedToFail("In a definition, NULLIF keeps the domain, as in earlier releases")
+  void nullIfInDefinitionHasBaseType() throws IOException {
+    run("CREATE FUNCTION clear_one(amount) RETURNS amount[] RETURN ARRAY[NULLIF($1, 1)]");
+    assertThat(client.query("SELECT clear_one(1)")).contains("E(23502)");
+  }
+
+  @Test
+  @ExpectedToFail("In a definition, the literal is cast to the domain, as in earlier releases")
+  void comparandOfArrayDomainInViewHasBaseType() throws IOException {
+    run(
+        """
+        CREATE DOMAIN measurements AS numeric(4, 1)[];
+        CREATE TABLE garment AS SELECT '{1.5}'::measurements AS sizes;
+        CREATE VIEW matching AS SELECT count(*) FROM garment WHERE sizes = '{1.54}'
+        """);
+    assertThat(queryValue("TABLE matching")).isEqualTo("0");
+  }
+
   private void run(String sql) throws IOException {
     assertThat(client.query(sql)).as(sql).doesNotMatch("(?s)(.* )?E\\(.*");
   }

@@ -82,6 +82,12 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
     }
   }
 
+  /** Follows the current coordinator again after {@link #endTerm}, as when a partition heals. */
+  public void rejoinTerm() {
+    setView(new CoordinatorView(view.term(), cluster.getCoordinatorNode().id, null, false));
+    scheduleApply();
+  }
+
   void learnTerm(SimulatedTermLog log, int coordinatorId) {
     if (view.term() < log.getTerm()) {
       stepDown();

@@ -1,0 +1,131 @@
+package dev.quorate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.simulation.ClientConnection;
+import dev.quorate.server.simulation.ScriptedClusterTest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The correct behavior of a follower's transactions, in cases of docs/known-issues.md. */
+@Timeout(120)
+class TransactionKnownIssuesTest extends ScriptedClusterTest {
+  private ClientConnection session;
+
+  @BeforeEach
+  void createSchema() {
+    session = connect(FOLLOWER);
+    runInSession(
+        """
+        CREATE TABLE account (id int PRIMARY KEY, version int);
+        INSERT INTO account VALUES (1, 0);
+        CREATE FUNCTION lock_account() RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN LOCK TABLE account IN SHARE MODE; RETURN 1; END $$;
+        SET quorate.local_execution = always
+        """);
+  }
+
+  @Test
+  @ExpectedToFail("A routine that runs on the follower's snapshot cannot lock a table")
+  void readOnlyFunctionCanLockBesideATransactionId() {
+    runInSession("BEGIN READ ONLY; TABLE account");
+    assertThat(session.query("SELECT lock_account(), txid_current()")).startsWith("D(1,");
+  }
+
+  @Test
+  @ExpectedToFail("The lock needs a hand-over, which repeats the stale read")
+  void functionOfAStaleReaderCanLockBesideATransactionId() {
+    runInSession("BEGIN; TABLE account");
+    queryInOtherSession("UPDATE account SET version = 1");
+    runInSession("SELECT pg_sleep(0)");
+    assertThat(session.query("SELECT lock_account(), txid_current()")).startsWith("D(1,");
+  }
+
+  @Test
+  @ExpectedToFail("The query is suspended for a round trip at each call")
+  void staleReaderDrawsSequenceValuesInFewRoundTrips() {
+    runInSession("CREATE SEQUENCE counter");
+    runInSession("BEGIN; TABLE account");
+    queryInOtherSession("UPDATE account SET version = 1");
+    runInSession("SELECT pg_sleep(0)");
+    var draw = session.sendQuery("SELECT count(nextval('counter')) FROM generate_series(1, 2000)");
+    // A simulated round trip takes about 300 microseconds.
+    cluster.loop.runFor(REQUEST_MICROS);
+    boolean isDoneInTime = draw.isDone();
+    assertThat(session.awaitLastReply(draw)).startsWith("D(2000)");
+    assertThat(isDoneInTime).as("answered within %d microseconds", REQUEST_MICROS).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Policies are read from the catalog of the transaction's snapshot")
+  void changedPolicyAppliesToTheNextStatement() {
+    runInSession(
+        """
+        CREATE ROLE reader;
+        GRANT SELECT ON account TO reader;
+        ALTER TABLE account ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON account USING (true)
+        """);
+    runInSession("SET ROLE reader");
+    runInSession("BEGIN READ ONLY; SELECT 1");
+    assertThat(queryInOtherSession("ALTER POLICY visible ON account USING (false)"))
+        .isEqualTo("C(ALTER POLICY)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.query("TABLE account")).isEqualTo("C(SELECT 0)");
+  }
+
+  @Test
+  @ExpectedToFail("A cursor locks a partition only when it reaches it")
+  void cursorReadsAPartitionBesideItsTruncation() {
+    runInSession(
+        """
+        CREATE TABLE scan (id int) PARTITION BY RANGE (id);
+        CREATE TABLE scan_1 PARTITION OF scan FOR VALUES FROM (0) TO (10);
+        CREATE TABLE scan_2 PARTITION OF scan DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE scan_2a PARTITION OF scan_2 DEFAULT;
+        CREATE TABLE cutoff AS SELECT 100 AS id;
+        INSERT INTO scan VALUES (1), (2), (10)
+        """);
+    runInSession("BEGIN; INSERT INTO account VALUES (2, 0)");
+    runInSession(
+        "DECLARE c CURSOR FOR SELECT id FROM scan WHERE id < (TABLE cutoff) AND random() < 2");
+    runInSession("FETCH c");
+    // In PostgreSQL, the TRUNCATE waits for the cursor's transaction.
+    var _ = connect(2).sendQuery("TRUNCATE scan_2a");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.query("INSERT INTO cutoff SELECT 0 WHERE false; FETCH ALL c"))
+        .startsWith("D(2) D(10)");
+  }
+
+  @Test
+  @ExpectedToFail("The replay draws a new sequence value only for the first update")
+  void replayKeepsTheOrderOfSequenceValues() {
+    runInSession(
+        """
+        CREATE TABLE audit (id serial, version int);
+        CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO audit (version) VALUES (NEW.version); RETURN NEW; END $$;
+        CREATE TRIGGER write_audit AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION write_audit()
+        """);
+    for (int count = 0; count < 4; count++) {
+      runInSession("BEGIN");
+      runInSession("UPDATE account SET version = version + 1 RETURNING version");
+      var connections = List.copyOf(cluster.connections);
+      connections.forEach(connection -> connection.requests.cut());
+      var update = session.sendQuery("UPDATE account SET version = version + 1 WHERE id = 1");
+      cluster.loop.runFor(REQUEST_MICROS);
+      connections.forEach(connection -> connection.serverEnd.closeNow());
+      assertThat(session.awaitLastReply(update)).isIn("C(UPDATE 1)", "E(40001)");
+      assertThat(session.query("COMMIT")).isIn("C(COMMIT)", "C(ROLLBACK)", "E(40001)");
+    }
+    assertThat(session.query("SELECT version FROM audit ORDER BY id"))
+        .isEqualTo(session.query("SELECT version FROM audit ORDER BY version"));
+  }
+
+  private void runInSession(String sql) {
+    assertThat(session.query(sql)).as(sql).doesNotStartWith("E(");
+  }
+}

@@ -636,6 +636,7 @@ the fix, its cost and its test.
 - [ALTER TABLE ... RENAME TO took no table lock, so a rename-and-copy migration lost commits](bugs/rename-takes-no-table-lock.md)
 - [A stream omitted all changes after its publication was renamed](bugs/renamed-publication-skips-changes.md)
 - [A repeated cutover kept stale sequences, and sent a late write back](bugs/repeated-cutover-keeps-stale-sequences.md)
+- [A third `DateStyle` value at startup discarded the first](bugs/repeated-date-style-option-is-ignored.md)
 - [A repeated empty group captured NULL](bugs/repeated-empty-group.md)
 - [A repeated `quorate migrate --skip-refused` copied old rows into live tables](bugs/repeated-migrate-copies-rows-again.md)
 - [A repeated restore with one cluster ID reused transaction IDs](bugs/repeated-restore-reuses-transaction-ids.md)
@@ -826,8 +827,10 @@ the fix, its cost and its test.
 - [`DatabaseMetaData` did not follow its connection to another node](bugs/wrapper-metadata-stays-on-failed-node.md)
 - [A connection of the JDBC wrapper moved without the state that a routine had created](bugs/wrapper-moves-without-routine-state.md)
 - [`getNotifications` with a timeout ended a healthy session](bugs/wrapper-notification-wait-resets-socket.md)
+- [The JDBC wrapper got 25P01 for `setval` over a view with a volatile function](bugs/wrapper-refuses-setval-over-view.md)
 - [The JDBC wrapper reported 40001 for a call that had changed a replication slot](bugs/wrapper-reports-40001-for-slot-function.md)
 - [The JDBC wrapper reported 40001 for a query that had committed a write](bugs/wrapper-reports-40001-for-unseen-write.md)
+- [The JDBC wrapper's second run of a query took a session advisory lock twice](bugs/wrapper-rerun-takes-advisory-lock-twice.md)
 - [The wrapper retried a write with a consumed Reader](bugs/wrapper-retries-consumed-reader.md)
 - [The JDBC wrapper's retry repeated effects that no rollback undoes](bugs/wrapper-retry-repeats-routine-effects.md)
 - [Through the wrapper, an autocommit UPDATE of a whole table never succeeded beside inserts](bugs/wrapper-whole-table-update-never-succeeds.md)
@@ -869,6 +872,7 @@ the fix, its cost and its test.
 - [A reader gets 40001 for an ID, a sequence value or an advisory lock](bugs/stale-reader-cannot-take-id-or-lock.md)
 - [A reader that runs on the coordinator can get 40001 in a failover](bugs/streamed-reader-fails-in-failover.md)
 - [Single-row upserts and deletes on a secondary unique index deadlock](bugs/upsert-deadlocks-with-delete.md)
+- [The JDBC wrapper reports 40001 after the write of a domain's check in a literal](bugs/wrapper-reports-40001-for-domain-input.md)
 
 ## Bugs: refuted
 

@@ -50,7 +50,4 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
 | `replay_reverses_trigger_values.py` | The replay draws new values for the first statement only | `TransactionKnownIssuesTest.replayKeepsTheOrderOfSequenceValues` |
 | `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | `TransactionKnownIssuesTest.staleReaderDrawsSequenceValuesInFewRoundTrips` |
-| `wrapper_rerun_takes_advisory_lock_twice.py` | The refusal after execution does not undo the session's lock changes | None yet |
 | `wrapper_reports_40001_for_domain_input.py` | The check runs in the type's input, of which the plan has no effect | None yet |
-| `wrapper_refuses_setval_over_view.py` | The wrapper does not repeat a refused query whose text calls `setval` | None yet |
-| `repeated_date_style_option_is_ignored.py` | `StartupParameters.addSetting` keeps only two values | None yet |

@@ -283,7 +283,7 @@ What is weaker than it sounds:
 
 ### The last check, on commit 8de6cae
 
-Each run was made once, and all four passed. [The guarantees](../docs/guarantees.md#real-processes-and-power-loss) have
+Each run was made once, and all four passed. [The campaigns](fault-campaigns.md) have
 the totals. On one host, `LISTS` ran seeds 1 to 12 at a load average of 49 to 87, and `FEATURES` seeds 1 to 7 at 89 to
 102. Together they had 1,525 uncertain transactions, 689,487 outcome queries and 89,168 checks of values.
 

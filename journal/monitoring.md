@@ -1,6 +1,6 @@
 # Plans hold their counters
 
-- Area: Operations
+- Area: Operations and security
 - Decision: Each scan and writer gets its relation's counters when it is planned. The table views sum all nodes, and `pg_stat_database` shows one
 - Measured: postgres_exporter 0.11 scrapes with no error
 

@@ -89,3 +89,6 @@ that the heap's pacing held them is a guess.
 
 With [turns for long statements](overload-pacing.md#turns), seed 1 passed 200 s alone on 16 cores, with a longest short write of 0.82 s and a longest batch of 0.57 s. The three seeds side by side on
 those cores, at a load average of 86, failed with 1,265, 161 and 662 violations, nearly all in the first three minutes. Their peak resident size was 1,850 MiB.
+No node exited or gave a wrong result there. The first minutes had elections and shed sessions, and the ledger fell up to 62 s behind its schedule. Later, a few short writes took up to 3.3 s.
+Seed 2 alone passed 170 s, with a longest write of 0.59 s. In other runs, 53200 came after up to 36 s, and with one core for each node a collection pause of 0.5 to 0.7 s caused an election.
+With rows of 30 to 60 MB, a node of `2g` has reached 1,944 MiB, and once 2,075 MiB when 64 sessions scanned such rows right after their load.

@@ -45,6 +45,7 @@ rows (`bigint`, `int` and 13 bytes of text), so only large differences mean anyt
 | The ledger's longest delay, ms | 2,509 | 1,734 | 1,592 |
 | Backlog in decoded bytes and keys: `COMMIT`, s | 31 | 26 | 16 |
 | The ledger's longest delay, ms | 609 | 362 | 349 |
+| Its p99, ms | 304 | 210 | 137 |
 
 The weights and the slowdown for a minority were not measured apart. The coordinator's peak resident size was 1,786 MiB in both runs.
 Four kills of the coordinator, before, during and after such commits, stopped writes for 65 to 125 ms, and `quorate verify` then passed.

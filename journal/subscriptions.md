@@ -1,6 +1,6 @@
 # A subscription commits its position with its rows
 
-- Area: Operations
+- Area: Operations and security
 - Decision: One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted
 - Measured: 24,900 to 28,500 ledger transactions a second on five nodes, against a goal of 24,000. A cutover stopped writes for 1.2 s
 

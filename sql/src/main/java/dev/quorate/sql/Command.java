@@ -15,6 +15,8 @@ public enum Command {
   PLAIN_MERGE,
   COPY_FROM,
   COPY_TO,
+  /** Fills a new table or a materialized view with the rows of a query. */
+  QUERY_LOAD,
   LOCK_TABLES,
   /** Cannot share its transaction, so it commits before Sync. */
   SELF_COMMITTING,
@@ -29,6 +31,10 @@ public enum Command {
       case DataStatement.Merge _ -> PLAIN_MERGE;
       case UtilityStatement.CopyFrom _ -> COPY_FROM;
       case UtilityStatement.CopyTableTo _, UtilityStatement.CopyQueryTo _ -> COPY_TO;
+      case DdlStatement.CreateTableAs _,
+          DdlStatement.CreateMaterializedView _,
+          DdlStatement.RefreshMaterializedView _ ->
+          QUERY_LOAD;
       case UtilityStatement.LockTables _ -> LOCK_TABLES;
       case DdlStatement.CreateIndex create when create.concurrently() -> SELF_COMMITTING;
       case DdlStatement.Reindex reindex when reindex.concurrently() -> SELF_COMMITTING;
@@ -47,6 +53,11 @@ public enum Command {
         || this == PLAIN_UPDATE
         || this == PLAIN_DELETE
         || this == PLAIN_MERGE;
+  }
+
+  /** Returns whether its later attempts lock the tables that it reads, for a limited time. */
+  public boolean locksSources() {
+    return this == PLAIN_INSERT || this == QUERY_LOAD;
   }
 
   public boolean isCopy() {

@@ -304,8 +304,15 @@ public final class SqlEngine {
   public void excludeWriters(
       SqlStatement statement, SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
-    WriterExclusion.lockTables(
-        context, statement.getSyntaxTree(), getPlan(statement, context).tableOids());
+    excludeWriters(statement, getPlan(statement, context), context);
+  }
+
+  /** A write by key waits for its row instead of failing, so it needs no table lock. */
+  private static void excludeWriters(
+      SqlStatement statement, CompiledStatement compiled, ExecutionContext context) {
+    if (compiled.hasScans() && compiled.plan() instanceof DataPlan plan) {
+      WriterExclusion.lockTables(context, statement.getSyntaxTree(), plan, compiled.tableOids());
+    }
   }
 
   /** Finds the effects of the rows of {@code query}, those in its views included. */
@@ -449,6 +456,9 @@ public final class SqlEngine {
     SessionState session = context.getSession();
     Transaction transaction = context.getTransaction();
     CompiledStatement compiled = prepareExecution(statement, context);
+    if (context.isNested()) {
+      excludeWriters(statement, compiled, context);
+    }
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;
     long outerPlanBytes = session.getActiveStatements().exchangePlanBytes(0);

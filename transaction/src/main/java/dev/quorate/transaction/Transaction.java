@@ -102,7 +102,7 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   /**
    * Serializes the transaction at its present snapshot: the keys and ranges that it has read are
    * not validated, unless {@link #restoreWaivedReads} follows. The caller must make sure that no
-   * transaction can read what this one writes before it commits.
+   * other session can ever read what this one writes.
    */
   default void waiveReads() {}
 

@@ -34,12 +34,6 @@ class ClusterIssuesIT {
   }
 
   @Test
-  @ExpectedToFail("A published table is filled by the statement's own transaction")
-  void publishedTableCopyCommitsBesideAWriter() throws Exception {
-    IssueScript.assertPasses("published_table_copy_fails_beside_writers.py", directory);
-  }
-
-  @Test
   @ExpectedToFail("A bulk load deletes and loads its first rows again")
   void archiveListsABulkCopyAsWritten() throws Exception {
     IssueScript.assertPasses("archive_list_reports_copy_as_discard.py", directory);

@@ -16,6 +16,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.LiteralNormalizer;
+import dev.quorate.sql.runtime.ExcludedTables;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
 import dev.quorate.sql.runtime.SessionState;
@@ -127,6 +128,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       }
       volatileValues.endAttempt();
       session.setStatementHost(null);
+      session.setExcludedTables(null);
     }
   }
 
@@ -227,8 +229,8 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
               .contains(Effect.RUNS_UNANALYZED_CODE)) {
         context.forbidReplay();
       }
-      if (transaction.isBlocking()
-          && (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session))) {
+      if (request.hasFlag(Execute.EXCLUDE_WRITERS) || WriterExclusion.isRequestedBy(session)) {
+        session.setExcludedTables(new ExcludedTables(transaction));
         engine.excludeWriters(statement, session, transaction);
         // The locks may have moved the snapshot to another catalog.
         context = engine.createContext(session, transaction, context.getParameters());

@@ -39,7 +39,7 @@ final class DataStatements {
   /** Later attempts may lock whole tables, which delays other writers. */
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
 
-  /** A longer INSERT does not lock the tables that it reads. See {@link WriterExclusion}. */
+  /** A longer INSERT or build does not lock the tables that it reads. See {@link WriterExclusion}. */
   private static final long MAX_LOCKING_INSERT_NANOS = 1_500_000_000;
 
   private static final int COPY_BATCH_BYTES = 256 << 10;
@@ -333,7 +333,7 @@ final class DataStatements {
                     && error.getState() == SqlState.SERIALIZATION_FAILURE
                     && !FailoverBacklog.isRefusal(error)) {
                   if (attempt == MAX_OPTIMISTIC_ATTEMPTS
-                      && portal.prepared.getCommand() == Command.PLAIN_INSERT
+                      && portal.prepared.getCommand().locksSources()
                       && System.nanoTime() - startNanos > MAX_LOCKING_INSERT_NANOS) {
                     throw error.with(SqlException.Field.HINT, WriterExclusion.LONG_STATEMENT_HINT);
                   }
@@ -347,6 +347,13 @@ final class DataStatements {
                       })
                       .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1))
                       .thenAccept(_ -> {});
+                }
+                if (attempt == MAX_AUTOCOMMIT_ATTEMPTS
+                    && error != null
+                    && error.getState() == SqlState.SERIALIZATION_FAILURE
+                    && !FailoverBacklog.isRefusal(error)
+                    && portal.prepared.getCommand().locksSources()) {
+                  throw error.with(SqlException.Field.HINT, WriterExclusion.LONG_STATEMENT_HINT);
                 }
                 writeFinal(portal, reply);
                 return completedFuture(null);

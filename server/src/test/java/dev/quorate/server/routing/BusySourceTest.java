@@ -4,13 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
-/** Builds that must not fail from the writers of the table that they read. */
+/** Builds beside a writer of the table that they read, which commits before they do. */
 class BusySourceTest extends ScriptedClusterTest {
   private static final String INSERT = "INSERT INTO source DEFAULT VALUES";
+
+  private static final List<String> BUILDS =
+      List.of(
+          "REFRESH MATERIALIZED VIEW summary",
+          "REFRESH MATERIALIZED VIEW CONCURRENTLY summary",
+          "REFRESH MATERIALIZED VIEW report",
+          "DO 'BEGIN REFRESH MATERIALIZED VIEW summary; END'",
+          "CREATE MATERIALIZED VIEW duplicate AS TABLE source",
+          "CREATE TABLE duplicate AS TABLE source",
+          "CREATE UNLOGGED TABLE duplicate AS TABLE source",
+          "SELECT * INTO duplicate FROM source",
+          "CREATE TABLE published.duplicate AS TABLE source");
 
   private ClientConnection session;
 
@@ -23,36 +37,36 @@ class BusySourceTest extends ScriptedClusterTest {
         INSERT INTO source DEFAULT VALUES;
         CREATE FUNCTION to_cents(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 100';
         CREATE MATERIALIZED VIEW summary AS TABLE source;
+        CREATE UNIQUE INDEX ON summary (id);
+        CREATE SCHEMA published;
+        CREATE PUBLICATION changes FOR TABLES IN SCHEMA published;
         CREATE MATERIALIZED VIEW report AS SELECT to_cents(amount) FROM source
         """);
   }
 
-  @Test
-  void refreshCommits() {
-    assertBuildCommits("REFRESH MATERIALIZED VIEW summary");
+  @ParameterizedTest
+  @FieldSource("BUILDS")
+  void readCommittedBuildCommits(String buildSql) {
+    assertThat(commitBesideInsert("READ COMMITTED", buildSql)).isEqualTo("C(COMMIT)");
+  }
+
+  @ParameterizedTest
+  @FieldSource("BUILDS")
+  void serializableBuildIsValidated(String buildSql) {
+    assertThat(commitBesideInsert("SERIALIZABLE", buildSql)).isEqualTo("E(40001)");
   }
 
   @Test
-  void createTableAsCommits() {
-    assertBuildCommits("CREATE TABLE duplicate AS TABLE source");
+  void serializableBuildOfATemporaryTableCommits() {
+    assertThat(commitBesideInsert("SERIALIZABLE", "CREATE TEMP TABLE duplicate AS TABLE source"))
+        .isEqualTo("C(COMMIT)");
+    assertThat(session.query("SELECT count(*) FROM duplicate")).startsWith("D(1)");
   }
 
-  @Test
-  @ExpectedToFail("Only a statement that is not nested waives its reads")
-  void refreshInARoutineCommits() {
-    assertBuildCommits("DO 'BEGIN REFRESH MATERIALIZED VIEW summary; END'");
-  }
-
-  @Test
-  @ExpectedToFail("A volatile function counts as a write, even if it writes nothing")
-  void refreshWithAVolatileFunctionCommits() {
-    assertBuildCommits("REFRESH MATERIALIZED VIEW report");
-  }
-
-  private void assertBuildCommits(String buildSql) {
-    session.query("BEGIN; " + buildSql);
+  private String commitBesideInsert(String isolation, String buildSql) {
+    assertThat(session.query("BEGIN ISOLATION LEVEL " + isolation + "; " + buildSql))
+        .doesNotContain("E(");
     queryInOtherSession(INSERT);
-
-    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    return session.query("COMMIT");
   }
 }

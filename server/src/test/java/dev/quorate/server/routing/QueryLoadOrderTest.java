@@ -5,21 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A build precedes a writer of its source, which precedes a reader that misses the build. */
 class QueryLoadOrderTest extends ScriptedClusterTest {
-  private static final String REASON =
-      "A build is serialized at its snapshot, but becomes visible at its commit";
-
   @Test
-  @ExpectedToFail(REASON)
   void refreshDoesNotCommitACycle() {
     assertCommitFails("REFRESH MATERIALIZED VIEW summary", "SELECT amount = 0 FROM summary");
   }
 
   @Test
-  @ExpectedToFail(REASON)
   void createTableAsDoesNotCommitACycle() {
     assertCommitFails(
         "CREATE TABLE closing AS TABLE source", "SELECT to_regclass('closing') IS NULL");

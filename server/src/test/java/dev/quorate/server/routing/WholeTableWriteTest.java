@@ -6,10 +6,13 @@ import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.startInBackground;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.server.session.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowingConsumer;
@@ -17,13 +20,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class WholeTableWriteTest {
   /** It makes each attempt long enough for an insert to commit meanwhile. */
-  private static final String SLOW_CONDITION = " WHERE id <> 1 OR pg_sleep(0.05)::text = ''";
+  private static final String SLOW_PREDICATE = "id <> 1 OR pg_sleep(0.05)::text = ''";
+
+  private static final String SLOW_CONDITION = " WHERE " + SLOW_PREDICATE;
 
   @ParameterizedTest
   @ValueSource(
@@ -41,15 +47,52 @@ class WholeTableWriteTest {
         directory, writer -> assertThat(execute(writer, sql + SLOW_CONDITION)).isPositive());
   }
 
-  @Test
-  void longInsertDoesNotBlockTheWritersOfItsSource(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE item_view SET weight = 1 WHERE %s",
+        "DELETE FROM item_view WHERE %s",
+        "MERGE INTO item USING (SELECT 1) one ON true WHEN MATCHED AND (%s) THEN DELETE",
+        "DO $$ BEGIN UPDATE item SET weight = 1 WHERE %s; END $$",
+        "DO $$ BEGIN INSERT INTO summary SELECT count(*) FROM item WHERE %s; END $$",
+        "SELECT run($$UPDATE item SET weight = 1 WHERE %s$$)",
+        "SELECT run($$REFRESH MATERIALIZED VIEW total$$)",
+        "REFRESH MATERIALIZED VIEW total",
+        "DO $$ BEGIN REFRESH MATERIALIZED VIEW total; END $$",
+        "CREATE TABLE published.duplicate AS SELECT * FROM item WHERE %s"
+      })
+  void indirectWriteSucceedsBesideSteadyInserts(String template, @TempDir Path directory)
+      throws Exception {
+    runBesideInserts(
+        directory,
+        writer -> {
+          execute(
+              writer,
+              """
+              CREATE VIEW item_view AS TABLE item;
+              CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END';
+              CREATE FUNCTION to_cents(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 100';
+              CREATE SCHEMA published;
+              CREATE PUBLICATION changes FOR TABLES IN SCHEMA published;
+              CREATE MATERIALIZED VIEW total AS SELECT to_cents(count(*)::int) FROM item%s WITH NO DATA
+              """
+                  .formatted(SLOW_CONDITION));
+          try (Statement statement = writer.createStatement()) {
+            statement.execute(template.formatted(SLOW_PREDICATE));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO summary", "CREATE TABLE duplicate AS"})
+  void longLoadDoesNotBlockTheWritersOfItsSource(String command, @TempDir Path directory) throws Exception {
     runBesideInserts(
         directory,
         writer ->
             assertThatThrownBy(() ->
                     execute(
                         writer,
-                        "INSERT INTO summary SELECT count(*) FROM item"
+                        command + " SELECT count(*) FROM item"
                             + SLOW_CONDITION.replace("0.05", "1.6")))
                 .hasFieldOrPropertyWithValue("SQLState", "40001")
                 .hasMessageContaining("READ COMMITTED"));
@@ -76,6 +119,29 @@ class WholeTableWriteTest {
                           + SLOW_CONDITION.replace("0.05", "60")))
               .hasMessageContaining("blocked the writers");
         });
+  }
+
+  /** The setting asks for the locks of a fifth attempt, which a block keeps until its end. */
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE item SET weight = 1, 55P03",
+    "INSERT INTO summary SELECT count(*) FROM item, 55P03",
+    "UPDATE item SET weight = 1 WHERE id = 1, 00000"
+  })
+  void shortWriteLocksOnlyTheTablesThatItScans(
+      String sql, String expectedState, @TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        Connection observer = cluster.connect(COORDINATOR);
+        Connection writer = cluster.connect(FOLLOWER)) {
+      execute(writer, "CREATE TABLE item (id int PRIMARY KEY, weight int)");
+      execute(writer, "CREATE TABLE summary (item_count int)");
+      execute(writer, "BEGIN; SET LOCAL quorate.exclude_writers = on");
+      execute(writer, sql);
+      Throwable failure =
+          catchThrowable(() -> execute(observer, "BEGIN; LOCK item IN ROW EXCLUSIVE MODE NOWAIT"));
+      assertThat(failure instanceof SQLException error ? error.getSQLState() : "00000")
+          .isEqualTo(expectedState);
+    }
   }
 
   private static void runBesideInserts(Path directory, ThrowingConsumer<Connection> test)

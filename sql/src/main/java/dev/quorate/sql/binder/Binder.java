@@ -559,6 +559,15 @@ public final class Binder {
     return statement.writtenViewOids.stream().mapToInt(Integer::intValue).toArray();
   }
 
+  /** Records that the statement updates or deletes the rows that it finds in {@code tableOid}. */
+  public void recordChangedTable(int tableOid) {
+    statement.changedTableOids.add(tableOid);
+  }
+
+  public List<Integer> listChangedTableOids() {
+    return List.copyOf(statement.changedTableOids);
+  }
+
   public boolean removesParents() {
     return statement.removesParents;
   }

@@ -88,6 +88,9 @@ final class StatementState {
   boolean locksRows;
   boolean removesParents;
 
+  /** The tables whose rows an UPDATE, DELETE or MERGE changes, also through views. */
+  final Set<Integer> changedTableOids = new LinkedHashSet<>();
+
   /** The views that a write names or passes through, each before those that it reads. */
   final Set<Integer> writtenViewOids = new LinkedHashSet<>();
 

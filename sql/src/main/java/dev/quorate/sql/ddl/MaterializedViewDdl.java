@@ -125,7 +125,7 @@ final class MaterializedViewDdl {
           Query tree = Parser.parseQuery(query.query());
           DataPlan plan = binder.planStoredText(() -> new DataPlan(binder, tree));
           CatalogReads.record(context.transaction, resolver.getReadIds());
-          return QueryLoad.fillStorage(context, execution, tree, binder, plan, output);
+          return QueryLoad.fillStorage(context, table, execution, tree, binder, plan, output);
         });
   }
 }

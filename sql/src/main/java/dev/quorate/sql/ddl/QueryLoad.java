@@ -10,14 +10,14 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.DataPlan;
+import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.Set;
 
 /**
- * Fills new storage with the rows of a query. No other transaction can read that storage before the
- * commit. So a transaction that does nothing else is serialized at the query's snapshot, and the
- * writers of the query's tables neither wait for it nor make it fail. See journal/bulk-loads.md.
+ * Fills new storage with the rows of a query. Its reads are validated like any others, unless the
+ * target is temporary. See journal/builds-beside-writers.md.
  */
 final class QueryLoad {
   private QueryLoad() {}
@@ -27,14 +27,18 @@ final class QueryLoad {
    */
   static long fillStorage(
       DdlContext ddl,
+      Table target,
       ExecutionContext execution,
       Statement query,
       Binder binder,
       DataPlan plan,
       BulkWriter output) {
+    WriterExclusion.lockSourceTables(execution, binder.getUsedTableOids());
     keepPartitions(execution, binder.getUsedTableOids());
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
-    if (ddl.isOnlyWriter() && isReadOnly(query, binder)) {
+    // No other session can observe when a temporary table appears, so a transaction that does
+    // nothing else is serialized at its snapshot, like one that only reads.
+    if (target.isTemporary() && ddl.isOnlyWriter() && isReadOnly(query, binder)) {
       ddl.transaction.waiveReads();
     }
     output.finish(BulkWriter.DuplicateReporter.OF_BUILD);

@@ -17,6 +17,7 @@ import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.dml.DmlPlanner;
 import dev.quorate.sql.dml.RowInserter;
 import dev.quorate.sql.dml.TableWriter;
+import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.CommandResult;
@@ -120,6 +121,7 @@ final class TableCreation {
       return withoutRows;
     }
     if (!PublishedTable.listAll(context.getCatalog(), table).isEmpty()) {
+      WriterExclusion.lockSourceTables(execution, binder.getUsedTableOids());
       // Decoding needs the table's definition ahead of its rows.
       context.editor.put(table);
       context.editor.publish();
@@ -130,7 +132,7 @@ final class TableCreation {
     BulkWriter output = BulkWriter.forTable(context, table);
     return new CommandResult(
         "SELECT",
-        QueryLoad.fillStorage(context, execution, statement.query(), binder, plan, output));
+        QueryLoad.fillStorage(context, table, execution, statement.query(), binder, plan, output));
   }
 
   /** Returns a table with no columns, or null if IF NOT EXISTS skips the statement. */

@@ -33,6 +33,7 @@ public final class DataPlan implements StatementPlan {
   private final boolean removesParents;
   private final boolean locksRows;
   private final int[] writtenViewOids;
+  private final List<Integer> changedTableOids;
 
   /** Local execution finds locking clauses in a statement's text, and would defer these locks. */
   private final boolean locksOnlyInViews;
@@ -45,6 +46,7 @@ public final class DataPlan implements StatementPlan {
     locksOnlyInViews = locksRows && Trees.findAll(statement, Query.Locking.class).isEmpty();
     removesParents = binder.removesParents();
     writtenViewOids = binder.listWrittenViewOids();
+    changedTableOids = binder.listChangedTableOids();
     returnsRows = statement instanceof Query || outputs.length > 0;
     command =
         switch (statement) {
@@ -58,6 +60,11 @@ public final class DataPlan implements StatementPlan {
 
   public QueryPlan getQueryPlan() {
     return plan;
+  }
+
+  /** Returns the tables whose rows an UPDATE, DELETE or MERGE of this plan changes. */
+  List<Integer> getChangedTableOids() {
+    return changedTableOids;
   }
 
   public QueryTraits getQueryTraits() {

@@ -134,6 +134,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
     }
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, firstSlot);
     binder.recordWrite(updater.removesParents());
+    binder.recordChangedTable(table.getTable().oid());
     List<Scalar> revealedValues = new ArrayList<>(returning.values());
     if (updater.changesAny(table.getColumnPositions(revealedValues))) {
       revealedValues.addAll(assignments.values());
@@ -195,6 +196,7 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
         TableWriter.forDelete(
             new TableExpressions(context, table.getTable()).reportEffectsTo(binder));
     binder.recordWrite(deleter.removesParents());
+    binder.recordChangedTable(table.getTable().oid());
     Operator rows =
         binder.planTarget(
             target, Command.DELETE, LockMode.EXCLUSIVE, List.of(), returning.values());

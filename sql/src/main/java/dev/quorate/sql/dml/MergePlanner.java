@@ -131,6 +131,7 @@ final class MergePlanner {
     expressions.setChecks(relation.bindNewRowChecks(Command.UPDATE));
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, target.getFirstSlot());
     binder.recordWrite(updater.removesParents());
+    binder.recordChangedTable(target.getTable().oid());
     return planModification(
         Command.UPDATE,
         LockMode.UPDATE,
@@ -142,6 +143,7 @@ final class MergePlanner {
     events.add(Event.DELETE);
     RowDeleter deleter = TableWriter.forDelete(expressions);
     binder.recordWrite(deleter.removesParents());
+    binder.recordChangedTable(target.getTable().oid());
     return planModification(
         Command.DELETE,
         LockMode.EXCLUSIVE,

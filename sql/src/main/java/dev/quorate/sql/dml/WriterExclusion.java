@@ -4,20 +4,20 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
-import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Privilege;
-import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.ExcludedTables;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -27,11 +27,11 @@ public final class WriterExclusion {
   /** New writers queue behind the request, so it must not wait for an idle transaction. */
   private static final long LOCK_TIMEOUT_MILLIS = 500;
 
-  /** Bounds how long an INSERT delays the writers of the tables that it only reads. */
+  /** Bounds how long a statement delays the writers of the tables that it only reads. */
   private static final long MAX_SOURCE_LOCK_MILLIS = 2_500;
 
   public static final String LONG_STATEMENT_HINT =
-      "Run a long statement that reads a busy table at READ COMMITTED, or use CREATE TABLE AS.";
+      "Run a long statement that reads a busy table at READ COMMITTED, or after LOCK TABLE.";
 
   private WriterExclusion() {}
 
@@ -44,48 +44,59 @@ public final class WriterExclusion {
   }
 
   /**
-   * Tries to lock the tables whose rows {@code tree} changes or, for an INSERT, those of {@code
-   * usedTableOids} that it reads. Its privileges must be checked.
+   * If the running attempt excludes writers, tries to lock the tables whose rows {@code plan}
+   * changes and, for an INSERT, those of {@code usedTableOids} that it reads. The privileges of
+   * {@code tree} must be checked.
    */
   public static void lockTables(
-      ExecutionContext context, Statement tree, Set<Integer> usedTableOids) {
-    if (tree instanceof DataStatement.Insert insert) {
-      lockSourceTables(context, insert, usedTableOids);
+      ExecutionContext context, Statement tree, DataPlan plan, Set<Integer> usedTableOids) {
+    ExcludedTables excluded = context.getSession().findExcludedTables(context.getTransaction());
+    if (excluded == null) {
+      return;
     }
-    for (DataStatement statement : Trees.findAll(tree, DataStatement.class)) {
-      switch (statement) {
-        case DataStatement.Update update -> tryLockTable(context, update.table());
-        case DataStatement.Delete delete -> tryLockTable(context, delete.table());
-        case DataStatement.Merge merge when changesStoredRows(merge) ->
-            tryLockTable(context, merge.table());
-        default -> {}
+    for (int oid : plan.getChangedTableOids()) {
+      if (excluded.addTable(oid)) {
+        tryLockTable(context, context.getCatalog().get(Table.class, oid));
       }
+    }
+    if (tree instanceof DataStatement.Insert insert) {
+      lockSourceTables(context, findSourceOids(context, insert, usedTableOids));
     }
   }
 
-  private static void lockSourceTables(
+  private static Set<Integer> findSourceOids(
       ExecutionContext context, DataStatement.Insert insert, Set<Integer> usedTableOids) {
-    Catalog catalog = context.getCatalog();
-    boolean readsTarget =
-        Trees.findAll(insert, FromItem.Relation.class).stream()
-                .filter(relation -> relation.name().name().equals(insert.table().name().name()))
-                .count()
-            > 1;
-    int targetOid = context.createResolver().resolveRelation(insert.table().name()).oid();
-    List<Table> sources =
-        usedTableOids.stream()
-            .filter(oid -> readsTarget || oid != targetOid)
-            .sorted()
-            .map(oid -> catalog.get(Table.class, oid))
-            .filter(table -> mayLockTable(context, table))
-            .toList();
-    if (sources.isEmpty()) {
+    Set<Integer> sourceOids = new HashSet<>(usedTableOids);
+    if (Trees.findAll(insert, FromItem.Relation.class).stream()
+            .filter(relation -> relation.name().name().equals(insert.table().name().name()))
+            .count()
+        == 1) {
+      sourceOids.remove(context.createResolver().resolveRelation(insert.table().name()).oid());
+    }
+    return sourceOids;
+  }
+
+  /**
+   * If the running attempt excludes writers, tries to lock the tables {@code sourceOids}, which it
+   * only reads. It is canceled if it still runs after {@link #MAX_SOURCE_LOCK_MILLIS}.
+   */
+  public static void lockSourceTables(ExecutionContext context, Set<Integer> sourceOids) {
+    Transaction transaction = context.getTransaction();
+    ExcludedTables excluded = context.getSession().findExcludedTables(transaction);
+    if (excluded == null) {
       return;
     }
-    Transaction transaction = context.getTransaction();
-    CompletableFuture.delayedExecutor(MAX_SOURCE_LOCK_MILLIS, TimeUnit.MILLISECONDS)
-        .execute(() -> transaction.interrupt(createTimeoutError()));
-    sources.forEach(table -> tryLockTable(context, table));
+    for (int oid : new TreeSet<>(sourceOids)) {
+      Table table = context.getCatalog().get(Table.class, oid);
+      if (!table.isTemporary() && mayLockTable(context, table) && excluded.addTable(oid)) {
+        context.requireBlocking();
+        if (excluded.claimTimer()) {
+          CompletableFuture.delayedExecutor(MAX_SOURCE_LOCK_MILLIS, TimeUnit.MILLISECONDS)
+              .execute(() -> transaction.interrupt(createTimeoutError()));
+        }
+        tryLockTable(context, table);
+      }
+    }
   }
 
   private static boolean mayLockTable(ExecutionContext context, Table table) {
@@ -104,27 +115,20 @@ public final class WriterExclusion {
         .with(SqlException.Field.HINT, LONG_STATEMENT_HINT);
   }
 
-  /** Otherwise its role may lack the privileges that LOCK TABLE needs. */
-  private static boolean changesStoredRows(DataStatement.Merge merge) {
-    return merge.clauses().stream()
-        .anyMatch(clause ->
-            clause.matched() && !(clause.action() instanceof DataStatement.MergeAction.DoNothing));
-  }
-
-  private static void tryLockTable(ExecutionContext context, FromItem.Relation target) {
-    tryLockTable(context, context.createResolver().resolveRelation(target.name()));
-  }
-
   /** Without the lock the statement still runs, and is validated as usual. */
-  private static void tryLockTable(ExecutionContext context, Relation target) {
+  private static void tryLockTable(ExecutionContext context, Table table) {
+    if (table.isTemporary()) {
+      return;
+    }
+    // A wait on an event loop would time out where nothing catches it.
+    context.requireBlocking();
     Transaction transaction = context.getTransaction();
     transaction.setLockTimeout(LOCK_TIMEOUT_MILLIS);
     try {
       // A writer of a partition does not lock its parent.
-      List<? extends Relation> members =
-          target instanceof Table table ? context.getCatalog().listSubtree(table) : List.of(target);
-      members.forEach(
-          member -> transaction.lockTable(member.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE));
+      for (Table member : context.getCatalog().listSubtree(table)) {
+        transaction.lockTable(member.oid(), TableLockMode.SHARE_ROW_EXCLUSIVE);
+      }
     } catch (TransactionException failure) {
       if (failure.getReason() != Reason.LOCK_TIMEOUT && failure.getReason() != Reason.DEADLOCK) {
         throw failure;

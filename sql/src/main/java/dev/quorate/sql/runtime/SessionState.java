@@ -13,6 +13,7 @@ import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeContext;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryUse;
+import dev.quorate.transaction.Transaction;
 import java.net.InetSocketAddress;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private long unrepeatableEffectCount;
   private PlanEffects planEffects = PlanEffects.NONE;
   private @Nullable StatementHost statementHost;
+  private @Nullable ExcludedTables excludedTables;
   private @Nullable Runnable deferredEffectAnnouncer;
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
   private @Nullable InetSocketAddress clientAddress;
@@ -234,6 +236,16 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   /** Sets the host of one attempt at a statement. */
   public void setStatementHost(@Nullable StatementHost host) {
     statementHost = host;
+  }
+
+  /** Makes one attempt at a statement exclude other writers, or with null, ends that. */
+  public void setExcludedTables(@Nullable ExcludedTables tables) {
+    excludedTables = tables;
+  }
+
+  /** Returns null unless the running attempt excludes other writers in {@code transaction}. */
+  public @Nullable ExcludedTables findExcludedTables(Transaction transaction) {
+    return excludedTables != null && excludedTables.appliesTo(transaction) ? excludedTables : null;
   }
 
   /** Sets what stands in for {@link StatementHost#announceEffect} while deferred triggers run. */

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryLoadTest {
-  private static final String COPY = "CREATE TABLE duplicate AS SELECT * FROM item";
+  private static final String COPY = "CREATE TEMP TABLE duplicate AS SELECT * FROM item";
   private static final String UPDATE = "UPDATE item SET weight = weight + 1 WHERE id = 1";
 
   private TestDatabase database;
@@ -41,23 +41,35 @@ class QueryLoadTest {
     database.close();
   }
 
-  @Test
-  void copyHasItsSnapshotAlthoughTheSourceChangesDuringTheLoad() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY,
+        "BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TABLE duplicate AS TABLE item; COMMIT"
+      })
+  void copyHasItsSnapshotAlthoughTheSourceChangesDuringTheLoad(String script) {
     database.setSideTransactionListener(() -> writer.execute(UPDATE));
-    loader.execute(COPY);
+    loader.execute(script);
     assertThat(loader.query("SELECT sum(weight) FROM item")).containsExactly("1");
     assertThat(loader.query("SELECT count(*), sum(weight) FROM duplicate"))
         .containsExactly("20000|0");
   }
 
   @Test
-  void refreshCommitsAlthoughTheSourceChanges() {
+  void readCommittedRefreshCommitsAlthoughTheSourceChanges() {
     loader.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(weight) FROM item");
     writer.execute(UPDATE);
-    loader.execute("BEGIN; REFRESH MATERIALIZED VIEW total");
+    loader.execute("BEGIN ISOLATION LEVEL READ COMMITTED; REFRESH MATERIALIZED VIEW total");
     writer.execute(UPDATE);
     loader.execute("SELECT pg_current_xact_id(); COMMIT");
     assertThat(loader.query("TABLE total")).containsExactly("1");
+  }
+
+  @Test
+  void serializableCopyFailsIfTheSourceChangesDuringTheLoad() {
+    database.setSideTransactionListener(() -> writer.execute(UPDATE));
+    assertThat(loader.getSqlState("BEGIN; CREATE TABLE duplicate AS TABLE item; COMMIT"))
+        .isEqualTo("40001");
   }
 
   @ParameterizedTest
@@ -73,8 +85,8 @@ class QueryLoadTest {
       strings = {
         "INSERT INTO other VALUES (1); " + COPY,
         COPY + "; INSERT INTO other VALUES (1)",
-        "CREATE TABLE duplicate AS WITH added AS (INSERT INTO other VALUES (1)) TABLE item",
-        "CREATE TABLE duplicate AS SELECT *, (SELECT add_other()) FROM item",
+        "CREATE TEMP TABLE duplicate AS WITH added AS (INSERT INTO other VALUES (1)) TABLE item",
+        "CREATE TEMP TABLE duplicate AS SELECT *, (SELECT add_other()) FROM item",
         "DO $$ BEGIN " + COPY + "; END $$"
       })
   void transactionWithOtherWorkIsValidated(String script) {

@@ -52,7 +52,7 @@ Commit order is log order, so `CREATE TABLE AS` failed whenever a source row cha
 | Option | Result |
 |---|---|
 | Lock the sources after four failed attempts | Correct, but stops their writers for the whole statement. Chosen for an `INSERT ... SELECT` of under 1.5 s |
-| Serialize the statement at its snapshot | Sound only if no one reads its target before the commit, and replicas read without locks. Chosen for new storage, which only the catalog reveals |
+| Serialize the statement at its snapshot | Sound only if no one reads its target before the commit, and replicas read without locks. Chosen for new storage, which only the catalog reveals. That was wrong: the absence of a name is a read too, so [only temporary tables keep it](builds-beside-writers.md) |
 | Apply the sources' changes to the result under a short lock | Not built: it needs incremental evaluation of any query |
 
 The first version validated the waived reads only when a later statement started. By then their history was pruned, so every such block failed.

@@ -1,17 +1,16 @@
-# `REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` can commit a cycle
+# `REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` could commit a cycle
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `refresh_is_not_serializable.py` and `create_table_as_is_not_serializable.py`.
 
-**Symptom.** A reader sees a later write of the source and not the build, which then commits the earlier rows.
+**Symptom.** A reader saw a later write of the source and not the build, which then committed the earlier rows.
 
-**Cause.** `QueryLoad` waives its reads, so the build is serialized at its snapshot. It becomes visible only at its commit.
+**Cause.** `QueryLoad` waived its reads, so the build was serialized at its snapshot. It became visible only at its commit.
 
-**Fix.** None yet. Three promises conflict: strict serializability, a build that neither waits for nor fails from its sources' writers, and
-readers that never fail. Validating the reads gives up the second. [The reverted fence](../bulk-loads.md#a-long-insert--select) gave up the
-third. No new attempt was made.
+**Fix.** Only the build of a temporary table waives them. [The decision](../builds-beside-writers.md) has the other options.
 
-**Cost.** None.
+**Cost.** A serializable build gets 40001 if a source changes before its commit. In autocommit mode it runs again, and from the fifth attempt
+delays those writers for at most 2.5 s. One of over 1.5 s beside steady writers needs READ COMMITTED.
 
-**Test.** `QueryLoadOrderTest`, which is expected to fail.
+**Test.** `QueryLoadOrderTest`, `BusySourceTest`.

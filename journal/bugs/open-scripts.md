@@ -21,7 +21,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `replay_exceeds_three_seconds.py` | A replay is limited in statements and bytes, and not in time | `ClusterIssuesIT.replayDoesNotRepeatALongStatement` |
 | `routine_setting_prevents_replay.py` | Every nested utility statement forbids a replay | `ClusterIssuesIT.settingInARoutineIsReplayed` |
 | `transition_table_prevents_replay.py` | A transition table is bound like a system catalog | `ClusterIssuesIT.transitionTableIsReplayed` |
-| `published_table_copy_fails_beside_writers.py` | A published table is filled by the statement's own transaction | `ClusterIssuesIT.publishedTableCopyCommitsBesideAWriter` |
 | `archive_list_reports_copy_as_discard.py` | A bulk load deletes and loads its first rows again | `ClusterIssuesIT.archiveListsABulkCopyAsWritten` |
 | `slot_creation_waits_for_itself.py` | The wait for writers includes the caller's intent lock | `SessionIssuesIT.slotCreationDoesNotWaitForItsTransaction` |
 | `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
@@ -29,10 +28,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `routine_cursor_is_not_a_portal.sql` | The session adopts a routine's cursor only at FETCH, MOVE or CLOSE | `SessionIssuesIT.routineCursorIsAPortal` |
 | `routine_cursor_needs_type_schema.sql` | FETCH resolves the names of the columns' types as the client | `SessionIssuesIT.routineCursorNeedsNoTypeSchema` |
 | `wrapper_call_in_transaction_gets_08007.py` | The wrapper takes every CALL for one that can commit | `SessionIssuesIT.wrapperReports40001ForACallInATransaction` |
-| `refresh_in_routine_conflicts_with_writers.py` | Only a statement that is not nested waives its reads | `BusySourceTest` |
-| `volatile_function_fails_refresh.py` | A volatile function counts as a write, even if it writes nothing | `BusySourceTest` |
-| `view_write_never_excludes_writers.py` | The later attempts lock the view instead of its table | None: it depends on timing, and the routing simulator did not show it |
-| `short_write_never_excludes_writers.py` | A statement that stays on the event loop never locks its table | None: it depends on timing, and the routing simulator did not show it |
 | `raise_lets_unique_index_accept_duplicate.py` | The scan for rows without an entry does not see open transactions | `Version3KnownIssuesTest` |
 | `upgrade_breaks_whole_row_views.py` | From version 4, the whole rows of two tables unite to a record without fields | `Version3KnownIssuesTest` |
 | `view_migration_uses_shadowed_alias.py` | The migration qualifies a column with an alias that a subquery shadows | `Version3KnownIssuesTest` |

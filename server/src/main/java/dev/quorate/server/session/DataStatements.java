@@ -39,7 +39,9 @@ final class DataStatements {
   /** Later attempts may lock whole tables, which delays other writers. */
   private static final int MAX_OPTIMISTIC_ATTEMPTS = 4;
 
-  /** A longer INSERT or build does not lock the tables that it reads. See {@link WriterExclusion}. */
+  /**
+   * A longer INSERT or build does not lock the tables that it reads. See {@link WriterExclusion}.
+   */
   private static final long MAX_LOCKING_INSERT_NANOS = 1_500_000_000;
 
   private static final int COPY_BATCH_BYTES = 256 << 10;

@@ -85,14 +85,16 @@ class WholeTableWriteTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO summary", "CREATE TABLE duplicate AS"})
-  void longLoadDoesNotBlockTheWritersOfItsSource(String command, @TempDir Path directory) throws Exception {
+  void longLoadDoesNotBlockTheWritersOfItsSource(String command, @TempDir Path directory)
+      throws Exception {
     runBesideInserts(
         directory,
         writer ->
             assertThatThrownBy(() ->
                     execute(
                         writer,
-                        command + " SELECT count(*) FROM item"
+                        command
+                            + " SELECT count(*) FROM item"
                             + SLOW_CONDITION.replace("0.05", "1.6")))
                 .hasFieldOrPropertyWithValue("SQLState", "40001")
                 .hasMessageContaining("READ COMMITTED"));

@@ -22,7 +22,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `routine_setting_prevents_replay.py` | Every nested utility statement forbids a replay | `ClusterIssuesIT.settingInARoutineIsReplayed` |
 | `transition_table_prevents_replay.py` | A transition table is bound like a system catalog | `ClusterIssuesIT.transitionTableIsReplayed` |
 | `archive_list_reports_copy_as_discard.py` | A bulk load deletes and loads its first rows again | `ClusterIssuesIT.archiveListsABulkCopyAsWritten` |
-| `slot_creation_waits_for_itself.py` | The wait for writers includes the caller's intent lock | `SessionIssuesIT.slotCreationDoesNotWaitForItsTransaction` |
 | `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
 | `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
 | `routine_cursor_is_not_a_portal.sql` | The session adopts a routine's cursor only at FETCH, MOVE or CLOSE | `SessionIssuesIT.routineCursorIsAPortal` |
@@ -34,14 +33,9 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `upgrade_shadows_enum_named_trigger.py` | A stored cast has no schema, and the built-in type takes precedence | `Version3KnownIssuesTest` |
 | `version_3_stores_unreadable_definitions.py` | `DefinitionCompatibility` compares only names and overloads | `Version3KnownIssuesTest` |
 | `upgrade_omits_monitoring_roles.py` | Only a new cluster's catalog has the predefined roles | `DataFormatIT.upgradeAddsTheMonitoringRoles` |
-| `filtered_transaction_stalls_subscriber.py` | One call decodes a whole transaction, and keep-alives are sent between calls | None: it depends on timing |
-| `successor_loads_catalog_after_election.py` | A follower without sessions loads the catalog only once a minute | None: it depends on timing |
 | `rejoined_node_locks_rows_for_departed_clients.py` | Deferred locks are retried without a check that the client is there | `DeferredLockTest.rejoinedFollowerProbesItsClientBeforeItTakesLocks` |
-| `pending_switchover_delays_slow_handover.py` | Both kinds of switchover share a monitor, which is held through the drain | None: it depends on timing |
 | `switchover_fails_lock_waiter.py` | `FailoverBacklog.isRecent` holds after a handover too | `FailoverLockWaitTest.writeAfterASwitchoverWaitsForTwoHolders` |
 | `switchover_fails_waiting_concurrent_index.py` | `commitsInSteps` is set from the statement's text, before its admission | None: it depends on timing |
-| `sigterm_waits_for_overlapping_transactions.py` | `TransactionDrainer.tryDrain` has no total deadline | None: it depends on timing |
-| `lagging_learner_postpones_priority_switchover.py` | A learner's snapshot counts as a bulk load | None: it depends on timing |
 | `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
 | `replay_reverses_trigger_values.py` | The replay draws new values for the first statement only | `TransactionKnownIssuesTest.replayKeepsTheOrderOfSequenceValues` |
 | `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | `TransactionKnownIssuesTest.staleReaderDrawsSequenceValuesInFewRoundTrips` |

@@ -21,6 +21,11 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   /** Returns whether the transaction has written or revealed its ID. */
   boolean hasEffects();
 
+  /** Returns whether it has {@link TableLockMode#WRITE} on any table of this node's coordinator. */
+  default boolean holdsTableWriteLock() {
+    return false;
+  }
+
   /** Counts {@code sizeBytes} that the caller keeps toward the size limit, until the end. */
   void reserveMemory(long sizeBytes);
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyDual;
 
 /** The life of replication slots across nodes, faults and limits. */
 class SlotIT {
@@ -484,6 +485,62 @@ class SlotIT {
     runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item");
     assertThatThrownBy(() -> runSql(cluster, 1, "SELECT count(*) FROM " + formatChanges("get")))
         .hasMessageContaining("does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE item SET label = 'a' WHERE label = 'none'",
+        "LOCK item IN ROW EXCLUSIVE MODE",
+        "SELECT FROM item FOR KEY SHARE"
+      })
+  void creationDoesNotWaitForItsOwnTransaction(String lockingSql) throws Exception {
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    for (int nodeId : cluster.getNodeIds()) {
+      for (String isolation : List.of("READ COMMITTED", "SERIALIZABLE")) {
+        runSql(cluster, 1, "ALTER PUBLICATION everything SET TABLE item");
+        try (Connection connection = cluster.connect(nodeId);
+            Statement statement = connection.createStatement()) {
+          statement.execute("SET statement_timeout = '20s'; BEGIN ISOLATION LEVEL " + isolation);
+          statement.execute(lockingSql);
+          assertState(
+              "25001",
+              () ->
+                  statement.execute("SELECT pg_create_logical_replication_slot('a', 'pgoutput')"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void sendsKeepAlivesWhileItDecodesRejectedRows() throws Exception {
+    runSql(cluster, 1, "CREATE TABLE sample (id int PRIMARY KEY)");
+    runSql(
+        cluster,
+        1,
+        "CREATE PUBLICATION slow FOR TABLE sample"
+            + " WHERE (md5(repeat(id::text, 200000)) = md5(repeat('1', 200000)))");
+    createSlot("billing");
+    runSql(cluster, 1, "INSERT INTO sample SELECT generate_series(1, 1500)");
+    try (Connection connection = SlotConsumer.connect(cluster, 1, "quorate")) {
+      CopyDual stream =
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyDual(
+                  "START_REPLICATION SLOT billing LOGICAL 0/0"
+                      + " (proto_version '1', publication_names 'slow')");
+      StringBuilder messageTypes = new StringBuilder();
+      while (messageTypes.indexOf("C") < 0) {
+        byte[] message = stream.readFromCopy();
+        messageTypes.append((char) message[message[0] == 'w' ? 1 + 3 * Long.BYTES : 0]);
+      }
+      stream.endCopy();
+
+      assertThat(messageTypes).matches("k*Bk*Rk*Ik+C");
+    } finally {
+      runSql(cluster, 1, "DROP PUBLICATION slow; DROP TABLE sample");
+    }
   }
 
   private static String formatChanges(String verb) {

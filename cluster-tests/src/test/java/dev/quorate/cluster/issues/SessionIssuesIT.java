@@ -10,12 +10,6 @@ class SessionIssuesIT {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("The wait for writers includes the caller's intent lock")
-  void slotCreationDoesNotWaitForItsTransaction() throws Exception {
-    IssueScript.assertPasses("slot_creation_waits_for_itself.py", directory);
-  }
-
-  @Test
   @ExpectedToFail("A generic plan of a partitioned table locks only the rows that exist")
   void absentKeyOfAPartitionedTableIsLocked() throws Exception {
     IssueScript.assertPasses("absent_partitioned_key_is_not_locked.py", directory);

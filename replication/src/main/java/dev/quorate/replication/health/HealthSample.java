@@ -13,6 +13,7 @@ import java.util.function.Predicate;
  * @param cpuPercent see {@link dev.quorate.replication.Replica#onCpuUsage}
  * @param needsNewTerm whether this node coordinates a term that has used most of its transaction
  *     IDs
+ * @param runsBulkLoad whether this node coordinates one. A catch-up is none.
  * @param healthByPeer the recent reports of the other members
  */
 public record HealthSample(
@@ -22,6 +23,7 @@ public record HealthSample(
     Map<Integer, Long> addedRoundTripMillisByVoter,
     long cpuPercent,
     boolean needsNewTerm,
+    boolean runsBulkLoad,
     Map<Integer, NodeHealth> healthByPeer) {
   /** Returns the number of other voters whose recent report satisfies {@code condition}. */
   int countPeerVoters(Predicate<NodeHealth> condition) {
@@ -39,6 +41,7 @@ public record HealthSample(
         addedRoundTripMillisByVoter,
         cpuPercent,
         needsNewTerm,
+        runsBulkLoad,
         healthByPeer);
   }
 }

@@ -133,9 +133,9 @@ public final class SwitchoverPolicy {
 
   /** A bulk load would outlast the drain, which would then only delay other transactions. */
   private static boolean prefersPeer(HealthSample sample, NodeHealth peer) {
-    NodeHealth own = sample.health();
-    return peer.placement().coordinatorPriority() > own.placement().coordinatorPriority()
-        && !own.sendsBulkData();
+    return peer.placement().coordinatorPriority()
+            > sample.health().placement().coordinatorPriority()
+        && !sample.runsBulkLoad();
   }
 
   /** The peer must be as good a coordinator in every other respect. */

@@ -147,9 +147,13 @@ final class CoordinatorRole implements ReplicaRole {
     return lsn;
   }
 
+  boolean runsBulkLoad() {
+    return applyWindow.isFull();
+  }
+
   /** Returns whether a bulk load or a catch-up is sending as fast as the links allow. */
   boolean sendsBulkData() {
-    return applyWindow.isFull()
+    return runsBulkLoad()
         || followers.getStreams().stream()
             .map(FollowerStream::getStatus)
             .anyMatch(follower -> follower.responsive() && follower.source() != Source.MEMORY);

@@ -55,6 +55,7 @@ final class HealthMonitor {
   private boolean isWarmingUp;
   private long readySampleCount;
   private long bulkEndSampleIndex;
+  private long loadEndSampleIndex;
 
   HealthMonitor(ReplicaContext node) {
     this.node = node;
@@ -162,6 +163,9 @@ final class HealthMonitor {
     readySampleCount = node.getReadiness() == Readiness.READY ? readySampleCount + 1 : 0;
     if (node.getRole() instanceof CoordinatorRole coordinator && coordinator.sendsBulkData()) {
       bulkEndSampleIndex = sampleIndex + BULK_DRAIN_SAMPLES;
+      if (coordinator.runsBulkLoad()) {
+        loadEndSampleIndex = bulkEndSampleIndex;
+      }
     }
 
     Configuration configuration = node.getConfiguration();
@@ -212,6 +216,7 @@ final class HealthMonitor {
         addedMillisByVoter,
         cpuPercent,
         needsNewTerm,
+        sampleIndex < loadEndSampleIndex,
         healthByPeer);
   }
 

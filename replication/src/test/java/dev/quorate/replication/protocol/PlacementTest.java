@@ -4,6 +4,7 @@ import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.Placement;
+import dev.quorate.replication.ReplicaStatus.Source;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,21 @@ class PlacementTest {
     scenario.runFor(120_000);
 
     assertThat(scenario.getElectionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void catchUpOfAnotherMemberPostponesNoSwitchover() {
+    Scenario small = Scenario.start(Scenario.SMALL_LIMITS);
+    small.blockEventsTo(5);
+    small.commitTransactions(1, 200);
+    small.runFor(5_000);
+    assertThat(small.getStatus(1).followers())
+        .anyMatch(follower -> follower.responsive() && follower.source() != Source.MEMORY);
+
+    small.getNode(4).setPlacement(new Placement("", "", 1));
+    small.runFor(10_000);
+
+    small.waitForCoordinator(4);
   }
 
   @Test

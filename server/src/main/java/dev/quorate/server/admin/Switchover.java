@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,9 +37,15 @@ final class Switchover {
 
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
 
+  /** With the handover, a stop then fits in a supervisor's grace period of 10 s. */
+  private static final Duration STOP_DRAIN_TIMEOUT = Duration.ofSeconds(6);
+
   private final int nodeId;
   private final LocalReplica replica;
   private final MeterRegistry registry;
+
+  /** The pending handovers that may fail transactions. Any other drain gives way to them. */
+  private final AtomicInteger forcedHandoverCount = new AtomicInteger();
 
   Switchover(int nodeId, LocalReplica replica, MeterRegistry registry) {
     this.registry = registry;
@@ -57,7 +64,12 @@ final class Switchover {
       return nodeId;
     }
     checkSuccessor(successorId);
-    if (!TransactionDrainer.tryDrain(coordinator, drainTimeoutsMillis)) {
+    if (!new TransactionDrainer(coordinator, () -> forcedHandoverCount.get() > 0)
+        .tryDrain(drainTimeoutsMillis)) {
+      if (forcedHandoverCount.get() > 0) {
+        throw new AdminException(
+            "node " + nodeId + " is stopping or slow, and hands over by itself");
+      }
       throw new AdminException(
           coordinator.getOpenTransactionCount()
               + " transactions or session-level advisory locks stay open, and a switchover would"
@@ -69,14 +81,22 @@ final class Switchover {
   }
 
   /** Hands over if this node coordinates, even if that fails transactions that stay open. */
-  synchronized void leaveCoordinatorRole() {
+  void leaveCoordinatorRole() {
+    long deadlineNanos = System.nanoTime() + STOP_DRAIN_TIMEOUT.toNanos();
+    runForcedHandover(() -> leaveCoordinatorRole(deadlineNanos));
+  }
+
+  private synchronized void leaveCoordinatorRole(long deadlineNanos) {
     Coordinator coordinator = replica.getTracker().getView().localCoordinator();
     if (coordinator == null) {
       return;
     }
     try {
       checkSuccessor(Member.NO_NODE);
-      if (!TransactionDrainer.tryDrain(coordinator, DRAIN_TIMEOUTS_MILLIS)) {
+      if (!new TransactionDrainer(
+              coordinator,
+              () -> forcedHandoverCount.get() > 1 || System.nanoTime() - deadlineNanos > 0)
+          .tryDrain(DRAIN_TIMEOUTS_MILLIS)) {
         LOGGER.warn("{} open transactions will fail", coordinator.getOpenTransactionCount());
       }
       handOver(coordinator, Member.NO_NODE);
@@ -85,14 +105,24 @@ final class Switchover {
     }
   }
 
+  private void runForcedHandover(Runnable handover) {
+    forcedHandoverCount.incrementAndGet();
+    try {
+      handover.run();
+    } finally {
+      forcedHandoverCount.decrementAndGet();
+    }
+  }
+
   /** Starts one attempt at a switchover that the policy has decided. It does not block. */
   void startAutomaticSwitchover(SwitchoverReason reason, int successorId) {
     Coordinator coordinator = replica.getTracker().getView().localCoordinator();
     if (coordinator != null) {
+      Runnable attempt = () -> switchOverAutomatically(coordinator, reason, successorId);
       Thread.ofPlatform()
           .name("switchover")
           .daemon()
-          .start(() -> switchOverAutomatically(coordinator, reason, successorId));
+          .start(reason.isUrgent() ? () -> runForcedHandover(attempt) : attempt);
     }
   }
 

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Finds a moment with no open transaction, and delays new ones as little as it can. */
 final class TransactionDrainer {
@@ -15,32 +17,43 @@ final class TransactionDrainer {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_DELAY_COUNT = 20;
+  private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(20);
 
-  private TransactionDrainer() {}
+  private final Coordinator coordinator;
+  private final BooleanSupplier isAborted;
+
+  /** Every wait ends within {@link #RETRY_DELAY} once {@code isAborted} holds. */
+  TransactionDrainer(Coordinator coordinator, BooleanSupplier isAborted) {
+    this.coordinator = coordinator;
+    this.isAborted = isAborted;
+  }
 
   /**
    * Makes one attempt for each of {@code timeoutsMillis}. If it returns true, no transaction is
    * open, and new ones wait until {@link Coordinator#resume}.
    */
-  static boolean tryDrain(Coordinator coordinator, List<Integer> timeoutsMillis) {
+  boolean tryDrain(List<Integer> timeoutsMillis) {
     Set<Long> blockerIds = Set.of();
     for (int timeoutMillis : timeoutsMillis) {
-      if (timeoutMillis > MAX_SHORT_TIMEOUT_MILLIS && !awaitEnd(coordinator, blockerIds)) {
+      if (isAborted.getAsBoolean()
+          || (timeoutMillis > MAX_SHORT_TIMEOUT_MILLIS && !awaitEnd(blockerIds))) {
         return false;
       }
-      if (awaitDrain(coordinator, timeoutMillis)) {
+      if (awaitDrain(timeoutMillis)) {
         return true;
       }
       blockerIds = coordinator.listOpenTransactionIds();
       coordinator.resume();
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      if (!isAborted.getAsBoolean()) {
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
     }
     return false;
   }
 
   /** Returns whether {@code transactionIds} have ended in time. It delays no other transaction. */
-  private static boolean awaitEnd(Coordinator coordinator, Set<Long> transactionIds) {
-    for (int delayCount = 0; delayCount < MAX_DELAY_COUNT; delayCount++) {
+  private boolean awaitEnd(Set<Long> transactionIds) {
+    for (int count = 0; count < MAX_DELAY_COUNT && !isAborted.getAsBoolean(); count++) {
       if (Collections.disjoint(transactionIds, coordinator.listOpenTransactionIds())) {
         return true;
       }
@@ -50,11 +63,19 @@ final class TransactionDrainer {
   }
 
   /** Makes new transactions wait, and returns whether the open ones have ended in time. */
-  private static boolean awaitDrain(Coordinator coordinator, int timeoutMillis) {
-    return coordinator
-        .drain()
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
-        .join();
+  private boolean awaitDrain(int timeoutMillis) {
+    CompletableFuture<Boolean> isDrained =
+        coordinator
+            .drain()
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS);
+    while (!isDrained.isDone() && !isAborted.getAsBoolean()) {
+      var _ =
+          isDrained
+              .copy()
+              .completeOnTimeout(false, ABORT_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+    }
+    return isDrained.getNow(false);
   }
 }

@@ -17,6 +17,7 @@ import dev.quorate.server.session.NodeContext;
 import dev.quorate.server.session.SqlServer;
 import dev.quorate.server.subscription.SubscriptionExtension;
 import dev.quorate.server.subscription.SubscriptionLauncher;
+import dev.quorate.server.upgrade.CatalogPreloader;
 import dev.quorate.server.upgrade.ClusterUpgrader;
 import dev.quorate.server.upgrade.DataMigrator;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -98,6 +99,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       replica.start();
       upgrader.start();
       migrator.start();
+      resources.add(new CatalogPreloader(replica.getDatabase(), server.getEngine())).start();
       resources.add(subscriptions).start(server.getEngine(), server.getBackgroundProcessIds());
       return runtime;
     } catch (IOException | RuntimeException e) {

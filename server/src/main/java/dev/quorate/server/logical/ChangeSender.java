@@ -180,11 +180,16 @@ public final class ChangeSender {
     }
   }
 
-  private void addKeepAliveIfDue() {
-    long now = System.nanoTime();
+  private boolean isKeepAliveDue() {
     long intervalNanos =
         sentPosition > reportedPosition ? PROGRESS_INTERVAL_NANOS : KEEP_ALIVE_INTERVAL_NANOS;
-    if (isReplyRequested || now - keepAliveNanos >= Math.min(intervalNanos, timeoutNanos / 4)) {
+    return isReplyRequested
+        || System.nanoTime() - keepAliveNanos >= Math.min(intervalNanos, timeoutNanos / 4);
+  }
+
+  private void addKeepAliveIfDue() {
+    if (isKeepAliveDue()) {
+      long now = System.nanoTime();
       isReplyRequested = false;
       keepAliveNanos = now;
       reportedPosition = sentPosition;
@@ -286,6 +291,14 @@ public final class ChangeSender {
       parts.add(Unpooled.wrappedBuffer(value));
       buffer = Unpooled.buffer();
       return buffer;
+    }
+
+    @Override
+    public void onProgress() {
+      if (isKeepAliveDue()) {
+        addKeepAliveIfDue();
+        flush();
+      }
     }
 
     @Override

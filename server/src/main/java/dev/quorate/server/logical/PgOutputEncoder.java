@@ -44,6 +44,9 @@ final class PgOutputEncoder {
 
     void finishMessage();
 
+    /** Called between messages for each decoded change, even one that gives no message. */
+    void onProgress();
+
     /** Returns what reserves the memory of the events behind the messages. */
     default ReadAdmission getAdmission() {
       return ReadAdmission.forStatement();
@@ -119,6 +122,7 @@ final class PgOutputEncoder {
   }
 
   void encodeChange(long position, Annotation annotation) {
+    sink.onProgress();
     switch (annotation.kind()) {
       case INSERT ->
           encodeRow(position, Publication.Action.INSERT, annotation, null, annotation.content());

@@ -177,10 +177,11 @@ final class SlotFunctions implements Extension {
       throw SqlException.unsupported("a temporary slot outside a replication connection");
     }
     // The creation would wait for this transaction.
-    if (context.getTransaction().hasEffects()) {
+    if (context.getTransaction().hasEffects() || context.getTransaction().holdsTableWriteLock()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
-          "cannot create logical replication slot in transaction that has performed writes");
+          "cannot create logical replication slot in transaction that has performed writes"
+              + " or has locked a table for them");
     }
     Slot slot =
         replication.createSlot(caller, (String) arguments[0], (String) arguments[1], false, false);
@@ -246,7 +247,7 @@ final class SlotFunctions implements Extension {
       long endPosition,
       long maxRowCount,
       boolean consumes) {
-    RowCollector collector = new RowCollector();
+    RowCollector collector = new RowCollector(context);
     LogDecoder decoder =
         replication.createDecoder(
             lease.slot, context.getSession(), lease.slot.confirmedPosition(), options, collector);
@@ -265,7 +266,17 @@ final class SlotFunctions implements Extension {
   private static final class RowCollector implements PgOutputEncoder.Sink {
     final List<Object[]> rows = new ArrayList<>();
     private final ByteBuf message = Unpooled.buffer();
+    private final ExecutionContext context;
     private long totalBytes;
+
+    RowCollector(ExecutionContext context) {
+      this.context = context;
+    }
+
+    @Override
+    public void onProgress() {
+      context.chargeWork(1);
+    }
 
     @Override
     public ByteBuf startMessage(long position, int transactionId) {

@@ -82,7 +82,7 @@ public final class SubscriptionLauncher implements AutoCloseable {
       workersByOid.values().forEach(SubscriptionWorker::cancel);
       return;
     }
-    Catalog catalog = ClusterUpgrader.readAppliedCatalog(replica, engine);
+    Catalog catalog = ClusterUpgrader.readAppliedCatalog(replica.getDatabase(), engine);
     workersByOid.forEach((oid, worker) -> {
       if (!worker.isCurrent(
           coordinator, catalog.inDatabase(worker.getDatabaseOid()).find(Subscription.class, oid))) {

@@ -9,6 +9,7 @@ import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.engine.Coordinator;
+import dev.quorate.transaction.engine.Database;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -86,7 +87,7 @@ public final class ClusterUpgrader implements AutoCloseable {
   }
 
   private ClusterVersion refreshVersion() throws IOException {
-    ClusterVersion version = readAppliedCatalog(replica, engine).getClusterVersion();
+    ClusterVersion version = readAppliedCatalog(replica.getDatabase(), engine).getClusterVersion();
     if (version != replica.getClusterVersion()) {
       LOGGER.info("the cluster version is {}", version.getNumber());
       replica.setClusterVersion(version);
@@ -97,8 +98,8 @@ public final class ClusterUpgrader implements AutoCloseable {
     return version;
   }
 
-  public static Catalog readAppliedCatalog(LocalReplica replica, SqlEngine engine) {
-    Transaction reader = replica.getDatabase().beginStaleRead();
+  public static Catalog readAppliedCatalog(Database database, SqlEngine engine) {
+    Transaction reader = database.beginStaleRead();
     try {
       return reader.runStatement(() -> engine.getCatalog(reader));
     } finally {

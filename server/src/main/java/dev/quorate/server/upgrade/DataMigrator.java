@@ -60,7 +60,7 @@ public final class DataMigrator implements AutoCloseable {
   private void run() {
     while (!closed) {
       try {
-        Catalog catalog = ClusterUpgrader.readAppliedCatalog(replica, engine);
+        Catalog catalog = ClusterUpgrader.readAppliedCatalog(replica.getDatabase(), engine);
         List<String> notices = Migration.listNotices(catalog);
         if (!notices.equals(replica.getUpgradeNotices())) {
           notices.forEach(LOGGER::warn);

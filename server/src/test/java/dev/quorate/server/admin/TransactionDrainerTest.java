@@ -31,7 +31,7 @@ class TransactionDrainerTest {
     Coordinator coordinator = database.getCoordinator();
     isDrained =
         CompletableFuture.supplyAsync(
-            () -> TransactionDrainer.tryDrain(coordinator, List.of(10, 60_000)),
+            () -> new TransactionDrainer(coordinator, () -> false).tryDrain(List.of(10, 60_000)),
             Thread::startVirtualThread);
   }
 
@@ -54,6 +54,21 @@ class TransactionDrainerTest {
     longTransaction.commit().join();
 
     assertThat(isDrained).succeedsWithin(TIMEOUT).isEqualTo(true);
+  }
+
+  @Test
+  void abortEndsALongAttemptAndAdmitsTransactions() {
+    assertThat(isDrained).succeedsWithin(TIMEOUT);
+    long abortNanos = System.nanoTime() + Duration.ofMillis(100).toNanos();
+    TransactionDrainer drainer =
+        new TransactionDrainer(database.getCoordinator(), () -> System.nanoTime() > abortNanos);
+
+    assertThat(CompletableFuture.supplyAsync(() -> drainer.tryDrain(List.of(60_000, 60_000))))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(false);
+
+    beginWrite(2).commit().join();
+    longTransaction.commit().join();
   }
 
   private Transaction beginWrite(int key) {

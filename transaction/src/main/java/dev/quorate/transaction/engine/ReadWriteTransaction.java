@@ -477,6 +477,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public boolean holdsTableWriteLock() {
+    return locks.holdsIntentLock();
+  }
+
+  @Override
   public long getUptimeHours() {
     try (View view = coordinator.history.acquireView()) {
       return OutcomeRetention.readMarkCount(view.rows);

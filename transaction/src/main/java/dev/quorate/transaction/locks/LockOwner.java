@@ -505,6 +505,10 @@ public final class LockOwner {
     }
   }
 
+  public boolean holdsIntentLock() {
+    return writtenTableCount > 0;
+  }
+
   private boolean hasWrittenTable(long tableId) {
     for (int index = 0; index < writtenTableCount; index++) {
       if (writtenTableIds[index] == tableId) {

@@ -9,6 +9,7 @@ import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasScans whether it can read many rows, so that a custom plan may be better
  * @param dependsOnConstants see {@link SqlEngine#dependsOnConstants}
  * @param sessionLiterals the literals whose values depend on the time zone or the clock
+ * @param labelOidsByOffset see {@code EnumLiterals}
  * @param inlineExpression see {@link NestedStatement#findInlineExpression}
  * @param sizeBytes what planning allocated, which bounds what the plan retains
  * @param addedBytes the same for the parts that executions have compiled, as for partitions
@@ -39,6 +41,7 @@ record CompiledStatement(
     boolean hasScans,
     boolean dependsOnConstants,
     List<TypedLiteral> sessionLiterals,
+    Map<Integer, List<Integer>> labelOidsByOffset,
     LengthPredictor lengthPredictor,
     StatementPlan plan,
     NestedStatement.@Nullable InlineExpression inlineExpression,
@@ -62,6 +65,7 @@ record CompiledStatement(
         hasScans,
         dependsOnConstants,
         sessionLiterals,
+        labelOidsByOffset,
         lengthPredictor,
         plan,
         inlineExpression,

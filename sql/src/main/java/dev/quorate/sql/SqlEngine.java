@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.builtin.AdvisoryLocks;
 import dev.quorate.sql.catalog.Catalog;
@@ -8,7 +9,6 @@ import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.DatabaseDefinition;
 import dev.quorate.sql.catalog.Relation;
-import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
 import dev.quorate.sql.codec.RowCodec;
 import dev.quorate.sql.ddl.BulkInsertPlan;
@@ -25,6 +25,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.WindowFunction;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.AccessStatistics;
 import dev.quorate.sql.runtime.CommandResult;
@@ -60,6 +61,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,19 +241,32 @@ public final class SqlEngine {
 
   /**
    * Returns the text of {@code statement} with the present values of the literals that depend on
-   * the time zone or the clock, or "" if it has none. A prepared statement keeps those values.
+   * the time zone, the clock or the names of enum labels, or "" if it has none. A prepared
+   * statement keeps those values.
    */
   public String resolveLiterals(
       SqlStatement statement, SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
-    Map<Integer, String> valuesByOffset = new HashMap<>();
-    for (TypedLiteral typed : getPlan(statement, context).sessionLiterals()) {
-      valuesByOffset.put(
-          typed.literal().position().offset() - statement.getOffset(), typed.resolveText(context));
+    CompiledStatement compiled = getPlan(statement, context);
+    Map<Integer, UnaryOperator<String>> replacersByOffset = new HashMap<>();
+    if (!compiled.labelOidsByOffset().isEmpty()
+        && context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      long digest = TableDigests.computeDigest(context.getCatalog(), compiled.tableOids());
+      compiled
+          .labelOidsByOffset()
+          .forEach((offset, oids) ->
+              replacersByOffset.put(
+                  offset - statement.getOffset(),
+                  EnumLiterals.formatAnnotation(digest, oids)::concat));
     }
-    return valuesByOffset.isEmpty()
+    for (TypedLiteral typed : compiled.sessionLiterals()) {
+      replacersByOffset.put(
+          typed.literal().position().offset() - statement.getOffset(),
+          _ -> Identifiers.quoteLiteral(typed.resolveText(context)));
+    }
+    return replacersByOffset.isEmpty()
         ? ""
-        : Parser.replaceStrings(statement.getText(), valuesByOffset);
+        : Parser.replaceTokens(statement.getText(), replacersByOffset);
   }
 
   /**
@@ -259,29 +274,8 @@ public final class SqlEngine {
    */
   public long digestTables(SqlStatement statement, SessionState session, Transaction transaction) {
     ExecutionContext context = createContext(session, transaction);
-    long digest = 1;
-    for (int oid : getPlan(statement, context).tableOids()) {
-      Table table = context.getCatalog().get(Table.class, oid);
-      // Every node computes the same hash of a list of strings and numbers.
-      digest +=
-          List.of(
-                  table.name(),
-                  table.storageId(),
-                  table.getStorageIds().stream().sorted().toList(),
-                  table.constraints().stream().map(constraint -> constraint.oid()).toList(),
-                  table.columns().stream()
-                      .map(column ->
-                          List.of(
-                              column.name(),
-                              column.type().getDeclaredOid(),
-                              column.type().getTypmod(),
-                              column.notNull(),
-                              column.dropped(),
-                              String.valueOf(column.expression())))
-                      .toList())
-              .hashCode();
-    }
-    return digest;
+    return TableDigests.computeDigest(
+        context.getCatalog(), getPlan(statement, context).tableOids());
   }
 
   /** Returns whether {@code statement} is a query whose execution has no effect but its rows. */

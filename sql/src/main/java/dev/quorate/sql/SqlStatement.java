@@ -1,6 +1,7 @@
 package dev.quorate.sql;
 
 import dev.quorate.sql.ast.DataStatement;
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.Statement;
@@ -34,6 +35,12 @@ public final class SqlStatement {
 
   private static final Pattern CLOCK_WORD =
       Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
+  /** Every input that reads the time zone, the field order or the clock matches it. */
+  private static final Pattern TIME_INPUT =
+      Pattern.compile(
+          "[0-9][^0-9]++[0-9]|[0-9]{3}|\\b(?:" + CLOCK_WORD.pattern() + ")\\b",
+          Pattern.CASE_INSENSITIVE);
 
   private final ParsedStatement parsed;
   private final PlanEffects syntacticEffects;
@@ -122,6 +129,15 @@ public final class SqlStatement {
   public boolean hasClockLiteral(String resolvedSql) {
     return CLOCK_WORD.matcher(getText()).results().count()
         != CLOCK_WORD.matcher(resolvedSql).results().count();
+  }
+
+  /** Returns whether a literal can be a date or a time in some catalog. */
+  public boolean mayHaveTimeLiteral() {
+    return isDataStatement()
+        && Trees.findAll(getSyntaxTree(), Expr.Literal.class).stream()
+            .anyMatch(literal ->
+                literal.kind() == Expr.LiteralKind.STRING
+                    && TIME_INPUT.matcher(literal.text()).find());
   }
 
   /** Returns whether the statement is SELECT, INSERT, UPDATE, DELETE or MERGE. */

@@ -8,6 +8,7 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.Binder;
+import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.builtin.Notifications;
 import dev.quorate.sql.catalog.CatalogLookups;
 import dev.quorate.sql.catalog.CatalogReads;
@@ -42,6 +43,7 @@ import dev.quorate.transaction.HeapMonitor;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,12 +62,16 @@ final class StatementCompiler {
   private final ExecutionContext context;
   private final SqlStatement statement;
 
+  /** Whether the statement has {@link EnumLiterals} that are not known to be outdated. */
+  private boolean usesAnnotations;
+
   StatementCompiler(
       SqlEngine engine, CatalogStore store, ExecutionContext context, SqlStatement statement) {
     this.engine = engine;
     this.store = store;
     this.context = context;
     this.statement = statement;
+    usesAnnotations = EnumLiterals.hasAnnotations(statement.getText());
   }
 
   CompiledStatement compile() {
@@ -92,6 +98,10 @@ final class StatementCompiler {
     StatementPlan plan;
     try {
       plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+      if (tryDiscardAnnotations(resolver)) {
+        binder = createBinder(resolver, declaredTypes);
+        plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+      }
       BitSet sharedParameters = binder.findSharedDomainParameters();
       if (!sharedParameters.isEmpty()) {
         binder = createBinder(resolver, declaredTypes);
@@ -130,6 +140,9 @@ final class StatementCompiler {
         binder.findContextualLiterals(statement.getSyntaxTree()).stream()
             .filter(literal -> literal.dependsOnSession(context))
             .toList(),
+        plan instanceof DataPlan
+            ? binder.getEnumLiterals().findLabelOids(statement.getSyntaxTree())
+            : Map.of(),
         new LengthPredictor(),
         plan,
         findInlineExpression(plan, directEffects.union(indirectEffects)),
@@ -148,13 +161,31 @@ final class StatementCompiler {
     NameResolver resolver = createResolver();
     Binder binder = createBinder(resolver, parameterTypes);
     binder.enableCustomPlans();
-    return plan(statement.getSyntaxTree(), resolver, binder, store);
+    StatementPlan plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+    return tryDiscardAnnotations(resolver) ? compileCustom(parameterTypes) : plan;
+  }
+
+  /** Returns true if the tables that {@code resolver} has found differ from the annotated ones. */
+  private boolean tryDiscardAnnotations(NameResolver resolver) {
+    if (!usesAnnotations) {
+      return false;
+    }
+    usesAnnotations =
+        EnumLiterals.hasAnnotations(
+            statement.getText(),
+            TableDigests.computeDigest(context.getCatalog(), resolver.getUsedTableOids()));
+    return !usesAnnotations;
   }
 
   private Binder createBinder(NameResolver resolver, List<DataType> parameterTypes) {
     context.setVariables(statement.getVariables());
     Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableVariables();
+    if (usesAnnotations) {
+      binder
+          .getEnumLiterals()
+          .readAnnotations(statement.getText(), statement.getOffset(), statement.getSyntaxTree());
+    }
     return binder;
   }
 

@@ -9,6 +9,7 @@ import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementDescription;
 import dev.quorate.sql.StatementKind;
+import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
@@ -182,7 +183,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
                   ? Identifiers.quoteLiteral(value)
                   : value;
             })
-        : statement.getText();
+        : EnumLiterals.removeAnnotations(statement.getText());
   }
 
   private Reply execute(SqlEngine engine, SessionState session) {

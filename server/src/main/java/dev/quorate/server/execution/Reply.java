@@ -83,8 +83,8 @@ public record Reply(
    * The result of {@link Request.Describe}.
    *
    * @param resolvedSql the result of {@link SqlEngine#resolveLiterals}
-   * @param tableDigest that of {@link SqlEngine#digestTables} if there are such literals; 0 if
-   *     there are none
+   * @param tableDigest that of {@link SqlEngine#digestTables} for a data statement or one with such
+   *     literals, and otherwise 0
    */
   public record Analysis(
       Description description, String resolvedSql, long tableDigest, boolean isPureQuery)
@@ -101,7 +101,9 @@ public record Reply(
       return new Analysis(
           description,
           resolvedSql,
-          resolvedSql.isEmpty() ? 0 : engine.digestTables(statement, session, transaction),
+          resolvedSql.isEmpty() && !statement.isDataStatement()
+              ? 0
+              : engine.digestTables(statement, session, transaction),
           engine.isPureQuery(statement, session, transaction));
     }
   }

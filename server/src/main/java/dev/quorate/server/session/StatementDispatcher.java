@@ -12,12 +12,14 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.server.execution.StatementSource;
 import dev.quorate.server.routing.RoutedTransaction;
+import dev.quorate.server.session.LiteralSource.Check;
 import dev.quorate.server.session.LiteralSource.SchemaState;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.StatementKind;
 import dev.quorate.sql.ast.SessionStatement;
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -87,10 +89,14 @@ final class StatementDispatcher {
     if (statement == null || prepared.getDescription() != null) {
       return completedFuture(prepared);
     }
+    SchemaState state = readSchemaState();
     return analyzeStatement(statement)
         .thenCompose(analysis ->
-            applyAnalysis(
-                statement, analysis, analysis.description(), session.state.getSettings()));
+            analysis.resolvedSql().isEmpty() && !statement.mayHaveTimeLiteral()
+                ? applyAnalysis(statement, analysis, analysis.description(), null)
+                : checkTables(statement, analysis, state, !analysis.resolvedSql().isEmpty())
+                    .thenCompose(check ->
+                        applyAnalysis(statement, analysis, analysis.description(), check)));
   }
 
   /** Returns the session's statement {@code name}, after analyzing it if that is still due. */
@@ -111,6 +117,7 @@ final class StatementDispatcher {
     if (source == null || session.transaction.hasPrefetched()) {
       return getAnalyzed(name);
     }
+    session.block.startAnalysis();
     if (hasVerifiedLiterals(prepared)) {
       return completedFuture(prepared);
     }
@@ -123,7 +130,7 @@ final class StatementDispatcher {
 
   private boolean hasVerifiedLiterals(PreparedStatement prepared) {
     LiteralSource source = prepared.getLiteralSource();
-    return source == null || source.isVerified(readSchemaState(), session.state.getSettings());
+    return source == null || source.isVerified(readSchemaState(), session.state);
   }
 
   /** The description stays the one that the client knows. */
@@ -133,36 +140,55 @@ final class StatementDispatcher {
     CompletableFuture<SqlStatement> original =
         parseStatement(source.sql(), description.parameterTypeOids())
             .thenApply(parsed -> Objects.requireNonNull(parsed.getStatement()));
-    // With another field order, the client's text can be invalid while its values still hold.
-    boolean probesOriginal = source.fieldOrder() == session.state.getDateStyle().order();
-    return original.thenCompose(statement ->
-        analyzeStatement(
-                probesOriginal ? statement : Objects.requireNonNull(prepared.getStatement()))
-            .thenCompose(probe ->
-                source.isOutdated(probe.tableDigest(), state)
-                    ? (probesOriginal ? completedFuture(probe) : analyzeStatement(statement))
-                        .thenCompose(analysis ->
-                            applyAnalysis(
-                                statement, analysis, description, session.state.getSettings()))
-                    : completedFuture(
-                        new PreparedStatement(
-                            prepared.getStatement(),
-                            description,
-                            probe.isPureQuery(),
-                            new LiteralSource(
-                                source.sql(),
-                                probe.tableDigest(),
-                                state,
-                                source.fieldOrder(),
-                                source.inputSettings())))));
+    // With another field order or a renamed label, the client's text can be invalid while its
+    // values still hold.
+    boolean probesOriginal =
+        !source.hasLabels() && source.fieldOrder() == session.state.getDateStyle().order();
+    return original.thenCompose(statement -> {
+      SqlStatement probed =
+          probesOriginal ? statement : Objects.requireNonNull(prepared.getStatement());
+      return analyzeStatement(probed)
+          .thenCompose(probe ->
+              checkTables(probed, probe, state, source.hasTimeValues() || source.hasLabels())
+                  .thenCompose(check ->
+                      source.isOutdated(check)
+                          ? (probesOriginal ? completedFuture(probe) : analyzeStatement(statement))
+                              .thenCompose(analysis ->
+                                  applyAnalysis(statement, analysis, description, check))
+                          : completedFuture(
+                              new PreparedStatement(
+                                  prepared.getStatement(),
+                                  description,
+                                  probe.isPureQuery(),
+                                  source.withCheck(check)))));
+    });
+  }
+
+  /** The catalog of {@code analysis} can be that of an old snapshot. */
+  private CompletableFuture<Check> checkTables(
+      SqlStatement statement, Analysis analysis, SchemaState state, boolean hasValues) {
+    long timestamp = session.state.getTransactionTimestamp();
+    long digest = analysis.tableDigest();
+    ExecutionServices services = session.services.execution();
+    // No other transaction sees this one's schema changes, and it runs on the newest catalog.
+    if (!hasValues
+        || !session.transaction.isStarted()
+        || hasUnconfirmedSchemaChange
+        || services.database().isLagging()
+        || statement.getText().length() > StatementSource.MAX_INLINE_LENGTH) {
+      return completedFuture(new Check(state, timestamp, digest, digest));
+    }
+    return services
+        .readCurrentData(
+            session.eventLoop, reader -> engine.digestTables(statement, session.state, reader))
+        // The statement may be invalid there, or its snapshot may outlast the quorum.
+        .exceptionally(_ -> digest)
+        .thenApply(newestDigest -> new Check(state, timestamp, digest, newestDigest));
   }
 
   private SchemaState readSchemaState() {
-    return readSchemaState(session.state.getSettings());
-  }
-
-  private SchemaState readSchemaState(Settings settings) {
-    return SchemaState.read(session, settings.get(DataStatements.SEARCH_PATH), schemaChangeCount);
+    return SchemaState.read(
+        session, session.state.getSettings().get(DataStatements.SEARCH_PATH), schemaChangeCount);
   }
 
   /**
@@ -176,7 +202,9 @@ final class StatementDispatcher {
         || (statement.getKind() != StatementKind.READ && statement.getKind() != StatementKind.WRITE)
         || statement.getOffset() + statement.getText().length() > StatementSource.MAX_INLINE_LENGTH
         || session.transaction.isStarted()
-        || hasUnconfirmedSchemaChange) {
+        || hasUnconfirmedSchemaChange
+        // A change that this node has not applied can make it one, which needs Parse's time zone.
+        || statement.mayHaveTimeLiteral()) {
       return false;
     }
     session.block.startAnalysis();
@@ -189,7 +217,6 @@ final class StatementDispatcher {
     if (analysis == null || !analysis.result().resolvedSql().isEmpty()) {
       return false;
     }
-    Settings settings = session.state.getSettings();
     // The statement is stored by the current step, so the confirmation must be a later task.
     var _ =
         services
@@ -198,44 +225,45 @@ final class StatementDispatcher {
                 version ->
                     version == analysis.schemaVersion()
                         ? applyAnalysis(
-                            statement, analysis.result(), analysis.result().description(), settings)
+                            statement, analysis.result(), analysis.result().description(), null)
                         : completedFuture(parsed),
                 session.eventLoop)
             .thenAccept(analyzed -> session.statements.replace(name, parsed, analyzed));
     return true;
   }
 
+  /** {@code check} is null if the statement needs no {@link LiteralSource}. */
   private CompletableFuture<PreparedStatement> applyAnalysis(
-      SqlStatement statement, Analysis analysis, Description description, Settings settings) {
+      SqlStatement statement, Analysis analysis, Description description, @Nullable Check check) {
     boolean keepsText = analysis.resolvedSql().isEmpty();
+    // The padding keeps error positions relative to the client's text.
+    String padding = " ".repeat(statement.getOffset());
+    String text = keepsText ? statement.getText() : analysis.resolvedSql();
+    Settings settings = session.state.getSettings();
+    LiteralSource source =
+        check == null
+            ? null
+            : new LiteralSource(
+                padding + statement.getText(),
+                !EnumLiterals.removeAnnotations(text).equals(statement.getText()),
+                EnumLiterals.hasAnnotations(text),
+                settings.getDateStyle().order(),
+                statement.hasClockLiteral(text) ? null : settings,
+                check);
     if (keepsText
         && Arrays.equals(description.parameterTypeOids(), statement.getDeclaredTypeOids())) {
       return completedFuture(
-          new PreparedStatement(statement, description, analysis.isPureQuery(), null));
+          new PreparedStatement(statement, description, analysis.isPureQuery(), source));
     }
-    // The padding keeps error positions relative to the client's text.
-    String padding = " ".repeat(statement.getOffset());
-    String sql = padding + (keepsText ? statement.getText() : analysis.resolvedSql());
-    SchemaState state = keepsText ? null : readSchemaState(settings);
-
+    String sql = padding + text;
     return parse(
         sql,
-        () -> {
-          LiteralSource source =
-              state == null
-                  ? null
-                  : new LiteralSource(
-                      padding + statement.getText(),
-                      analysis.tableDigest(),
-                      state,
-                      settings.getDateStyle().order(),
-                      statement.hasClockLiteral(sql) ? null : settings);
-          return new PreparedStatement(
-              engine.prepare(sql, description.parameterTypeOids()),
-              description,
-              analysis.isPureQuery(),
-              source);
-        });
+        () ->
+            new PreparedStatement(
+                engine.prepare(sql, description.parameterTypeOids()),
+                description,
+                analysis.isPureQuery(),
+                source));
   }
 
   /** Writes the RowDescription or NoData of {@code portal}. */

@@ -175,6 +175,10 @@ final class StatementMeter {
   }
 
   private static String getText(Portal portal) {
+    LiteralSource source = portal.prepared.getLiteralSource();
+    if (source != null) {
+      return source.sql().stripLeading();
+    }
     return portal.literalSql != null ? portal.literalSql : getStatement(portal).getText();
   }
 }

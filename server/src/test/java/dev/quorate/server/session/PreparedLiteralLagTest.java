@@ -6,6 +6,8 @@ import dev.quorate.server.simulation.ClientConnection;
 import dev.quorate.server.simulation.ScriptedClusterTest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A prepared statement's literals on a node that has not yet applied an acknowledged migration. */
 class PreparedLiteralLagTest extends ScriptedClusterTest {
@@ -86,6 +88,60 @@ class PreparedLiteralLagTest extends ScriptedClusterTest {
     session.addExecution("SELECT nextval('ids') FROM generate_series(1, 9)", List.of(), false, 1);
     assertThat(executeWithBind(session)).startsWith("D(2026-06-01 09:00:00+09)");
     assertThat(session.query("SELECT currval('ids')")).startsWith("D(1)");
+  }
+
+  @Test
+  void changeAfterTheSnapshotCountsAtTheNextExecution() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    session.query("BEGIN READ ONLY; SELECT count(*) FROM pg_class");
+    queryInOtherSession("ALTER TABLE item ADD note text");
+    cluster.loop.runFor(REQUEST_MICROS);
+
+    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 00:00:00+09)");
+  }
+
+  @Test
+  void unappliedChangeCountsBeforeTheTimeZoneChanges() {
+    ClientConnection session = prepareInEarlierTimeZone();
+    session.query("SET TIME ZONE 'UTC'");
+    session.query("EXECUTE s");
+    alterItemWhileFollowerLags("");
+    session.query("EXECUTE s");
+    session.query("SET TIME ZONE 'Asia/Tokyo'");
+
+    assertThat(session.query("EXECUTE s")).startsWith("D(2026-06-01 09:00:00+09)");
+  }
+
+  @Test
+  void parseKeepsItsTimeZoneAfterAnUnappliedTypeChange() {
+    ClientConnection session = connect(FOLLOWER);
+    queryInOtherSession("CREATE TABLE item (created text)");
+    session.query("SET TIME ZONE 'UTC'");
+    session.query("TABLE item");
+    alterItemWhileFollowerLags(
+        "ALTER TABLE item ALTER created TYPE timestamptz USING created::timestamptz;");
+    session.addMessage('P', "s", "INSERT INTO item VALUES ('2026-06-01')", (short) 0);
+    cluster.loop.runUntil("the statement is prepared", session.sendSync()::isDone);
+    session.query("SET TIME ZONE 'Asia/Tokyo'");
+    executeWithBind(session);
+
+    assertThat(session.query("SELECT created FROM item")).startsWith("D(2026-06-01 09:00:00+09)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GRANT SELECT ON item TO PUBLIC", "ANALYZE item"})
+  void enumLiteralIsReadAgainAfterAnUnappliedCommand(String sql) {
+    ClientConnection session = connect(FOLLOWER);
+    session.query("CREATE TYPE state AS ENUM ('a', 'b'); CREATE TABLE item (id int, state state)");
+    session.query("INSERT INTO item VALUES (1, 'a'), (2, 'b')");
+    session.query("PREPARE s AS UPDATE item SET id = id WHERE state = 'a' RETURNING id");
+    queryInOtherSession(
+        "ALTER TYPE state RENAME VALUE 'a' TO 'x'; ALTER TYPE state RENAME VALUE 'b' TO 'a'");
+    assertThat(session.query("EXECUTE s")).startsWith("D(1)");
+
+    cluster.getNode(FOLLOWER).applyQueue.stall(5 * REQUEST_MICROS);
+    queryInOtherSession(sql);
+    assertThat(session.query("EXECUTE s")).startsWith("D(2)");
   }
 
   private ClientConnection prepareInEarlierTimeZone() {

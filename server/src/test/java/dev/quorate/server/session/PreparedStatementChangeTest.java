@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a prepared statement means after the schema or the search path has changed. */
 class PreparedStatementChangeTest extends WireSessionTest {
+  private static final String CREATE_PERSON =
+      "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE person AS SELECT 'a'::mood";
+
   @Test
   void reorderedColumnsAreRefused() throws IOException {
     client.query(
@@ -51,6 +56,92 @@ class PreparedStatementChangeTest extends WireSessionTest {
     assertThat(client.query("SET search_path = pg_catalog, public; EXECUTE s")).contains("D(7200)");
     assertThat(client.query("SET TIME ZONE -3; CREATE INDEX ON item (note); EXECUTE s"))
         .contains("D(10800)");
+  }
+
+  @Test
+  void enumLiteralKeepsItsLabelThroughRenames() throws IOException {
+    client.query(CREATE_PERSON);
+    client.query("PREPARE s AS SELECT count(*) FROM person WHERE mood = 'a'");
+    queryInOtherSession(
+        "ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood RENAME VALUE 'b' TO 'a'");
+    assertThat(client.query("EXECUTE s")).contains("D(1)");
+  }
+
+  @Test
+  void everyFormOfEnumLiteralKeepsItsLabel() throws IOException {
+    client.query(CREATE_PERSON);
+    client
+        .parse(
+            "s",
+            """
+             SELECT 'a', mood 'a', E'\\x62'::mood, '[0:2]={b,NULL,a}'::mood[], '{}'::mood[],
+              mood=$$a$$, mood IN ('b', 'a'), coalesce(NULL::mood, 'b')
+            FROM person GROUP BY mood, coalesce(NULL::mood, 'b')
+            """)
+        .add('D', 'S', "s")
+        .sync();
+    queryInOtherSession("ALTER TYPE mood RENAME VALUE 'a' TO 'c d'");
+    assertThat(client.bind("", "s").execute("", 0).sync())
+        .contains("D(a,c d,b,[0:2]={b,NULL,\"c d\"},{},t,t,b)");
+    client.query("BEGIN; ALTER TYPE mood RENAME VALUE 'b' TO 'a'");
+    assertThat(client.bind("", "s").execute("", 0).sync())
+        .contains("D(a,c d,a,[0:2]={a,NULL,\"c d\"},{},t,t,a)");
+  }
+
+  @Test
+  void enumLiteralIsReadAgainAfterItsTableChanged() throws IOException {
+    client.query(CREATE_PERSON);
+    client.query("PREPARE s AS UPDATE person SET mood = 'a' RETURNING mood::text");
+    client.query("ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood ADD VALUE 'a'");
+    assertThat(client.query("EXECUTE s")).contains("D(c)");
+    client.query("ALTER TABLE person ADD note text");
+    assertThat(client.query("EXECUTE s")).contains("D(a)");
+    client.query("ALTER TYPE mood RENAME VALUE 'a' TO 'd'; CREATE TYPE grade AS ENUM ('a')");
+    client.query("ALTER TABLE person ALTER mood TYPE grade USING 'a'");
+    assertThat(client.query("EXECUTE s")).contains("D(a)");
+  }
+
+  @Test
+  void activityShowsTheTextOfTheClient() throws IOException {
+    client.query(CREATE_PERSON);
+    String sql = "SELECT 'a'::mood, query FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    client.parse("s", sql).add('D', 'S', "s").sync();
+    assertThat(client.bind("", "s").execute("", 0).sync()).contains("D(a," + sql + ")");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"force_generic_plan", "force_custom_plan"})
+  void enumLiteralKeepsItsLabelInRowsAndRanges(String planCacheMode) throws IOException {
+    client.query(CREATE_PERSON);
+    client.query(
+        """
+        ALTER TABLE person ALTER mood SET DEFAULT 'a';
+        CREATE TYPE moods AS RANGE (subtype = mood);
+        CREATE DOMAIN temper AS mood;
+        PREPARE s AS SELECT '(b)'::person, '[a,b]'::moods, 'a'::temper FROM person WHERE mood<='a'
+        """);
+    client.query(
+        "ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood RENAME VALUE 'b' TO 'a'");
+    assertThat(client.query("SET plan_cache_mode = " + planCacheMode + "; EXECUTE s"))
+        .contains("D((a),[c,a],c)");
+  }
+
+  @Test
+  void literalKeepsTheTimeZoneOfItsFirstUseAsATimeValue() throws IOException {
+    client.query("CREATE TABLE event (created text); SET TIME ZONE 'UTC'");
+    client.query("PREPARE s AS INSERT INTO event VALUES ('1970-01-01')");
+    client.query("ALTER TABLE event ALTER created TYPE timestamptz USING NULL; EXECUTE s");
+    client.query("SET TIME ZONE -1; EXECUTE s");
+    assertThat(client.query("SELECT extract(epoch FROM created)::int FROM event"))
+        .contains("D(0) D(0)");
+  }
+
+  @Test
+  void literalIsReadAgainAfterItsColumnBecameText() throws IOException {
+    client.query("CREATE TABLE event (created timestamptz)");
+    client.query("PREPARE s AS INSERT INTO event VALUES ('1970-01-01')");
+    client.query("ALTER TABLE event ALTER created TYPE text; EXECUTE s");
+    assertThat(client.query("TABLE event")).contains("D(1970-01-01)");
   }
 
   @Test

@@ -435,6 +435,10 @@ public final class Binder {
     return statement.bindsParametersAsLiterals();
   }
 
+  public EnumLiterals getEnumLiterals() {
+    return statement.literals.enumLiterals;
+  }
+
   /** Returns the date, time and OID alias literals of {@code tree}; call it after binding that. */
   public List<TypedLiteral> findContextualLiterals(Object tree) {
     return statement.literals.findContextualLiterals(tree);

@@ -5,17 +5,32 @@ import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.EnumLabel;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A context for the input function of a literal. It records the session state that was read. */
 final class InputContext implements FunctionContext {
   private final FunctionContext session;
+  private final List<Integer> annotatedOids;
+  private final List<Integer> labelOids = new ArrayList<>();
   private boolean hasReadClock;
   private boolean hasReadTimeZone;
   private boolean hasReadDateStyle;
 
   InputContext(FunctionContext session) {
+    this(session, List.of());
+  }
+
+  /** The enum labels of the input are {@code annotatedOids}, in order, whatever their names. */
+  InputContext(FunctionContext session, List<Integer> annotatedOids) {
     this.session = session;
+    this.annotatedOids = annotatedOids;
+  }
+
+  /** Returns the enum labels that have been read, in order. */
+  List<Integer> getLabelOids() {
+    return labelOids;
   }
 
   boolean hasReadClock() {
@@ -56,7 +71,17 @@ final class InputContext implements FunctionContext {
 
   @Override
   public EnumLabel requireCommitted(EnumLabel label) {
+    labelOids.add(label.oid());
     return session.requireCommitted(label);
+  }
+
+  @Override
+  public @Nullable EnumLabel findFixedLabel(List<EnumLabel> labels) {
+    if (labelOids.size() >= annotatedOids.size()) {
+      return null;
+    }
+    int oid = annotatedOids.get(labelOids.size());
+    return labels.stream().filter(label -> label.oid() == oid).findFirst().orElse(null);
   }
 
   @Override

@@ -34,6 +34,7 @@ import java.util.function.Supplier;
 final class LiteralInputs {
   private record Input(String text, DataType type) {}
 
+  final EnumLiterals enumLiterals = new EnumLiterals();
   private final List<Input> inputs = new ArrayList<>();
   private final StatementState statement;
   private ExecutionContext context;
@@ -89,8 +90,12 @@ final class LiteralInputs {
 
   private Scalar bindLiteral(
       String text, DataType type, Cast cast, CastContext castContext, ExecutionContext source) {
-    InputContext input = new InputContext(source);
+    InputContext input = new InputContext(source, enumLiterals.getAnnotatedOids(text));
     Object value = cast.function().call(input, text);
+    // A TypedLiteral is parsed again, by the names of its labels.
+    if (!TypedLiteral.hasContextualInput(type)) {
+      enumLiterals.recordLabels(text, input.getLabelOids());
+    }
     StatementMemory.reserveConstant(Values.estimateBytesBySampling(value));
     inputs.add(new Input(text, type));
     BindingTrace trace = statement.findTrace();

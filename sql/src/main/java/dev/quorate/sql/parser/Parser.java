@@ -7,9 +7,11 @@ import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.error.SqlException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The parser's entry points. Each throws {@link SqlException} for text that it refuses. */
 public final class Parser {
@@ -105,13 +107,23 @@ public final class Parser {
 
   /** Returns {@code sql} with new values for the quoted strings that start at the given offsets. */
   public static String replaceStrings(String sql, Map<Integer, String> valuesByOffset) {
+    Map<Integer, UnaryOperator<String>> replacersByOffset = new HashMap<>();
+    valuesByOffset.forEach(
+        (offset, value) -> replacersByOffset.put(offset, _ -> Identifiers.quoteLiteral(value)));
+    return replaceTokens(sql, replacersByOffset);
+  }
+
+  /** Returns {@code sql} with new source for the tokens that start at the given offsets. */
+  public static String replaceTokens(
+      String sql, Map<Integer, UnaryOperator<String>> replacersByOffset) {
     Lexer lexer = new Lexer(sql);
     StringBuilder result = new StringBuilder();
     int copiedEnd = 0;
     while (lexer.advance() != Token.Kind.END) {
-      String value = valuesByOffset.get(lexer.getStart());
-      if (value != null) {
-        result.append(sql, copiedEnd, lexer.getStart()).append(Identifiers.quoteLiteral(value));
+      UnaryOperator<String> replacer = replacersByOffset.get(lexer.getStart());
+      if (replacer != null) {
+        result.append(sql, copiedEnd, lexer.getStart());
+        result.append(replacer.apply(sql.substring(lexer.getStart(), lexer.getEnd())));
         copiedEnd = lexer.getEnd();
       }
     }

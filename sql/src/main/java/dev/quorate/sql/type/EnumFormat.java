@@ -26,7 +26,8 @@ final class EnumFormat implements TypeFormat {
 
   @Override
   public Object parseText(String text, TypeContext context) {
-    EnumLabel label = labelsByName.get(text);
+    EnumLabel fixedLabel = context.findFixedLabel(labels);
+    EnumLabel label = fixedLabel != null ? fixedLabel : labelsByName.get(text);
     if (label == null) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,

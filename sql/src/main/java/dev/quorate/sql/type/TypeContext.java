@@ -3,6 +3,7 @@ package dev.quorate.sql.type;
 import dev.quorate.sql.error.SqlException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The session state that text input and output depend on. */
@@ -50,6 +51,13 @@ public interface TypeContext {
   /** Returns {@code label}, or throws 55P04 if the current transaction added it to its type. */
   default EnumLabel requireCommitted(EnumLabel label) {
     return label;
+  }
+
+  /**
+   * Returns the one of {@code labels} that the next enum input denotes, or null to use its name.
+   */
+  default @Nullable EnumLabel findFixedLabel(List<EnumLabel> labels) {
+    return null;
   }
 
   /**

@@ -26,7 +26,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
 | `routine_cursor_is_not_a_portal.sql` | The session adopts a routine's cursor only at FETCH, MOVE or CLOSE | `SessionIssuesIT.routineCursorIsAPortal` |
 | `routine_cursor_needs_type_schema.sql` | FETCH resolves the names of the columns' types as the client | `SessionIssuesIT.routineCursorNeedsNoTypeSchema` |
-| `wrapper_call_in_transaction_gets_08007.py` | The wrapper takes every CALL for one that can commit | `SessionIssuesIT.wrapperReports40001ForACallInATransaction` |
 | `raise_lets_unique_index_accept_duplicate.py` | The scan for rows without an entry does not see open transactions | `Version3KnownIssuesTest` |
 | `upgrade_breaks_whole_row_views.py` | From version 4, the whole rows of two tables unite to a record without fields | `Version3KnownIssuesTest` |
 | `view_migration_uses_shadowed_alias.py` | The migration qualifies a column with an alias that a subquery shadows | `Version3KnownIssuesTest` |

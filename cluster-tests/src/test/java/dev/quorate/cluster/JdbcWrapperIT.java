@@ -165,6 +165,23 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void callInATransactionGets40001AndTheConnectionMoves() throws Exception {
+    executeDirectly("CREATE PROCEDURE insert_one() LANGUAGE sql AS $$" + INSERT + "$$");
+    for (String sql : List.of("CALL insert_one()", "DO $$BEGIN CALL insert_one(); END$$")) {
+      try (Connection connection = connect();
+          Statement statement = connection.createStatement()) {
+        connection.setAutoCommit(false);
+        statement.execute(sql);
+        breakSocket(connection);
+
+        assertSqlState("40001", () -> statement.execute(sql));
+        connection.rollback();
+        assertThat(countItems(connection)).isZero();
+      }
+    }
+  }
+
+  @Test
   void commitThatFailsAfterAFailoverEndsItsTransaction() throws Exception {
     int victimId = cluster.waitForCoordinator();
     try (Connection connection =

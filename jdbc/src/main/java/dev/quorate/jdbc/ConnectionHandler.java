@@ -506,7 +506,7 @@ final class ConnectionHandler implements Invocation.Handler {
       }
       abandonTransaction(inTransaction);
       throw kind.compareTo(SqlKind.CONTROL) >= 0
-              || (kind == SqlKind.IMMEDIATE_EFFECT && !inTransaction)
+              || ((kind == SqlKind.IMMEDIATE_EFFECT || kind == SqlKind.PROCEDURE) && !inTransaction)
           ? SqlErrors.createOutcomeUnknown("the statement", e)
           : SqlErrors.createRolledBack(e);
     }

@@ -17,6 +17,8 @@ enum SqlKind {
   IMMEDIATE_EFFECT,
   /** Changes rows, or calls a function that may, and cannot end a transaction block. */
   WRITE,
+  /** Runs procedural code, which may commit unless it is in a transaction block. */
+  PROCEDURE,
   /** May commit. */
   CONTROL,
   /** May commit, or leave state in the session that a new connection would lack. */
@@ -24,7 +26,8 @@ enum SqlKind {
   /** May commit, and leaves a cursor in the session that a new connection would lack. */
   HOLDABLE_CURSOR;
 
-  private static final Pattern FIRST_WORDS = Pattern.compile("[\\s(]*+(\\w*+)\\s*+(\\w*+)");
+  private static final Pattern FIRST_WORDS =
+      Pattern.compile("[\\s(]*+(?:\\{[\\s?=]*+)?+(\\w*+)\\s*+(\\w*+)");
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "\\b(?:set_config(?!\\s*+\\([^()]*,\\s*+true\\s*+\\))|"
@@ -137,6 +140,7 @@ enum SqlKind {
       case "select", "values", "table" -> classifyQuery(sql);
       case "with" -> classifyQueryWithTarget(sql);
       case "show" -> READ;
+      case "call", "do" -> PROCEDURE;
       case "insert", "update", "delete", "merge", "truncate", "notify" -> WRITE;
       // Some DDL cannot run in a transaction block, so it is never wrapped in one.
       case "create",

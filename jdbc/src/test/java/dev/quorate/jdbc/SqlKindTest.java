@@ -25,8 +25,10 @@ class SqlKindTest {
           WRITE   | SELECT count(*) FROM "Post"(1) AS t(a)
           WRITE   | SELECT coalesce(größe(1), 0)
           READ    | SELECT count(*), a::numeric(5), pg_catalog.sqrt(2) FROM (VALUES (1)) AS t(a) WHERE a IN (1)
-          SESSION | {? = call transfer(?)}
-          SESSION | CALL transfer(1)
+          PROCEDURE | {? = call transfer(?)}
+          PROCEDURE | CALL transfer(1)
+          PROCEDURE | DO $$BEGIN COMMIT; END$$
+          CONTROL | CALL transfer(1); COMMIT
           WRITE   | WITH moved AS (DELETE FROM a RETURNING *) SELECT * FROM moved
           WRITE   | UPDATE a SET b = CASE WHEN c THEN 1 END; SELECT 1
           CONTROL | UPDATE a SET b = 1; COMMIT

@@ -32,10 +32,4 @@ class SessionIssuesIT {
   void routineCursorNeedsNoTypeSchema() throws Exception {
     IssueScript.assertPasses("routine_cursor_needs_type_schema.sql", directory);
   }
-
-  @Test
-  @ExpectedToFail("The wrapper takes every CALL for one that can commit")
-  void wrapperReports40001ForACallInATransaction() throws Exception {
-    IssueScript.assertPasses("wrapper_call_in_transaction_gets_08007.py", directory);
-  }
 }

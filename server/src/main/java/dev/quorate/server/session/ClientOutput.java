@@ -8,6 +8,7 @@ import dev.quorate.sql.type.Encoding;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class ClientOutput implements RowDestination {
   private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int MAX_BATCHED_BYTES = 4 << 10;
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
+
+  /** At one byte for each keep-alive, this lasts over 15 minutes. */
+  private static final int COPY_TAIL_BYTES = 4 << 10;
 
   /** Buffers are at least half full, so this holds the 4 MiB that Linux buffers for PostgreSQL. */
   private static final int MAX_RUN_AHEAD_BYTES = 8 << 20;
@@ -43,6 +47,9 @@ final class ClientOutput implements RowDestination {
 
   /** Null unless the channel is behind, or a large buffer is being sent. */
   private @Nullable OutputBacklog backlog;
+
+  /** The encoded end of the last chunk of COPY TO, which precedes any other output. */
+  private @Nullable ByteBuf copyTail;
 
   private long resultByteCount;
   private boolean isFlushRequested;
@@ -100,6 +107,36 @@ final class ClientOutput implements RowDestination {
       updateEncoding();
       send(Unpooled.wrappedBuffer(messages));
     }
+  }
+
+  /**
+   * Sends a chunk of a result that continues. asyncpg discards the CopyData that precedes another
+   * kind of message, so the end of such a chunk is withheld, and its bytes are the keep-alives.
+   */
+  void writePartialResult(byte[] messages) {
+    if (!hasCopyData(messages)) {
+      writeMessages(messages);
+      return;
+    }
+    resultByteCount += messages.length;
+    flushEarly();
+    updateEncoding();
+    sendCopyTail();
+    ByteBuf chunk = encode(Unpooled.wrappedBuffer(messages));
+    int tailIndex = Math.max(chunk.readerIndex(), chunk.writerIndex() - COPY_TAIL_BYTES);
+    copyTail = Unpooled.copiedBuffer(chunk.slice(tailIndex, chunk.writerIndex() - tailIndex));
+    sendEncoded(chunk.writerIndex(tailIndex));
+  }
+
+  private static boolean hasCopyData(byte[] messages) {
+    ByteBuffer input = ByteBuffer.wrap(messages);
+    int index = 0;
+    while (index < messages.length
+        && messages[index] != BackendEncoder.DATA_ROW
+        && messages[index] != BackendEncoder.COPY_DATA) {
+      index += 1 + input.getInt(index + 1);
+    }
+    return index < messages.length && messages[index] == BackendEncoder.COPY_DATA;
   }
 
   void writeSignal(BackendEncoder.Signal signal) {
@@ -254,17 +291,42 @@ final class ClientOutput implements RowDestination {
 
   /** Sends a message that is valid at any time and changes nothing, ahead of the buffered ones. */
   void sendKeepAlive() {
+    if (copyTail != null) {
+      if (copyTail.isReadable()) {
+        sendEncoded(Unpooled.buffer(1).writeByte(copyTail.readByte()));
+      }
+      return;
+    }
     ByteBuf message = channel.alloc().ioBuffer();
     BackendEncoder.writeParameterStatus(message, "in_hot_standby", "off");
     send(message);
   }
 
   private void send(ByteBuf utf8Messages) {
-    ByteBuf messages =
-        encoding == Encoding.UTF8
-            ? utf8Messages
-            : MessageTranscoder.transcode(utf8Messages, encoding.getCharset());
-    if (backlog == null && !hasRunAhead && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
+    sendCopyTail();
+    sendEncoded(encode(utf8Messages));
+  }
+
+  private void sendCopyTail() {
+    ByteBuf tail = copyTail;
+    if (tail != null) {
+      copyTail = null;
+      sendEncoded(tail);
+    }
+  }
+
+  private ByteBuf encode(ByteBuf utf8Messages) {
+    return encoding == Encoding.UTF8
+        ? utf8Messages
+        : MessageTranscoder.transcode(utf8Messages, encoding.getCharset());
+  }
+
+  private void sendEncoded(ByteBuf messages) {
+    if (!messages.isReadable()) {
+      messages.release();
+    } else if (backlog == null
+        && !hasRunAhead
+        && messages.readableBytes() <= OutputBacklog.SLICE_BYTES) {
       channel.writeAndFlush(messages, channel.voidPromise());
       acknowledgments.handleWrite();
     } else if (channel.isOpen()) {
@@ -305,6 +367,10 @@ final class ClientOutput implements RowDestination {
 
   void close() {
     memory.setOutputBytes(0);
+    if (copyTail != null) {
+      copyTail.release();
+      copyTail = null;
+    }
     if (backlog != null) {
       backlog.close();
       backlog = null;

@@ -378,7 +378,7 @@ final class DataStatements {
       return completedFuture(reply);
     }
     if (reply.output().length > 0) {
-      session.output.writeMessages(reply.output());
+      session.output.writePartialResult(reply.output());
     }
     return session
         .output

@@ -8,6 +8,7 @@ import static dev.quorate.server.session.TestCluster.startInBackground;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -240,6 +241,29 @@ class InterruptionTest {
       assertThat(waiting.readUntil('S')).isEqualTo("S(in_hot_standby=off)");
       execute(other, "ROLLBACK");
       assertThat(waiting.readUntil('Z')).isEqualTo("C(UPDATE 1) Z(I)");
+    }
+  }
+
+  private static final String PAUSING_COPY =
+      "COPY (SELECT repeat('x', 1000), pg_sleep(CASE n WHEN 600 THEN 2 ELSE 0 END)"
+          + " FROM generate_series(1, 900) n) TO STDOUT";
+
+  @Test
+  void copyDataHasNoKeepAliveBetweenItsMessages() throws Exception {
+    try (WireClient client = new WireClient(cluster.getPort(nodeId))) {
+      client.add('Q', PAUSING_COPY + "; SELECT pg_sleep(1)").readUntil('d');
+
+      assertThat(client.readUntil('S')).contains("d c ");
+    }
+  }
+
+  @Test
+  void pausingCopyOutlastsASocketTimeout() throws Exception {
+    try (Connection client = cluster.connect(nodeId, "user=quorate&socketTimeout=1")) {
+      StringWriter text = new StringWriter();
+      client.unwrap(PGConnection.class).getCopyAPI().copyOut(PAUSING_COPY, text);
+
+      assertThat(text.toString()).isEqualTo(("x".repeat(1000) + "\t\n").repeat(900));
     }
   }
 

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Each node collected only its own range of process IDs.
 
 **Fix.** The coordinator also frees the claims of a node that was no member in two runs in a row. A node that is removed and added
-again while it runs would then have sessions with emptied tables, so a session checks its claims once for each route, and ends
+again while it runs would then have sessions with emptied tables, so a session [checks its claims](readded-node-reads-freed-temporary-table.md), and ends
 with 57P01 if they are gone.
 
 **Cost.** The coordinator scans all claims every 5 s, and a session with temporary tables makes one more read after a failover;

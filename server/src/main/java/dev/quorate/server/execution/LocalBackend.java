@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.catalog.TemporaryStorage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -49,6 +50,9 @@ public final class LocalBackend implements Backend {
 
   private boolean isBeginPending;
   private long waitedNanos;
+
+  /** Whether the transaction's snapshot is imported, and so can precede the temporary tables. */
+  private boolean isAdopted;
 
   /** When the current request arrived, less the waits that its session's node has reported. */
   private long requestStartNanos;
@@ -110,6 +114,7 @@ public final class LocalBackend implements Backend {
   public void beginTransaction(long waitedNanos) {
     this.waitedNanos = waitedNanos;
     isBeginPending = true;
+    isAdopted = false;
   }
 
   /** Follows {@link #beginTransaction} on a replica, and supplies that transaction. */
@@ -118,6 +123,7 @@ public final class LocalBackend implements Backend {
     shedReply = null;
     savepoints.clear();
     transaction = reader;
+    isAdopted = true;
   }
 
   @Override
@@ -219,6 +225,7 @@ public final class LocalBackend implements Backend {
             statement -> {
               // A catalog that is not cached is loaded first, or no statement would ever be short.
               engine.getCatalog(local);
+              checkTemporaryStorage(local, request);
               local.startRecording(mayBeLong);
               return new ExecuteAttempt(request, request.source().resolve(engine), local, statement)
                   .run(engine, session, suppliedValues);
@@ -357,9 +364,29 @@ public final class LocalBackend implements Backend {
         source,
         request.hasFlag(Request.Execute.COMMIT_FOLLOWS),
         null,
-        statement ->
-            new ExecuteAttempt(request, source.resolve(engine), open, statement)
-                .run(engine, session, VolatileValues.NONE));
+        statement -> {
+          if (!isAdopted) {
+            checkTemporaryStorage(open, request);
+          }
+          return new ExecuteAttempt(request, source.resolve(engine), open, statement)
+                .run(engine, session, VolatileValues.NONE);
+        });
+  }
+
+  /**
+   * Ends a session whose temporary tables were freed while its node was no member. It runs within
+   * each attempt at {@code request}, since only that snapshot shows what the statement would read.
+   */
+  void checkTemporaryStorage(Transaction open, Request.Execute request) {
+    Request.PortalCall call = request.portalCall();
+    if (!session.getTemporaryObjects().isEmpty()
+        && (call == null || call.action() == Request.PortalCall.Action.OPEN)
+        && request.source().resolve(engine).needsSnapshot()
+        && TemporaryStorage.isFreed(open, session.getProcessId(), engine.createContext(session, open).getCatalog())) {
+      throw new SqlException(
+          SqlState.ADMIN_SHUTDOWN,
+          "terminating connection because the storage of its temporary tables was freed");
+    }
   }
 
   private CompletableFuture<Reply> describe(Transaction open, StatementSource source) {

@@ -265,6 +265,7 @@ final class Replayer {
                 statement.forbidStreaming(Reply.MISMATCH_ERROR);
                 transaction.watchAbsentKeys(step.locks().absentKeyLsn());
               }
+              backend.checkTemporaryStorage(transaction, execute);
               Integer savepoint =
                   step.portalSnapshot() == null ? null : step.portalSnapshot().savepoint();
               if (savepoint != null) {

@@ -69,7 +69,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   private final ConnectionMemory memory =
       new ConnectionMemory(reason -> requestTermination(Errors.toSqlException(reason)));
   private final MessageHandler messages;
-  private final TemporaryStorageCheck storageCheck;
   private final int secretKey;
 
   private final long startTimestamp = DateTimes.readClock();
@@ -135,12 +134,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     meter = new StatementMeter(this, counters);
     replication = isReplication ? new ReplicationSession(this, channel) : null;
     messages = new MessageHandler(this, isSuperuser);
-    storageCheck = new TemporaryStorageCheck(this, router);
   }
 
   /** Completes when the transaction can start another data statement. */
   CompletableFuture<?> prepareForStatement() {
-    return Steps.runAfter(storageCheck.runIfDue(), portals::prepareForStatement);
+    return portals.prepareForStatement();
   }
 
   int getSecretKey() {

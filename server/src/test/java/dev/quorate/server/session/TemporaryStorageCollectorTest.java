@@ -1,5 +1,7 @@
 package dev.quorate.server.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.server.session.SessionRegistry.IDS_PER_NODE;
 import static dev.quorate.server.session.TestCluster.COORDINATOR;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
@@ -82,6 +84,29 @@ class TemporaryStorageCollectorTest {
         }
         waitUntil(() -> observer.query("TABLE quorate_temporary_storage").contains("SELECT 0"));
       }
+    }
+  }
+
+  /** The collector's commit can follow the node's return, so the route need not change. */
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, auto",
+    "BEGIN ISOLATION LEVEL READ COMMITTED, auto",
+    "BEGIN ISOLATION LEVEL READ COMMITTED, off",
+    "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY, auto"
+  })
+  void statementNeverReadsFreedStorage(String firstSql, String mode, @TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        WireClient administrator = new WireClient(cluster.getPort(COORDINATOR));
+        WireClient owner = new WireClient(cluster.getPort(FOLLOWER))) {
+      owner.query("SET quorate.local_execution = " + mode);
+      owner.query("CREATE TEMPORARY TABLE scratch AS SELECT 1");
+      assertThat(owner.query(firstSql + "; TABLE scratch")).contains("D(1)");
+      administrator.query(
+          "SELECT quorate_free_temporary_storage(pid, id) FROM quorate_temporary_storage");
+
+      assertThat(owner.query("TABLE scratch")).isEqualTo("E(57P01) EOF");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import java.util.Collections;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
@@ -133,6 +134,28 @@ public final class TemporaryStorage {
    * Claims the storage of the temporary objects of {@code catalog}, and frees the session's rest.
    */
   public static void updateClaims(Transaction transaction, int processId, Catalog catalog) {
+    Map<Integer, byte[]> kindsById = listStorageKinds(catalog);
+    readKinds(transaction, processId, processId + 1)
+        .forEach((claim, kind) -> {
+          if (Use.find(kind) == null && kindsById.remove(claim.id()) == null) {
+            free(transaction, claim);
+          }
+        });
+    kindsById.forEach(
+        (id, kind) -> transaction.put(new Claim(processId, id).toKey(), kind, ColumnMasks.ALL));
+  }
+
+  /**
+   * Returns whether the running statement's snapshot lacks storage of the temporary objects of
+   * {@code catalog}. Claims are freed in the order of their IDs, so it reads only the first.
+   */
+  public static boolean isFreed(Transaction transaction, int processId, Catalog catalog) {
+    Set<Integer> ids = listStorageKinds(catalog).keySet();
+    return !ids.isEmpty()
+        && transaction.get(new Claim(processId, Collections.min(ids)).toKey(), ColumnMasks.NONE) == null;
+  }
+
+  private static Map<Integer, byte[]> listStorageKinds(Catalog catalog) {
     Map<Integer, byte[]> kindsById = new HashMap<>();
     for (Relation relation : catalog.listTemporaryRelations()) {
       if (relation instanceof Table table) {
@@ -143,14 +166,7 @@ public final class TemporaryStorage {
         kindsById.put(((Sequence) relation).storageId(), SEQUENCE);
       }
     }
-    readKinds(transaction, processId, processId + 1)
-        .forEach((claim, kind) -> {
-          if (Use.find(kind) == null && kindsById.remove(claim.id()) == null) {
-            free(transaction, claim);
-          }
-        });
-    kindsById.forEach(
-        (id, kind) -> transaction.put(new Claim(processId, id).toKey(), kind, ColumnMasks.ALL));
+    return kindsById;
   }
 
   /** Replaces the claims of a session on permanent objects. It needs {@link ClusterVersion#V3}. */

@@ -1,6 +1,6 @@
 # A replay that locked other rows ignored the new holder of its original lock
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `replay_ignores_holder_of_original_lock.py`.
 
@@ -12,11 +12,12 @@ Status: open
 replay with another digest gets 40001. A serializable statement of local execution has none: it can lock other rows in any replay, with or
 without a failover.
 
-A READ COMMITTED statement that has rechecked a changed row has none either, which leaves the bug open for it
-(`replayThatLocksOtherRowsFailsAfterALockWait`, expected to fail). The first version gave it one, and an independent tester (a model) found that any such
+A READ COMMITTED statement that has rechecked a changed row records the hashes of its rows instead. Those that it rechecked and did not write are optional, and
+the replay must lock all others and no further one. The first version gave it a digest, and an independent tester (a model) found that any such
 statement then got a needless 40001 in a failover (`lock_wait_prevents_replay.py`): its digest has rows that the recheck rejected, and the replay does not lock those.
+The second gave it nothing, which left the bug open for it. Beyond 2,048 locks it has the digest, which can only refuse too much.
 
-**Cost.** A hash for each row lock, and 16 bytes in the reply. A replay also fails if a new row, and no other holder, has changed its choice
+**Cost.** A hash for each row lock, and 16 bytes in the reply, or 16 for each row after a recheck. A replay also fails if a new row, and no other holder, has changed its choice
 of rows.
 
-**Test.** `ReplayExclusionTest.replayThatLocksOtherRowsFails`.
+**Test.** `ReplayExclusionTest.replayThatLocksOtherRowsFails`, `replayThatLocksOtherRowsFailsAfterALockWait` and `replayThatOmitsARowWrittenAfterALockWaitFails`.

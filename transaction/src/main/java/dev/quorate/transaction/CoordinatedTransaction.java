@@ -49,6 +49,9 @@ public interface CoordinatedTransaction extends Transaction {
    */
   boolean hasRecheckedRow();
 
+  /** Returns the rows of that digest at READ COMMITTED, or null if they are too many. */
+  @Nullable RowLockSet findRowLockSet();
+
   /**
    * Makes the running attempt treat the writes since {@code savepoint} as its own: its snapshot
    * lacks them, and its locking reads skip their rows. None of them may have changed the schema.

@@ -1,5 +1,7 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.transaction.RowLockSet;
+import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Transaction;
@@ -11,23 +13,36 @@ import dev.quorate.transaction.Transaction;
  * @param absentKeyStamp see {@link CoordinatedTransaction#getAbsentKeyStamp}
  * @param absentKeyLsn see {@link CoordinatedTransaction#getAbsentKeyLsn}
  * @param rowLockDigest see {@link CoordinatedTransaction#getRowLockDigest}. It is 0 before cluster
- *     version 5, and after {@link CoordinatedTransaction#hasRecheckedRow}.
+ *     version 5, and if there is a {@code rowLockSet}.
+ * @param rowLockSet replaces the digest after {@link CoordinatedTransaction#hasRecheckedRow}, unless
+ *     the rows are too many
  */
 public record LockSummary(
-    boolean locksThroughView, long absentKeyStamp, long absentKeyLsn, long rowLockDigest) {
-  public static final LockSummary NONE = new LockSummary(false, 0, 0, 0);
+    boolean locksThroughView, long absentKeyStamp, long absentKeyLsn, long rowLockDigest, @Nullable RowLockSet rowLockSet) {
+  public static final LockSummary NONE = new LockSummary(false, 0, 0, 0, null);
 
   /** Summarizes the running attempt of {@code transaction}. */
   static LockSummary create(
       boolean locksThroughView, Transaction transaction, ClusterVersion version) {
-    return transaction instanceof CoordinatedTransaction coordinated
-        ? new LockSummary(
-            locksThroughView,
-            coordinated.getAbsentKeyStamp(),
-            transaction.getAbsentKeyLsn(),
-            version.isAtLeast(ClusterVersion.V5) && !coordinated.hasRecheckedRow()
-                ? coordinated.getRowLockDigest()
-                : 0)
-        : new LockSummary(locksThroughView, 0, transaction.getAbsentKeyLsn(), 0);
+    if (!(transaction instanceof CoordinatedTransaction coordinated)) {
+      return new LockSummary(locksThroughView, 0, transaction.getAbsentKeyLsn(), 0, null);
+    }
+    boolean describesRows = version.isAtLeast(ClusterVersion.V5);
+    RowLockSet rows = describesRows && coordinated.hasRecheckedRow() ? coordinated.findRowLockSet() : null;
+    return new LockSummary(
+        locksThroughView,
+        coordinated.getAbsentKeyStamp(),
+        transaction.getAbsentKeyLsn(),
+        describesRows && rows == null ? coordinated.getRowLockDigest() : 0,
+        rows);
+  }
+
+  /** Returns whether the running attempt of {@code replay} is known to have locked other rows. */
+  boolean hasOtherRowsThan(CoordinatedTransaction replay) {
+    if (rowLockSet == null) {
+      return rowLockDigest != 0 && rowLockDigest != replay.getRowLockDigest();
+    }
+    RowLockSet rows = replay.findRowLockSet();
+    return rows == null || !rows.isCompatibleWith(rowLockSet);
   }
 }

@@ -125,6 +125,7 @@ public record ReplayStep(
   public long estimateBytes() {
     long sizeBytes = 256L + Long.BYTES * (long) volatileValues.length;
     sizeBytes += accessLog == null ? 0 : accessLog.length;
+    sizeBytes += locks.rowLockSet() == null ? 0 : 64L * locks.rowLockSet().countHashes();
     if (request instanceof Request.Execute execute) {
       sizeBytes += execute.source().text().length() + execute.parameters().countBytes();
     }

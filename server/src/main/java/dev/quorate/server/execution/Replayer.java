@@ -332,11 +332,7 @@ final class Replayer {
       throw Reply.MISMATCH_ERROR;
     }
     // The check of exclusion covers only the locks that the replay takes.
-    long earlierDigest = step.locks().rowLockDigest();
-    if (replay.grantedSteps() != null
-        && isAnswered
-        && earlierDigest != 0
-        && earlierDigest != transaction.getRowLockDigest()) {
+    if (replay.grantedSteps() != null && isAnswered && step.locks().hasOtherRowsThan(transaction)) {
       throw Reply.LOST_LOCK_ERROR;
     }
   }

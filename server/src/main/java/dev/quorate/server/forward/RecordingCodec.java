@@ -1,5 +1,7 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.transaction.RowLockSet;
+import java.util.HashSet;
 import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
@@ -26,6 +28,10 @@ final class RecordingCodec {
 
   private static final long ROW_LOCK_DIGEST_TAG = Long.MIN_VALUE + 5;
 
+  // These occur once for each hash of a RowLockSet, even for 0.
+  private static final long REQUIRED_ROW_TAG = Long.MIN_VALUE + 6;
+  private static final long OPTIONAL_ROW_TAG = Long.MIN_VALUE + 7;
+
   private RecordingCodec() {}
 
   static void write(ByteBuf output, long[] values, LockSummary locks) {
@@ -35,6 +41,11 @@ final class RecordingCodec {
     writeField(output, ABSENT_KEY_STAMP_TAG, locks.absentKeyStamp());
     writeField(output, ABSENT_KEY_LSN_TAG, locks.absentKeyLsn());
     writeField(output, ROW_LOCK_DIGEST_TAG, locks.rowLockDigest());
+    RowLockSet rows = locks.rowLockSet();
+    if (rows != null) {
+      rows.requiredHashes().forEach(hash -> output.writeLong(REQUIRED_ROW_TAG).writeLong(hash));
+      rows.optionalHashes().forEach(hash -> output.writeLong(OPTIONAL_ROW_TAG).writeLong(hash));
+    }
     output.setInt(countIndex, (output.writerIndex() - countIndex - Integer.BYTES) / Long.BYTES);
   }
 
@@ -45,7 +56,8 @@ final class RecordingCodec {
             findField(pairs, VIEW_LOCK_TAG) != 0,
             findField(pairs, ABSENT_KEY_STAMP_TAG),
             findField(pairs, ABSENT_KEY_LSN_TAG),
-            findField(pairs, ROW_LOCK_DIGEST_TAG));
+            findField(pairs, ROW_LOCK_DIGEST_TAG),
+ findRowLockSet(pairs));
     long savepoint = findField(pairs, SAVEPOINT_TAG);
     boolean keepsSnapshot = findField(pairs, KEPT_SNAPSHOT_TAG) != 0;
     return new Fields(
@@ -71,11 +83,23 @@ final class RecordingCodec {
     return 0;
   }
 
+  private static @Nullable RowLockSet findRowLockSet(long[] pairs) {
+    RowLockSet rows = null;
+    for (int index = 0; index < pairs.length; index += 2) {
+      long tag = pairs[index];
+      if (tag == REQUIRED_ROW_TAG || tag == OPTIONAL_ROW_TAG) {
+        rows = rows == null ? new RowLockSet(new HashSet<>(), new HashSet<>()) : rows;
+        (tag == REQUIRED_ROW_TAG ? rows.requiredHashes() : rows.optionalHashes()).add((int) pairs[index + 1]);
+      }
+    }
+    return rows;
+  }
+
   /** Returns the volatile values of {@code pairs}, which it overwrites. */
   private static long[] removeFields(long[] pairs) {
     int length = 0;
     for (int index = 0; index < pairs.length; index += 2) {
-      if (pairs[index] > ROW_LOCK_DIGEST_TAG) {
+      if (pairs[index] > OPTIONAL_ROW_TAG) {
         pairs[length++] = pairs[index];
         pairs[length++] = pairs[index + 1];
       }

@@ -91,7 +91,6 @@ class ReplayExclusionTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("A statement that has rechecked a row records no digest of its locks")
   void replayThatLocksOtherRowsFailsAfterALockWait() {
     holder.query("INSERT INTO item VALUES (70, 0), (71, 0)");
     runAfterLockWait(
@@ -209,6 +208,19 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     }
     failOver(true);
     assertThat(holder.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @Test
+  void replayThatOmitsARowWrittenAfterALockWaitFails() {
+    holder.query(
+        """
+        CREATE FUNCTION reserve() RETURNS void LANGUAGE sql
+        AS 'UPDATE item SET total = 7 WHERE id + 0 = 1 AND total = 0'
+        """);
+    runAfterLockWait("UPDATE item SET total = 0 WHERE id = 1", "SELECT reserve()");
+    failOver(true);
+    queryInOtherSession("UPDATE item SET total = 1 WHERE id = 1");
+    assertThat(holder.query("COMMIT")).isEqualTo("E(40001)");
   }
 
   private void closeChannels() {

@@ -1,5 +1,7 @@
 package dev.quorate.transaction.engine;
 
+import java.util.Objects;
+import dev.quorate.transaction.RowLockSet;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
@@ -226,10 +228,10 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
       getStatements().draws.markLockTaken(entry.key);
     }
     if (mode != LockMode.KEY_SHARE && value != null) {
-      getStatements()
-          .attempt
-          .recordStoredRow(
-              entry.key, isolation == Isolation.READ_COMMITTED && current.isOvertaken(entry));
+      getStatements().attempt.recordStoredRow(entry.key);
+      if (isolation == Isolation.READ_COMMITTED) {
+        getStatements().attempt.logRowLock(entry, current.isOvertaken(entry));
+      }
     }
     if (mode != LockMode.KEY_SHARE && value == null) {
       getStatements().attempt.recordAbsentKey(entry.key, coordinator.lockStamps);
@@ -248,7 +250,13 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   /** Implements {@code CoordinatedTransaction.hasRecheckedRow}. */
   public final boolean hasRecheckedRow() {
-    return getStatements().attempt.hasRecheckedRow;
+    RowLockLog log = getStatements().attempt.rowLocks;
+    return log != null && log.hasRecheckedRow();
+  }
+
+  /** Implements {@code CoordinatedTransaction.findRowLockSet}. */
+  public final @Nullable RowLockSet findRowLockSet() {
+    return Objects.requireNonNullElseGet(getStatements().attempt.rowLocks, RowLockLog::new).findLockSet(writes);
   }
 
   @Override

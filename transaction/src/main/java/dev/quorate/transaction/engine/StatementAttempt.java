@@ -1,5 +1,7 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.versions.RowEntry;
+import org.jspecify.annotations.Nullable;
 import dev.quorate.transaction.Key;
 
 /**
@@ -28,7 +30,8 @@ final class StatementAttempt {
   /** See {@link KeyAccessTransaction#getRowLockDigest}. */
   long rowLockDigest;
 
-  boolean hasRecheckedRow;
+  /** Null until the transaction locks a stored row at READ COMMITTED. */
+  @Nullable RowLockLog rowLocks;
 
   /** The argument of {@link ReadWriteTransaction#watchAbsentKeys}, or 0. */
   long watchedLsn;
@@ -48,7 +51,9 @@ final class StatementAttempt {
     absentKeyStamp = 0;
     locksAbsentKey = false;
     rowLockDigest = 0;
-    hasRecheckedRow = false;
+    if (rowLocks != null) {
+      rowLocks.clear();
+    }
     watchedLsn = 0;
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;
@@ -57,9 +62,14 @@ final class StatementAttempt {
   }
 
   /** Follows the lock of {@code key}, which has a committed value. Plans differ in their order. */
-  void recordStoredRow(Key key, boolean isRechecked) {
-    hasRecheckedRow |= isRechecked;
+  void recordStoredRow(Key key) {
     rowLockDigest += (1L << Integer.SIZE) + Integer.toUnsignedLong(key.hashCode());
+  }
+
+  /** Follows {@link #recordStoredRow} at READ COMMITTED. */
+  void logRowLock(RowEntry entry, boolean isRechecked) {
+    rowLocks = rowLocks == null ? new RowLockLog() : rowLocks;
+    rowLocks.addRow(entry, isRechecked);
   }
 
   /** Follows the lock of {@code key}, which has no value. */

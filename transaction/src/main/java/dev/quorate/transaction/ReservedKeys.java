@@ -14,6 +14,9 @@ public final class ReservedKeys {
    */
   public static final byte[] ANNOTATION = {0, 'C'};
 
+  /** Stores the term whose transactions have all ended for a switchover, or 0. */
+  public static final byte[] DRAINED_TERM = {0, 'H'};
+
   public static final byte[] LAST_BACKUP = {0, 'B'};
   public static final byte[] LOG_ARCHIVE = {0, 'L'};
   public static final byte[] LOST_TERMS = {0, 'X'};

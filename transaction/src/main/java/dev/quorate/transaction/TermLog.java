@@ -20,6 +20,11 @@ public interface TermLog {
     return true;
   }
 
+  /** Returns whether a drain may store {@link ReservedKeys#DRAINED_TERM}, as from version 5. */
+  default boolean acceptsHandoverMarks() {
+    return true;
+  }
+
   /** Appends an event that nobody waits for. */
   void append(long transactionId, EventStatus status, byte[] payload);
 

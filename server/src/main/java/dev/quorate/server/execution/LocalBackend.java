@@ -475,7 +475,7 @@ public final class LocalBackend implements Backend {
               running,
               requestStartNanos,
               session.getSettings().getLockTimeoutMillis() > 0)
-          .start(coordinator.getTerm(), pendingReply);
+          .start(coordinator, pendingReply);
     }
     return pendingReply.thenApply(reply -> {
       recordIdleStart();

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.system.LockTargets;
@@ -63,10 +64,10 @@ final class LockWaitDeadline {
     this.hasLockTimeout = hasLockTimeout;
   }
 
-  /** Checks the statement, which runs in {@code term}, until {@code pendingReply} completes. */
-  void start(long term, CompletableFuture<Reply> pendingReply) {
+  /** Checks the statement, which runs on {@code coordinator}, until {@code pendingReply} completes. */
+  void start(Coordinator coordinator, CompletableFuture<Reply> pendingReply) {
     waitedNanos = lastCheckNanos - requestStartNanos;
-    followsFailover = services.failoverBacklog().isRecent(term, lastCheckNanos);
+    followsFailover = coordinator.followsFailover() && services.failoverBacklog().isRecent(coordinator.getTerm(), lastCheckNanos);
     failoverDeadlineNanos = lastCheckNanos + QueueDeadline.getRemainingNanos(waitedNanos);
     extendedDeadlineNanos = lastCheckNanos + QueueDeadline.getExtendedRemainingNanos(waitedNanos);
     scheduleCheck();

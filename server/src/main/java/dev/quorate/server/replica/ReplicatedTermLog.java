@@ -94,6 +94,11 @@ final class ReplicatedTermLog implements TermLog {
   }
 
   @Override
+  public boolean acceptsHandoverMarks() {
+    return versions.getClusterVersion().isAtLeast(ClusterVersion.V5);
+  }
+
+  @Override
   public boolean acceptsRevocationLists() {
     return versions.getClusterVersion().isAtLeast(ClusterVersion.V5);
   }

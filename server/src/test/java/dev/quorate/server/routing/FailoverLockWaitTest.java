@@ -1,5 +1,8 @@
 package dev.quorate.server.routing;
 
+import dev.quorate.transaction.engine.Coordinator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.server.session.TestCluster.COORDINATOR;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.assertSqlState;
@@ -144,12 +147,12 @@ class FailoverLockWaitTest {
 
   /** It repeats, since the refusal needs a check of the waiter during the first holder's second. */
   @Test
-  @ExpectedToFail("Every term but the first counts as a failover")
   void writeAfterASwitchoverWaitsForTwoHolders() throws Exception {
     String lockingUpdate = "BEGIN ISOLATION LEVEL READ COMMITTED; " + UPDATE;
     String lockWaits = "SELECT count(*) FROM quorate_activity WHERE wait_event = 'tuple'";
     for (int count = 0; count < 3; count++) {
-      // No transaction is open, and no node is told of an election.
+      // As in every switchover, a drain precedes the term, and no node is told of an election.
+      cluster.database.getCoordinator().drain().get();
       cluster.database.restartTerm();
       cluster.announceCoordinator(COORDINATOR);
       Connection secondHolder = connect(FOLLOWER);
@@ -165,6 +168,29 @@ class FailoverLockWaitTest {
 
       assertThatThrownBy(() -> write.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
       execute(secondHolder, "COMMIT");
+      write.get();
+    }
+  }
+
+  /** The handover delays as many clients as a large failover would. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyACompletedSwitchoverLiftsTheDeadline(boolean isAbandoned) throws Exception {
+    Coordinator coordinator = cluster.database.getCoordinator();
+    coordinator.drain().get();
+    if (isAbandoned) {
+      coordinator.resume();
+      execute(holder, UPDATE);
+    }
+    failOverUnderClients(BACKLOG_CLIENT_COUNT);
+    execute(holder, "BEGIN; SELECT FROM t WHERE k = 1 FOR UPDATE");
+    Future<?> write = startStatement(FOLLOWER, UPDATE);
+
+    if (isAbandoned) {
+      assertSqlState("40001", () -> write.get(10, TimeUnit.SECONDS));
+    } else {
+      assertThatThrownBy(() -> write.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      execute(holder, "COMMIT");
       write.get();
     }
   }

@@ -74,6 +74,7 @@ public final class Coordinator implements AutoCloseable {
   final Object bulkLogMutex = new Object();
 
   private final long term;
+  private final HandoverMark handoverMark;
   private final BooleanSupplier isSpillingEnabled;
   private final MemoryLimits limits;
 
@@ -114,17 +115,13 @@ public final class Coordinator implements AutoCloseable {
     rows = new RowTable(() -> transactions.values().stream().map(transaction -> transaction.locks));
     history = new History(applied, rows, limits);
     sequences = new Sequences(history, change -> commitInternal(Payload.COMMIT, List.of(change)));
-    lostLocks =
-        new LostLocks(
-            log,
-            previousTerm,
-            applied.rows(),
-            rows.lockHistory,
-            change -> {
-              if (!closed) {
-                commitInternal(Payload.COMMIT, List.of(change));
-              }
-            });
+    lostLocks = new LostLocks(log, previousTerm, applied.rows(), rows.lockHistory, this::commitUnlessClosed);
+    handoverMark = new HandoverMark(log, previousTerm, applied.rows(), this::commitUnlessClosed);
+  }
+
+  /** Returns false if no term precedes this one, or that ended in a completed {@link #drain}. */
+  public boolean followsFailover() {
+    return handoverMark.isMissing;
   }
 
   public long getTerm() {
@@ -185,7 +182,11 @@ public final class Coordinator implements AutoCloseable {
       drain = current;
     }
     notifyIfDrained();
-    return current.drained().thenCompose(done -> history.getLast().durability);
+    CompletableFuture<?> resumption = current.finished();
+    return current.drained().thenCompose(_ -> {
+      handoverMark.setUnlessResumed(resumption);
+      return history.getLast().durability;
+    });
   }
 
   public synchronized void resume() {
@@ -193,6 +194,7 @@ public final class Coordinator implements AutoCloseable {
     drain = null;
     if (current != null) {
       current.finished().complete(null);
+      handoverMark.clear();
     }
   }
 
@@ -586,6 +588,12 @@ public final class Coordinator implements AutoCloseable {
         }
         return CompletableFuture.completedFuture(view.applied.getOutcome(transactionId, policy));
       }
+    }
+  }
+
+  private void commitUnlessClosed(Change change) {
+    if (!closed) {
+      commitInternal(Payload.COMMIT, List.of(change));
     }
   }
 

@@ -24,6 +24,8 @@ public final class FailoverBacklog {
 
   private static final String REFUSAL_MESSAGE = "the cluster is overloaded after a failover";
 
+  private static final String REPLAY_REFUSAL_MESSAGE = "the transaction's earlier statements took too long to repeat after a failover";
+
   private volatile Term latestTerm = new Term(FIRST_TERM, 0, new AtomicInteger());
 
   /** Its SQLSTATE is 40001, the only one that every client retries after a failover. */
@@ -36,13 +38,19 @@ public final class FailoverBacklog {
         .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
   }
 
+  /** Returns the error of a {@link ReplayDeadline}. */
+  static SqlException createReplayRefusal() {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, REPLAY_REFUSAL_MESSAGE)
+        .with(SqlException.Field.HINT, "The transaction did not commit. Retry it.");
+  }
+
   /**
-   * Returns whether {@code error} is from {@link #createRefusal}, on any node. Unlike after a
+   * Returns whether {@code error} is one of these refusals, from any node. Unlike after a
    * conflict, the session's node must not retry, since the request's deadline has passed.
    */
   public static boolean isRefusal(SqlException error) {
     return error.getState() == SqlState.SERIALIZATION_FAILURE
-        && REFUSAL_MESSAGE.equals(error.getMessage());
+        && (REFUSAL_MESSAGE.equals(error.getMessage()) || REPLAY_REFUSAL_MESSAGE.equals(error.getMessage()));
   }
 
   /**

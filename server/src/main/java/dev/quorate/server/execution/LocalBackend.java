@@ -39,7 +39,7 @@ public final class LocalBackend implements Backend {
 
   private final ExecutionServices services;
   private final SqlEngine engine;
-  private final ScheduledExecutorService eventLoop;
+  final ScheduledExecutorService eventLoop;
   private final SessionState session;
   private final @Nullable Coordinator coordinator;
   private final LockGroup lockGroup;
@@ -416,6 +416,11 @@ public final class LocalBackend implements Backend {
     } catch (RuntimeException failure) {
       return failure;
     }
+  }
+
+  /** Returns the age of the current request, with its waits on the session's node. */
+  long getWaitedNanos() {
+    return System.nanoTime() - requestStartNanos;
   }
 
   /** Follows a request's last statement. */

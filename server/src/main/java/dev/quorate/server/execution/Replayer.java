@@ -55,9 +55,12 @@ final class Replayer {
   private final boolean isReadOnly;
   private final SequenceValues initialSequenceValues;
 
+  /** Null unless the replay has granted steps, for which it applies. */
+  private final @Nullable ReplayDeadline deadline;
+
   private int stepIndex;
 
-  /** Whether a step that writes was executed, so that it may have met other rows than before. */
+  /** Whether a step that writes was executed, and may have met other rows, or took new values. */
   private boolean hasOtherWrites;
 
   private boolean hasNewValues;
@@ -95,6 +98,7 @@ final class Replayer {
     isReadOnly = session.isReadOnly();
     initialSequenceValues = session.getSequenceValues();
     hasOrderedValues = replay.hasOrderedValues();
+    deadline = replay.grantedSteps() == null ? null : new ReplayDeadline(backend, engine, replay);
   }
 
   CompletableFuture<Reply> run() {
@@ -125,6 +129,11 @@ final class Replayer {
   }
 
   private Reply checkExclusion(Reply reply, long grantingTerm) {
+    SqlException refusal = requireNonNull(deadline).stop();
+    if (refusal != null && reply.error() == null) {
+      // The interrupt would otherwise fail a later step.
+      return Reply.createFailure(Status.FAILED, refusal);
+    }
     return reply.error() != null
             || transaction.isExclusionIntact(session.getTransactionTimestamp(), grantingTerm)
         ? reply
@@ -136,6 +145,9 @@ final class Replayer {
     if (error == null) {
       stepIndex++;
       return runRemainingSteps();
+    }
+    if (deadline != null) {
+      var _ = deadline.stop();
     }
     // The values that this replay drew never replace those of which the client knows.
     session.setSequenceValues(initialSequenceValues);

@@ -273,6 +273,21 @@ class FailoverTest {
     assertCounter(2);
   }
 
+  /** The statement is long only in its replay, which would otherwise outlast the test. */
+  @Test
+  void replayOfALongStatementIsInterrupted() throws Exception {
+    execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    execute(
+        connection,
+        "INSERT INTO counter SELECT 2, count(*) FROM counter, generate_series(1, n) a, generate_series(1, n) b WHERE a + b = 0");
+    cluster.failOverTo(COORDINATOR);
+    execute(observer, "UPDATE counter SET n = 1000000");
+
+    assertThatThrownBy(() -> execute(connection, "INSERT INTO counter VALUES (3, 0)"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001")
+        .hasMessageContaining("took too long to repeat");
+  }
+
   @Test
   void concurrentIndexBuildThatWasLostDoesNotRunAgain() throws Exception {
     Future<?> build =

@@ -47,6 +47,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private static final long MAX_KEEP_ALIVE_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** It exceeds the longest deferral of a lock. */
+  private static final Duration CLIENT_PROBE_PERIOD = Duration.ofSeconds(15);
+
   final SessionServices services;
   final EventLoop eventLoop;
   final SessionState state;
@@ -311,7 +314,25 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       return false;
     }
     lockAcquisition = transaction.takeDeferredLocks().exceptionally(_ -> null);
+    probeClientAfterOutage();
     return true;
+  }
+
+  /**
+   * A client that left during a partition shows only by its next retransmission, which can be many
+   * seconds away, or by the reset that answers a message. The outage can also fall within {@link
+   * #lockAcquisition}, so this repeats until that has ended.
+   */
+  private void probeClientAfterOutage() {
+    if (isClosed || isBusy) {
+      return;
+    }
+    if (router.hadFailoverWithin(CLIENT_PROBE_PERIOD)) {
+      trySendKeepAlive();
+    }
+    if (!lockAcquisition.isDone()) {
+      eventLoop.schedule(this::probeClientAfterOutage, KeepAlivePacer.MIN_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override

@@ -44,7 +44,6 @@ class DeferredLockTest extends ScriptedClusterTest {
   /** A keep-alive is the node's only way to detect a client that left during the partition. */
   @Test
   @Timeout(120)
-  @ExpectedToFail("The first attempt with a route takes the locks, however long the outage was")
   void rejoinedFollowerProbesItsClientBeforeItTakesLocks() {
     ClientConnection holder = connect(FOLLOWER);
     holder.query(

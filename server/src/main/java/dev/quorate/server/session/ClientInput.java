@@ -31,6 +31,9 @@ final class ClientInput {
 
   private static final int MAX_REMOVED_COUNT = 64;
 
+  /** Query, Parse, Bind, Describe and Execute. */
+  private static final String STATEMENT_MESSAGE_TYPES = "QPBDE";
+
   private final Channel channel;
   private final SessionState session;
   private final SessionTimer timer;
@@ -112,12 +115,12 @@ final class ClientInput {
     return decoded.get(headIndex + index);
   }
 
-  /** Returns whether the first message of a statement has arrived. */
+  /** Returns whether the first message of a statement has begun to arrive. */
   boolean hasStatementStarted() {
     for (int index = 0; ; index++) {
       FrontendMessage message = peek(index);
       if (message == null) {
-        return false;
+        return buffer.isReadable() && STATEMENT_MESSAGE_TYPES.indexOf(buffer.getByte(buffer.readerIndex())) >= 0;
       }
       if (!(message instanceof FrontendMessage.Close
           || message instanceof FrontendMessage.Signal)) {

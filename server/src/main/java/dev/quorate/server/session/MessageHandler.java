@@ -61,6 +61,9 @@ final class MessageHandler {
 
   private State state = State.LOGIN;
 
+  /** Whether the pending cancel is that of the previous cycle's SAVEPOINT, and no reply is due yet. */
+  private boolean hasInheritedCancel;
+
   /** Null unless the cycle has parsed a Query message, and has had no error. */
   private @Nullable SimpleQuery simpleQuery;
 
@@ -82,12 +85,17 @@ final class MessageHandler {
 
   /**
    * SAVEPOINT reports no cancel, and pgjdbc sends it as a query of its own ahead of a statement. So
-   * the cancel goes to that statement, if its first message has arrived.
+   * the cancel goes to that statement, if it has begun to arrive.
    */
   void recordCancel() {
     if (simpleQuery != null && simpleQuery.isEndingWithSavepoint() && input.hasStatementStarted()) {
       state = State.ENDING_CYCLE_KEEPING_CANCEL;
     }
+  }
+
+  /** Returns whether the statement that has inherited a cancel is still arriving. */
+  boolean isCancelAwaitingInput() {
+    return hasInheritedCancel;
   }
 
   /** Starts the next step, or returns null if that needs more input. */
@@ -155,10 +163,10 @@ final class MessageHandler {
   }
 
   private CompletableFuture<?> endCycle() {
-    boolean keepsCancel = state == State.ENDING_CYCLE_KEEPING_CANCEL;
+    hasInheritedCancel = state == State.ENDING_CYCLE_KEEPING_CANCEL;
     state = State.IDLE;
     simpleQuery = null;
-    if (!keepsCancel) {
+    if (!hasInheritedCancel) {
       session.clearCancel();
     }
     session.writeNotifications();
@@ -194,7 +202,10 @@ final class MessageHandler {
   private CompletableFuture<?> handleSignal(Signal signal) {
     switch (signal) {
       case SYNC -> state = State.ENDING_CYCLE;
-      case FLUSH -> output.requestFlush();
+      case FLUSH -> {
+        hasInheritedCancel = false;
+        output.requestFlush();
+      }
       case TERMINATE -> session.disconnectAfterOutput();
       case COPY_DONE -> {}
     }
@@ -369,6 +380,7 @@ final class MessageHandler {
           .thenRun(session::restartStatementTimeout)
           .thenCompose(_ -> execute(execute, describeFlags));
     }
+    hasInheritedCancel = false;
     boolean isLast = next == Signal.SYNC;
     SqlStatement statement = portal.prepared.getStatement();
     isExecutingLastBind =

@@ -413,7 +413,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       if (step == null) {
         isBusy = false;
         recordRequestWait();
-        clearCancel();
+        if (messages.isCancelAwaitingInput()) {
+          endStatement();
+        } else {
+          clearCancel();
+        }
         reserveSettings();
         output.flushIfRequested(flushBatch);
         sendNotificationsIfIdle();

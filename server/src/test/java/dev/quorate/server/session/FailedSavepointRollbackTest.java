@@ -163,6 +163,28 @@ class FailedSavepointRollbackTest extends ScriptedClusterTest {
     assertThat(session.query("TABLE account")).isEqualTo("D(1,8) C(SELECT 1)");
   }
 
+  @Test
+  void cancelOfASavepointFailsAPartlyReceivedStatement() {
+    addCanceledSavepoint();
+    session.addMessage('Q', "UPDATE account SET balance = 8");
+    assertThat(session.awaitLastReply(session.flushExceptLast(5))).isEqualTo("C(SAVEPOINT)");
+    assertThat(session.awaitLastReply(session.flush())).isEqualTo("E(57014)");
+  }
+
+  /** The last message, Execute, has 10 bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6, 9, 10, 11, 18, 25, 40})
+  void cancelOfASavepointFailsAPartlyReceivedExecution(int missingByteCount) {
+    addCanceledSavepoint();
+    session.addExecution("UPDATE account SET balance = 8", List.of(), false);
+    assertThat(session.awaitLastReply(session.flushExceptLast(missingByteCount)))
+        .isEqualTo("C(SAVEPOINT)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("E(57014)");
+    assertThat(session.query("ROLLBACK TO automatic; COMMIT; TABLE account"))
+        .isEqualTo("D(1,9) C(SELECT 1)");
+  }
+
   private void addCanceledSavepoint() {
     session.query("BEGIN; UPDATE account SET balance = 9");
     session.addMessage('H');

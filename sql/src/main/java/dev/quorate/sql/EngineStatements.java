@@ -163,7 +163,11 @@ final class EngineStatements implements NestedStatements {
       }
       SessionState session = caller.getSession();
       if (!statement.isDataStatement() && !(getSyntaxTree() instanceof UtilityStatement.Call)) {
-        caller.forbidReplay();
+        if (statement.getSyntacticEffects().contains(Effect.PREVENTS_REPLAY)) {
+          caller.forbidReplay();
+        } else {
+          session.getVolatileValues().recordUtilityStatement(statement.getText());
+        }
       }
       boolean wasInTransactionBlock = session.isInTransactionBlock();
       // Other statements share the transaction, so checks are deferred and SET LOCAL applies.

@@ -68,8 +68,8 @@ final class Replayer {
   /** The source, with its rewind count, of the answered steps' values from each sequence. */
   private final Map<Integer, Long> sourcesBySequenceId = new HashMap<>();
 
-  /** Whether the last executed step drew from other sequences, as after a restart or a rewind. */
-  private boolean hasOtherSequences;
+  /** Whether the last executed step drew from other sequences, as after a restart or a rewind, or ran other utility statements. */
+  private boolean hasOtherSessionState;
 
   /** Whether any step has sequence or clock values, which must follow the order of its locks. */
   private final boolean hasOrderedValues;
@@ -327,20 +327,21 @@ final class Replayer {
 
   /**
    * Throws if the client of an answered step could tell the execution that gave {@code reply} from
-   * the earlier one, by its reply or, through currval, by its number of draws.
+   * the earlier one, by its reply, by its settings or, through currval, by its number of draws.
    */
   private void compareExecutions(ReplayStep step, Reply reply, boolean isAnswered) {
-    boolean hasSameDrawCount = false;
+    boolean hasSameEffects = false;
     if (reply.detail() instanceof Reply.Recording(long[] values, _)) {
       long[] earlierIds = listVisibleSequenceIds(step.volatileValues());
       long[] ids = listVisibleSequenceIds(values);
-      hasSameDrawCount = ids.length == earlierIds.length;
-      hasOtherSequences = !Arrays.equals(ids, earlierIds);
+      boolean hasSameUtilities = VolatileValues.findUtilityDigest(values) == VolatileValues.findUtilityDigest(step.volatileValues());
+      hasSameEffects = hasSameUtilities && ids.length == earlierIds.length;
+      hasOtherSessionState = !hasSameUtilities || !Arrays.equals(ids, earlierIds);
       hasLostInsertionRace |= isAnswered && hasLostAbsentKey(step);
     } else {
-      hasOtherSequences = true;
+      hasOtherSessionState = true;
     }
-    if (isAnswered && !(hasSameDrawCount && requireNonNull(step.expectedReply()).matches(reply))) {
+    if (isAnswered && !(hasSameEffects && requireNonNull(step.expectedReply()).matches(reply))) {
       throw Reply.MISMATCH_ERROR;
     }
     // The check of exclusion covers only the locks that the replay takes.
@@ -371,7 +372,7 @@ final class Replayer {
   }
 
   private boolean hasTakenNewValues(ReplayStep step, Reply reply) {
-    return (step.hasProvisionalValues() || hasOtherSequences)
+    return (step.hasProvisionalValues() || hasOtherSessionState)
         && !(reply.detail() instanceof Reply.Confirmation);
   }
 

@@ -190,12 +190,13 @@ final class FromBinder {
     String name = item.name().name();
     statement.effects.add(Effect.READS_RELATIONS);
     Result scan =
-        bindComputed(
+        bindRowSource(
             relation,
             name,
             context ->
                 Objects.requireNonNull(
-                    Objects.requireNonNull(context.getTrigger()).transitionTables().get(name)));
+                    Objects.requireNonNull(context.getTrigger()).transitionTables().get(name)),
+            true);
     List<BoundColumn> columns =
         scan.getColumns().stream()
             .map(column -> BoundColumn.of(column.name(), column.value()))
@@ -213,6 +214,11 @@ final class FromBinder {
 
   private Result bindComputed(Relation relation, String name, VirtualTable.RowSource rowSource) {
     statement.effects.add(Effect.PREVENTS_REPLAY);
+    return bindRowSource(relation, name, rowSource, false);
+  }
+
+  /** With {@code isReplayable}, the rows derive only from what the statement reads and writes. */
+  private Result bindRowSource(Relation relation, String name, VirtualTable.RowSource rowSource, boolean isReplayable) {
     List<Slot> slots = new ArrayList<>();
     for (Column column : relation.columns()) {
       slots.add(statement.slots.allocate(column.type(), name + "." + column.name()));
@@ -221,7 +227,9 @@ final class FromBinder {
         new ComputedScan(
             relation.name(),
             (context, key, schemaKey, usedColumns) -> {
-              context.forbidReplay();
+              if (!isReplayable) {
+                context.forbidReplay();
+              }
               ExecutionContext scanContext = ExecutionContext.from(context).forSystemTableScan();
               return key != null && rowSource instanceof VirtualTable.NamedRowSource named
                   ? named.getRowsNamed(scanContext, (String) key, (String) schemaKey, usedColumns)

@@ -22,6 +22,9 @@ public final class VolatileValues {
   /** These fill the 256 KB of a replay record. */
   private static final int MAX_LENGTH = 32_768;
 
+  /** Its one value is a digest of {@link #recordUtilityStatement}, and is never supplied. */
+  private static final long UTILITY_SOURCE = Integer.MIN_VALUE;
+
   private long[] supplied = NONE;
 
   /** The indexes of the pairs of {@link #supplied} that the attempt has used. */
@@ -32,6 +35,9 @@ public final class VolatileValues {
   private boolean isReplayable;
   private boolean requiresReplay;
   private boolean hasViewLock;
+
+  /** The index of the value of {@link #UTILITY_SOURCE} in {@link #recorded}, or 0. */
+  private int utilityIndex;
 
   /**
    * Starts an attempt at a statement.
@@ -47,6 +53,7 @@ public final class VolatileValues {
     isReplayable = true;
     requiresReplay = isLocal;
     hasViewLock = false;
+    utilityIndex = 0;
   }
 
   /** Makes whatever runs before the next attempt, such as a deferred check, generate its values. */
@@ -149,6 +156,37 @@ public final class VolatileValues {
       record(source, value);
     }
     return value;
+  }
+
+  /**
+   * Notes a statement of a routine, such as SET, that can change the session. A local execution
+   * would discard that change. A replay leaves the session that of the first execution, and so must
+   * run the same statements.
+   */
+  public void recordUtilityStatement(String text) {
+    if (requiresReplay) {
+      forbidReplay();
+    }
+    if (isReplayable && utilityIndex == 0) {
+      record(UTILITY_SOURCE, 0);
+      utilityIndex = recordedLength - 1;
+    }
+    if (isReplayable) {
+      // FNV-1a, which unlike String.hashCode tells short literals apart.
+      for (int index = 0; index < text.length(); index++) {
+        recorded[utilityIndex] = (recorded[utilityIndex] ^ text.charAt(index)) * 0x100000001b3L;
+      }
+    }
+  }
+
+  /** Returns a digest of the calls of {@link #recordUtilityStatement}, or 0 if there were none. */
+  public static long findUtilityDigest(long[] values) {
+    for (int index = 0; index < values.length; index += 2) {
+      if (values[index] == UTILITY_SOURCE) {
+        return values[index + 1];
+      }
+    }
+    return 0;
   }
 
   void forbidReplay() {

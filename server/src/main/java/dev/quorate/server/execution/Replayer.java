@@ -306,8 +306,9 @@ final class Replayer {
                   || reply.tag().equals(Reply.VALIDATED_TAG);
           ReplayCounters counters = backend.getReplayCounters();
           (isRepeated ? counters.repeatedSteps() : counters.executedSteps()).increment();
-          hasOtherWrites |= step.writesRows() && !isRepeated;
           hasNewValues |= hasTakenNewValues(step, reply);
+          // A step that the coordinator had executed does not say whether it writes.
+          hasOtherWrites |= (step.writesRows() && !isRepeated) || hasNewValues;
           return completedFuture(reply);
         });
   }

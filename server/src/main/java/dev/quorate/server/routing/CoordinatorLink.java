@@ -179,10 +179,8 @@ final class CoordinatorLink {
   CompletableFuture<Reply> send(@Nullable ReplayStep last) {
     if (state == State.UNOPENED) {
       procedureCommits.startTransaction();
-      commitsInSteps =
-          last != null
-              && last.request() instanceof Request.Execute execute
-              && execute.source().commitsInSteps();
+      // An older coordinator does not announce the start of such a statement.
+      commitsInSteps = isCommittedInSteps(last) && !routes.supportsCommitAnnouncements();
     }
     return attempt(new Call(Scope.RECORD, last, session.createCheckpoint()));
   }
@@ -401,7 +399,14 @@ final class CoordinatorLink {
         });
   }
 
+  private static boolean isCommittedInSteps(@Nullable ReplayStep step) {
+    return step != null
+        && step.request() instanceof Request.Execute execute
+        && execute.source().commitsInSteps();
+  }
+
   private void recordSuccess(Call call, Reply reply) {
+    commitsInSteps |= isCommittedInSteps(call.step);
     if (reply.status() == Status.PARTIAL && procedureCommits.recordReply(reply)) {
       commitsInSteps = true;
       hasCommittingProcedure = true;

@@ -115,4 +115,47 @@ class ReplayCoverageTest extends ScriptedClusterTest {
         .isEqualTo("C(COMMIT)");
     assertThat(session.query("SELECT id FROM item")).isEqualTo("D(2) C(SELECT 1)");
   }
+
+  @Test
+  void replayKeepsTheOrderOfSequenceValues() {
+    session.query(
+        """
+        CREATE TABLE account (id int PRIMARY KEY, version int);
+        INSERT INTO account VALUES (1, 0);
+        SET quorate.local_execution = always;
+        CREATE TABLE audit (id serial, version int);
+        CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO audit (version) VALUES (NEW.version); RETURN NEW; END $$;
+        CREATE TRIGGER write_audit AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION write_audit()
+        """);
+    for (int count = 0; count < 4; count++) {
+      assertThat(session.query("BEGIN")).doesNotStartWith("E(");
+      assertThat(session.query("UPDATE account SET version = version + 1 RETURNING version")).doesNotStartWith("E(");
+      var connections = List.copyOf(cluster.connections);
+      connections.forEach(connection -> connection.requests.cut());
+      var update = session.sendQuery("UPDATE account SET version = version + 1 WHERE id = 1");
+      cluster.loop.runFor(REQUEST_MICROS);
+      connections.forEach(connection -> connection.serverEnd.closeNow());
+      assertThat(session.awaitLastReply(update)).isIn("C(UPDATE 1)", "E(40001)");
+      assertThat(session.query("COMMIT")).isIn("C(COMMIT)", "C(ROLLBACK)", "E(40001)");
+    }
+    assertThat(session.query("SELECT version FROM audit ORDER BY id"))
+        .isEqualTo(session.query("SELECT version FROM audit ORDER BY version"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, FOLLOWER})
+  void concurrentIndexBuildThatWaitsForASwitchoverRunsOnTheSuccessor(int nodeId) {
+    ClientConnection migration = connect(nodeId);
+    CompletableFuture<?> drain = cluster.getCoordinator().drain();
+    cluster.loop.runUntil("the coordinator is drained", drain::isDone);
+    var build = migration.sendQuery("CREATE INDEX CONCURRENTLY ON item (writer)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(build).isNotDone();
+    electSuccessor(true);
+
+    assertThat(migration.awaitLastReply(build)).isEqualTo("C(CREATE INDEX)");
+    assertThat(session.query("SELECT count(*) FROM pg_indexes WHERE indexname ~ 'writer'"))
+        .startsWith("D(1)");
+  }
 }

@@ -125,7 +125,8 @@ final class ConcurrentIndexBuild {
   }
 
   private static void prepareStatement(ExecutionContext context) {
-    context.getTransaction().forbidRerun();
+    // Until its session knows of this, a failover or a switchover runs the statement again.
+    context.startUnrepeatableEffect();
     // The statement then logs a commit of its own, which makes the side transactions durable.
     context.getTransaction().revealId();
   }

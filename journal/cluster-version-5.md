@@ -10,7 +10,9 @@
 |---|---|
 | An intermediate reply to a commit whose deferred triggers change the session | [failover-in-commit](bugs/failover-in-commit-loses-trigger-state.md) |
 | A procedure's settings in its `COMMITTING` reply, and the `COMMITTED` reply | [failover-in-procedure](bugs/failover-in-procedure-empties-temporary-table.md) |
-| The digest of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
+| The mark of a drained term | [switchover-fails-lock-waiter](bugs/switchover-fails-lock-waiter.md) |
+| Running an unannounced concurrent index build again | [switchover-fails-waiting-concurrent-index](bugs/switchover-fails-waiting-concurrent-index.md) |
+| The digest or the hashes of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |
 | Domains as the types of parameters | [prepare-drops-domain](bugs/prepare-drops-parameter-domain.md) |
 | The publisher's time in the state of a table copy | A publisher's rewind during a copy |

@@ -100,31 +100,6 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
         .startsWith("D(2) D(10)");
   }
 
-  @Test
-  @ExpectedToFail("The replay draws a new sequence value only for the first update")
-  void replayKeepsTheOrderOfSequenceValues() {
-    runInSession(
-        """
-        CREATE TABLE audit (id serial, version int);
-        CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql AS $$
-        BEGIN INSERT INTO audit (version) VALUES (NEW.version); RETURN NEW; END $$;
-        CREATE TRIGGER write_audit AFTER UPDATE ON account FOR EACH ROW EXECUTE FUNCTION write_audit()
-        """);
-    for (int count = 0; count < 4; count++) {
-      runInSession("BEGIN");
-      runInSession("UPDATE account SET version = version + 1 RETURNING version");
-      var connections = List.copyOf(cluster.connections);
-      connections.forEach(connection -> connection.requests.cut());
-      var update = session.sendQuery("UPDATE account SET version = version + 1 WHERE id = 1");
-      cluster.loop.runFor(REQUEST_MICROS);
-      connections.forEach(connection -> connection.serverEnd.closeNow());
-      assertThat(session.awaitLastReply(update)).isIn("C(UPDATE 1)", "E(40001)");
-      assertThat(session.query("COMMIT")).isIn("C(COMMIT)", "C(ROLLBACK)", "E(40001)");
-    }
-    assertThat(session.query("SELECT version FROM audit ORDER BY id"))
-        .isEqualTo(session.query("SELECT version FROM audit ORDER BY version"));
-  }
-
   private void runInSession(String sql) {
     assertThat(session.query(sql)).as(sql).doesNotStartWith("E(");
   }

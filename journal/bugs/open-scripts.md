@@ -17,10 +17,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `reader_of_volatile_function_gets_40001.py` | Each call of a volatile function counts as a write | `RoutineIssuesIT.readerOfAVolatileFunctionCommits` |
 | `rollback_closes_cursor_of_for_loop.sql` | The undo action of OPEN closes a pinned cursor | `RoutineIssuesIT.rollbackKeepsTheCursorOfAForLoop` |
 | `streamed_query_refuses_volatile_callee.sql` | A query moves to the coordinator only before its first reply | `RoutineIssuesIT.streamedQueryCanCallAVolatileFunction` |
-| `readded_node_reads_freed_temporary_table.py` | Temporary storage is checked only between transactions | `ClusterIssuesIT.readdedNodeEndsASessionWithAFreedTable` |
-| `replay_exceeds_three_seconds.py` | A replay is limited in statements and bytes, and not in time | `ClusterIssuesIT.replayDoesNotRepeatALongStatement` |
-| `routine_setting_prevents_replay.py` | Every nested utility statement forbids a replay | `ClusterIssuesIT.settingInARoutineIsReplayed` |
-| `transition_table_prevents_replay.py` | A transition table is bound like a system catalog | `ClusterIssuesIT.transitionTableIsReplayed` |
 | `archive_list_reports_copy_as_discard.py` | A bulk load deletes and loads its first rows again | `ClusterIssuesIT.archiveListsABulkCopyAsWritten` |
 | `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
 | `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
@@ -32,10 +28,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `upgrade_shadows_enum_named_trigger.py` | A stored cast has no schema, and the built-in type takes precedence | `Version3KnownIssuesTest` |
 | `version_3_stores_unreadable_definitions.py` | `DefinitionCompatibility` compares only names and overloads | `Version3KnownIssuesTest` |
 | `upgrade_omits_monitoring_roles.py` | Only a new cluster's catalog has the predefined roles | `DataFormatIT.upgradeAddsTheMonitoringRoles` |
-| `rejoined_node_locks_rows_for_departed_clients.py` | Deferred locks are retried without a check that the client is there | `DeferredLockTest.rejoinedFollowerProbesItsClientBeforeItTakesLocks` |
-| `switchover_fails_lock_waiter.py` | `FailoverBacklog.isRecent` holds after a handover too | `FailoverLockWaitTest.writeAfterASwitchoverWaitsForTwoHolders` |
-| `switchover_fails_waiting_concurrent_index.py` | `commitsInSteps` is set from the statement's text, before its admission | None: it depends on timing |
 | `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
-| `replay_reverses_trigger_values.py` | The replay draws new values for the first statement only | `TransactionKnownIssuesTest.replayKeepsTheOrderOfSequenceValues` |
 | `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | `TransactionKnownIssuesTest.staleReaderDrawsSequenceValuesInFewRoundTrips` |
 | `wrapper_reports_40001_for_domain_input.py` | The check runs in the type's input, of which the plan has no effect | None yet |

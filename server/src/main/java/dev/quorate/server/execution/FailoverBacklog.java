@@ -24,7 +24,8 @@ public final class FailoverBacklog {
 
   private static final String REFUSAL_MESSAGE = "the cluster is overloaded after a failover";
 
-  private static final String REPLAY_REFUSAL_MESSAGE = "the transaction's earlier statements took too long to repeat after a failover";
+  private static final String REPLAY_REFUSAL_MESSAGE =
+      "the transaction's earlier statements took too long to repeat after a failover";
 
   private volatile Term latestTerm = new Term(FIRST_TERM, 0, new AtomicInteger());
 
@@ -45,12 +46,13 @@ public final class FailoverBacklog {
   }
 
   /**
-   * Returns whether {@code error} is one of these refusals, from any node. Unlike after a
-   * conflict, the session's node must not retry, since the request's deadline has passed.
+   * Returns whether {@code error} is one of these refusals, from any node. Unlike after a conflict,
+   * the session's node must not retry, since the request's deadline has passed.
    */
   public static boolean isRefusal(SqlException error) {
     return error.getState() == SqlState.SERIALIZATION_FAILURE
-        && (REFUSAL_MESSAGE.equals(error.getMessage()) || REPLAY_REFUSAL_MESSAGE.equals(error.getMessage()));
+        && (REFUSAL_MESSAGE.equals(error.getMessage())
+            || REPLAY_REFUSAL_MESSAGE.equals(error.getMessage()));
   }
 
   /**

@@ -1,12 +1,12 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.sql.catalog.TemporaryStorage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.builtin.AdvisoryLocks;
+import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.dml.DeferredTriggers;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -369,7 +369,7 @@ public final class LocalBackend implements Backend {
             checkTemporaryStorage(open, request);
           }
           return new ExecuteAttempt(request, source.resolve(engine), open, statement)
-                .run(engine, session, VolatileValues.NONE);
+              .run(engine, session, VolatileValues.NONE);
         });
   }
 
@@ -382,7 +382,8 @@ public final class LocalBackend implements Backend {
     if (!session.getTemporaryObjects().isEmpty()
         && (call == null || call.action() == Request.PortalCall.Action.OPEN)
         && request.source().resolve(engine).needsSnapshot()
-        && TemporaryStorage.isFreed(open, session.getProcessId(), engine.createContext(session, open).getCatalog())) {
+        && TemporaryStorage.isFreed(
+            open, session.getProcessId(), engine.createContext(session, open).getCatalog())) {
       throw new SqlException(
           SqlState.ADMIN_SHUTDOWN,
           "terminating connection because the storage of its temporary tables was freed");

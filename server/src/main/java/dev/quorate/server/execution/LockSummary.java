@@ -1,10 +1,10 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.transaction.RowLockSet;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.transaction.CoordinatedTransaction;
+import dev.quorate.transaction.RowLockSet;
 import dev.quorate.transaction.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replay must know of the locks of a statement's earlier execution.
@@ -14,11 +14,15 @@ import dev.quorate.transaction.Transaction;
  * @param absentKeyLsn see {@link CoordinatedTransaction#getAbsentKeyLsn}
  * @param rowLockDigest see {@link CoordinatedTransaction#getRowLockDigest}. It is 0 before cluster
  *     version 5, and if there is a {@code rowLockSet}.
- * @param rowLockSet replaces the digest after {@link CoordinatedTransaction#hasRecheckedRow}, unless
- *     the rows are too many
+ * @param rowLockSet replaces the digest after {@link CoordinatedTransaction#hasRecheckedRow},
+ *     unless the rows are too many
  */
 public record LockSummary(
-    boolean locksThroughView, long absentKeyStamp, long absentKeyLsn, long rowLockDigest, @Nullable RowLockSet rowLockSet) {
+    boolean locksThroughView,
+    long absentKeyStamp,
+    long absentKeyLsn,
+    long rowLockDigest,
+    @Nullable RowLockSet rowLockSet) {
   public static final LockSummary NONE = new LockSummary(false, 0, 0, 0, null);
 
   /** Summarizes the running attempt of {@code transaction}. */
@@ -28,7 +32,8 @@ public record LockSummary(
       return new LockSummary(locksThroughView, 0, transaction.getAbsentKeyLsn(), 0, null);
     }
     boolean describesRows = version.isAtLeast(ClusterVersion.V5);
-    RowLockSet rows = describesRows && coordinated.hasRecheckedRow() ? coordinated.findRowLockSet() : null;
+    RowLockSet rows =
+        describesRows && coordinated.hasRecheckedRow() ? coordinated.findRowLockSet() : null;
     return new LockSummary(
         locksThroughView,
         coordinated.getAbsentKeyStamp(),

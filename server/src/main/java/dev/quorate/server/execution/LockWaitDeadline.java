@@ -1,9 +1,9 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.system.LockTargets;
+import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.locks.LockGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,10 +64,14 @@ final class LockWaitDeadline {
     this.hasLockTimeout = hasLockTimeout;
   }
 
-  /** Checks the statement, which runs on {@code coordinator}, until {@code pendingReply} completes. */
+  /**
+   * Checks the statement, which runs on {@code coordinator}, until {@code pendingReply} completes.
+   */
   void start(Coordinator coordinator, CompletableFuture<Reply> pendingReply) {
     waitedNanos = lastCheckNanos - requestStartNanos;
-    followsFailover = coordinator.followsFailover() && services.failoverBacklog().isRecent(coordinator.getTerm(), lastCheckNanos);
+    followsFailover =
+        coordinator.followsFailover()
+            && services.failoverBacklog().isRecent(coordinator.getTerm(), lastCheckNanos);
     failoverDeadlineNanos = lastCheckNanos + QueueDeadline.getRemainingNanos(waitedNanos);
     extendedDeadlineNanos = lastCheckNanos + QueueDeadline.getExtendedRemainingNanos(waitedNanos);
     scheduleCheck();

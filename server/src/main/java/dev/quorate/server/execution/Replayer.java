@@ -68,7 +68,10 @@ final class Replayer {
   /** The source, with its rewind count, of the answered steps' values from each sequence. */
   private final Map<Integer, Long> sourcesBySequenceId = new HashMap<>();
 
-  /** Whether the last executed step drew from other sequences, as after a restart or a rewind, or ran other utility statements. */
+  /**
+   * Whether the last executed step drew from other sequences, as after a restart or a rewind, or
+   * ran other utility statements.
+   */
   private boolean hasOtherSessionState;
 
   /** Whether any step has sequence or clock values, which must follow the order of its locks. */
@@ -335,7 +338,9 @@ final class Replayer {
     if (reply.detail() instanceof Reply.Recording(long[] values, _)) {
       long[] earlierIds = listVisibleSequenceIds(step.volatileValues());
       long[] ids = listVisibleSequenceIds(values);
-      boolean hasSameUtilities = VolatileValues.findUtilityDigest(values) == VolatileValues.findUtilityDigest(step.volatileValues());
+      boolean hasSameUtilities =
+          VolatileValues.findUtilityDigest(values)
+              == VolatileValues.findUtilityDigest(step.volatileValues());
       hasSameEffects = hasSameUtilities && ids.length == earlierIds.length;
       hasOtherSessionState = !hasSameUtilities || !Arrays.equals(ids, earlierIds);
       hasLostInsertionRace |= isAnswered && hasLostAbsentKey(step);

@@ -1,13 +1,13 @@
 package dev.quorate.server.forward;
 
-import dev.quorate.transaction.RowLockSet;
-import java.util.HashSet;
 import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.sql.runtime.VolatileValues;
+import dev.quorate.transaction.RowLockSet;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ final class RecordingCodec {
             findField(pairs, ABSENT_KEY_STAMP_TAG),
             findField(pairs, ABSENT_KEY_LSN_TAG),
             findField(pairs, ROW_LOCK_DIGEST_TAG),
- findRowLockSet(pairs));
+            findRowLockSet(pairs));
     long savepoint = findField(pairs, SAVEPOINT_TAG);
     boolean keepsSnapshot = findField(pairs, KEPT_SNAPSHOT_TAG) != 0;
     return new Fields(
@@ -89,7 +89,8 @@ final class RecordingCodec {
       long tag = pairs[index];
       if (tag == REQUIRED_ROW_TAG || tag == OPTIONAL_ROW_TAG) {
         rows = rows == null ? new RowLockSet(new HashSet<>(), new HashSet<>()) : rows;
-        (tag == REQUIRED_ROW_TAG ? rows.requiredHashes() : rows.optionalHashes()).add((int) pairs[index + 1]);
+        (tag == REQUIRED_ROW_TAG ? rows.requiredHashes() : rows.optionalHashes())
+            .add((int) pairs[index + 1]);
       }
     }
     return rows;

@@ -120,7 +120,8 @@ final class ClientInput {
     for (int index = 0; ; index++) {
       FrontendMessage message = peek(index);
       if (message == null) {
-        return buffer.isReadable() && STATEMENT_MESSAGE_TYPES.indexOf(buffer.getByte(buffer.readerIndex())) >= 0;
+        return buffer.isReadable()
+            && STATEMENT_MESSAGE_TYPES.indexOf(buffer.getByte(buffer.readerIndex())) >= 0;
       }
       if (!(message instanceof FrontendMessage.Close
           || message instanceof FrontendMessage.Signal)) {

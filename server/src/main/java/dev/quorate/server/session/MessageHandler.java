@@ -61,7 +61,9 @@ final class MessageHandler {
 
   private State state = State.LOGIN;
 
-  /** Whether the pending cancel is that of the previous cycle's SAVEPOINT, and no reply is due yet. */
+  /**
+   * Whether the pending cancel is that of the previous cycle's SAVEPOINT, and no reply is due yet.
+   */
   private boolean hasInheritedCancel;
 
   /** Null unless the cycle has parsed a Query message, and has had no error. */

@@ -331,7 +331,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       trySendKeepAlive();
     }
     if (!lockAcquisition.isDone()) {
-      eventLoop.schedule(this::probeClientAfterOutage, KeepAlivePacer.MIN_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+      eventLoop.schedule(
+          this::probeClientAfterOutage, KeepAlivePacer.MIN_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 

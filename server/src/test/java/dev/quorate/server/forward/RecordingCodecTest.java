@@ -1,13 +1,13 @@
 package dev.quorate.server.forward;
 
-import dev.quorate.transaction.RowLockSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.execution.LockSummary;
 import dev.quorate.server.execution.ReplayStep;
+import dev.quorate.transaction.RowLockSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The arrays are those that a node of cluster version 3 sends and expects. */

@@ -1,8 +1,5 @@
 package dev.quorate.server.routing;
 
-import dev.quorate.transaction.engine.Coordinator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.server.session.TestCluster.COORDINATOR;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static dev.quorate.server.session.TestCluster.assertSqlState;
@@ -16,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.session.TestCluster;
 import dev.quorate.server.session.WireClient;
+import dev.quorate.transaction.engine.Coordinator;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,7 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The holder of a lock is slow just after a failover. */
 @Timeout(60)

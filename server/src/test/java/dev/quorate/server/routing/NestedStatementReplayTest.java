@@ -64,7 +64,8 @@ class NestedStatementReplayTest extends ScriptedClusterTest {
     createFunction(
         """
         IF (SELECT balance FROM account WHERE id = 2) = %d THEN SET LOCAL lock_timeout = '20s'; END IF;
-        %s"""
+        %s\
+        """
             .formatted(settingBalance, DEPOSIT));
     runInSession("SET quorate.local_execution = " + mode);
     runInSession("BEGIN; SELECT deposit()");
@@ -77,7 +78,8 @@ class NestedStatementReplayTest extends ScriptedClusterTest {
   @Test
   void settingOfTheCoordinatorsExecutionReachesTheSession() {
     createFunction(
-        DEPOSIT + "; IF (SELECT balance FROM account WHERE id = 1) > 1 THEN SET app.owner = x; END IF");
+        DEPOSIT
+            + "; IF (SELECT balance FROM account WHERE id = 1) > 1 THEN SET app.owner = x; END IF");
     runInSession("SET quorate.local_execution = always; SET app.owner = y");
     runInSession("BEGIN; TABLE audit");
     queryInOtherSession(DEPOSIT);
@@ -109,8 +111,7 @@ class NestedStatementReplayTest extends ScriptedClusterTest {
     runInSession("COMMIT");
 
     assertThat(other.awaitLastReply(deposit)).isEqualTo("C(UPDATE 1)");
-    assertThat(session.query("TABLE audit ORDER BY 2"))
-        .isEqualTo("D(1,1) D(1,2) C(SELECT 2)");
+    assertThat(session.query("TABLE audit ORDER BY 2")).isEqualTo("D(1,1) D(1,2) C(SELECT 2)");
   }
 
   private void createAuditTrigger() {

@@ -109,7 +109,11 @@ class ProceduralCodeTest extends ScriptedClusterTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"CREATE TABLE made ()", "PERFORM set_config('application_name', 'x', false)", "PERFORM FROM pg_class"})
+      strings = {
+        "CREATE TABLE made ()",
+        "PERFORM set_config('application_name', 'x', false)",
+        "PERFORM FROM pg_class"
+      })
   void functionThatAReplayWouldNotRepeatFailsItsTransaction(String statement) {
     session.query(
         "CREATE FUNCTION run() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "

@@ -130,7 +130,8 @@ class ReplayCoverageTest extends ScriptedClusterTest {
         """);
     for (int count = 0; count < 4; count++) {
       assertThat(session.query("BEGIN")).doesNotStartWith("E(");
-      assertThat(session.query("UPDATE account SET version = version + 1 RETURNING version")).doesNotStartWith("E(");
+      assertThat(session.query("UPDATE account SET version = version + 1 RETURNING version"))
+          .doesNotStartWith("E(");
       var connections = List.copyOf(cluster.connections);
       connections.forEach(connection -> connection.requests.cut());
       var update = session.sendQuery("UPDATE account SET version = version + 1 WHERE id = 1");

@@ -1,7 +1,5 @@
 package dev.quorate.server.session;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.server.session.SessionRegistry.IDS_PER_NODE;
 import static dev.quorate.server.session.TestCluster.COORDINATOR;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class TemporaryStorageCollectorTest {

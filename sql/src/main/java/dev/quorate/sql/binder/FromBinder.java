@@ -218,7 +218,8 @@ final class FromBinder {
   }
 
   /** With {@code isReplayable}, the rows derive only from what the statement reads and writes. */
-  private Result bindRowSource(Relation relation, String name, VirtualTable.RowSource rowSource, boolean isReplayable) {
+  private Result bindRowSource(
+      Relation relation, String name, VirtualTable.RowSource rowSource, boolean isReplayable) {
     List<Slot> slots = new ArrayList<>();
     for (Column column : relation.columns()) {
       slots.add(statement.slots.allocate(column.type(), name + "." + column.name()));

@@ -1,6 +1,5 @@
 package dev.quorate.sql.catalog;
 
-import java.util.Collections;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
@@ -9,6 +8,7 @@ import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,7 +152,8 @@ public final class TemporaryStorage {
   public static boolean isFreed(Transaction transaction, int processId, Catalog catalog) {
     Set<Integer> ids = listStorageKinds(catalog).keySet();
     return !ids.isEmpty()
-        && transaction.get(new Claim(processId, Collections.min(ids)).toKey(), ColumnMasks.NONE) == null;
+        && transaction.get(new Claim(processId, Collections.min(ids)).toKey(), ColumnMasks.NONE)
+            == null;
   }
 
   private static Map<Integer, byte[]> listStorageKinds(Catalog catalog) {

@@ -115,7 +115,9 @@ public final class Coordinator implements AutoCloseable {
     rows = new RowTable(() -> transactions.values().stream().map(transaction -> transaction.locks));
     history = new History(applied, rows, limits);
     sequences = new Sequences(history, change -> commitInternal(Payload.COMMIT, List.of(change)));
-    lostLocks = new LostLocks(log, previousTerm, applied.rows(), rows.lockHistory, this::commitUnlessClosed);
+    lostLocks =
+        new LostLocks(
+            log, previousTerm, applied.rows(), rows.lockHistory, this::commitUnlessClosed);
     handoverMark = new HandoverMark(log, previousTerm, applied.rows(), this::commitUnlessClosed);
   }
 
@@ -183,10 +185,12 @@ public final class Coordinator implements AutoCloseable {
     }
     notifyIfDrained();
     CompletableFuture<?> resumption = current.finished();
-    return current.drained().thenCompose(_ -> {
-      handoverMark.setUnlessResumed(resumption);
-      return history.getLast().durability;
-    });
+    return current
+        .drained()
+        .thenCompose(_ -> {
+          handoverMark.setUnlessResumed(resumption);
+          return history.getLast().durability;
+        });
   }
 
   public synchronized void resume() {

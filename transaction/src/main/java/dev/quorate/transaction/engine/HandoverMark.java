@@ -27,7 +27,8 @@ final class HandoverMark {
     this.committer = committer;
     byte[] stored = rows.get(ReservedKeys.DRAINED_TERM);
     isMissing =
-        previousTerm != NO_TERM && (stored == null || ByteBuffer.wrap(stored).getLong() != previousTerm);
+        previousTerm != NO_TERM
+            && (stored == null || ByteBuffer.wrap(stored).getLong() != previousTerm);
   }
 
   /** Follows a drain, unless that has had its {@code resumption} already. */

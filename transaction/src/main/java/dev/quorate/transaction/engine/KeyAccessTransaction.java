@@ -1,7 +1,5 @@
 package dev.quorate.transaction.engine;
 
-import java.util.Objects;
-import dev.quorate.transaction.RowLockSet;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.ForkedReader;
 import dev.quorate.transaction.Isolation;
@@ -9,6 +7,7 @@ import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.RowLockSet;
 import dev.quorate.transaction.RowPredicate;
 import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.control.MemoryAccount;
@@ -25,6 +24,7 @@ import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.SkippingRead;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.WriteSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on keys of a {@link ReadWriteTransaction}: snapshot reads, locks and writes. */
@@ -256,7 +256,8 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   /** Implements {@code CoordinatedTransaction.findRowLockSet}. */
   public final @Nullable RowLockSet findRowLockSet() {
-    return Objects.requireNonNullElseGet(getStatements().attempt.rowLocks, RowLockLog::new).findLockSet(writes);
+    return Objects.requireNonNullElseGet(getStatements().attempt.rowLocks, RowLockLog::new)
+        .findLockSet(writes);
   }
 
   @Override

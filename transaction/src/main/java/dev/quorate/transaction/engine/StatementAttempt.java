@@ -1,8 +1,8 @@
 package dev.quorate.transaction.engine;
 
+import dev.quorate.transaction.Key;
 import dev.quorate.transaction.versions.RowEntry;
 import org.jspecify.annotations.Nullable;
-import dev.quorate.transaction.Key;
 
 /**
  * The state of a read-write transaction's running or last attempt at a statement. One instance

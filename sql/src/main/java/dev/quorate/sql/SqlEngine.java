@@ -46,6 +46,7 @@ import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
+import dev.quorate.sql.upgrade.Version5Changes;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
@@ -162,19 +163,44 @@ public final class SqlEngine {
   }
 
   /**
-   * Stores {@code version}, if the catalog's is lower, in a statement of its own. The caller
+   * Stores {@code version}, if the catalog's is lower, in statements of its own. The caller
    * commits.
    */
   public void raiseClusterVersion(Transaction transaction, ClusterVersion version) {
+    if (version.isAtLeast(ClusterVersion.V5)) {
+      keepPartitionKeys(transaction);
+    }
     transaction.runStatement(() -> {
-      CatalogUpgrade.run(
+      ExecutionContext context =
           createContext(
-              SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, 0), transaction),
+              SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, 0), transaction);
+      CatalogUpgrade.run(
+          context,
           catalogStore,
           version,
-          editor -> Migration.raiseClusterVersion(editor, version));
+          editor -> Migration.raiseClusterVersion(editor, version, context));
       return null;
     });
+  }
+
+  private void keepPartitionKeys(Transaction transaction) {
+    List<Integer> databaseOids =
+        transaction.runStatement(() -> {
+          transaction.lockSchema();
+          Catalog catalog = getCatalog(transaction);
+          return catalog.getClusterVersion() == ClusterVersion.V4
+              ? Version5Changes.listDatabasesToRewrite(catalog)
+              : List.of();
+        });
+    for (int databaseOid : databaseOids) {
+      transaction.runStatement(() -> {
+        ExecutionContext context =
+            createContext(SessionState.createInternal(databaseOid, 0), transaction);
+        CatalogUpgrade.editDatabase(
+            context, catalogStore, editor -> Version5Changes.keepPartitionKeys(editor, context));
+        return null;
+      });
+    }
   }
 
   /** The parameters are those of {@link MigrationTransactions} and {@link Migration}. */

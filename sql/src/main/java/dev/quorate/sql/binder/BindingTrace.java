@@ -60,6 +60,8 @@ public final class BindingTrace {
   private final Set<Integer> parameterOffsets = new HashSet<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
   private final Set<Integer> keyOids = new TreeSet<>();
+  private boolean hasCollatedCall;
+  private boolean hasOperandWithoutDomain;
 
   /** Binds the query of {@code view}, and records its meaning. */
   public void bindView(ViewDefinition view, ExecutionContext context) {
@@ -100,6 +102,24 @@ public final class BindingTrace {
   /** Returns the OIDs of the constraints that GROUP BY or ON CONFLICT ON CONSTRAINT needs. */
   public Set<Integer> getKeyOids() {
     return keyOids;
+  }
+
+  /** Returns whether the text passes a value with the collation C to a user's routine. */
+  public boolean hasCollatedCall() {
+    return hasCollatedCall;
+  }
+
+  /** Returns whether an operand has a base type where cluster version 4 gives it a domain. */
+  public boolean hasOperandWithoutDomain() {
+    return hasOperandWithoutDomain;
+  }
+
+  void recordCollatedCall() {
+    hasCollatedCall = true;
+  }
+
+  void recordOperandWithoutDomain() {
+    hasOperandWithoutDomain = true;
   }
 
   void recordKey(Constraint.Unique key) {

@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Derives the collation of an expression from those of its columns and COLLATE clauses. */
-final class Collations {
+public final class Collations {
   private Collations() {}
 
   /** Returns the type for a slot that holds {@code value}. */
-  static DataType deriveType(Scalar value) {
+  public static DataType deriveType(Scalar value) {
     return applyTo(value.type(), List.of(value));
   }
 
@@ -36,7 +36,7 @@ final class Collations {
         variant.implementation());
   }
 
-  private static Collation derive(List<Scalar> values) {
+  static Collation derive(List<Scalar> values) {
     Collation collation = Collation.DEFAULT;
     for (Scalar value : values) {
       Collation own = value.type().getCollation();

@@ -473,10 +473,10 @@ final class ExpressionBinder {
     return retainDomain(Constructs.createNullIf(equality));
   }
 
-  /** In a definition, {@code nullIf} has its first operand's domain, which selects overloads. */
+  /** See {@link Scope#keepsOperandDomain}. The domain of {@code nullIf} selects overloads. */
   private Scalar retainDomain(Scalar nullIf) {
     DataType operandType = nullIf.getChildren().getFirst().type();
-    if (!operandType.isDomain() || !scope.isInDefinition()) {
+    if (!operandType.isDomain() || !scope.keepsOperandDomain()) {
       return nullIf;
     }
     scope.statement.hasDomainNullIf = true;

@@ -99,8 +99,8 @@ final class OperatorBinder {
     if (!isVector(otherType) || !operand.type().is(Types.UNKNOWN)) {
       return operand;
     }
-    // The modifier and the checks of a domain over an array apply only to a definition's literal.
-    boolean keepsDomain = !(operand instanceof Parameter) && scope.isInDefinition();
+    boolean keepsDomain =
+        otherType.isDomain() && !(operand instanceof Parameter) && scope.keepsOperandDomain();
     return coercions.coerceArgument(operand, keepsDomain ? otherType : otherType.getBaseType());
   }
 

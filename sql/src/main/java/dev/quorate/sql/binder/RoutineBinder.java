@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
@@ -22,6 +23,7 @@ import dev.quorate.sql.function.RangeFunctions;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.RoutineInvoker;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -180,19 +182,48 @@ final class RoutineBinder {
     if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
       return bindExtensionCall(inputs, parameterTypes);
     }
+    Collation collation = deriveCollation(inputs);
+    parameterTypes.replaceAll(collation::applyToDeclaration);
     RoutineDefinition.Aggregation aggregation = routine.body().aggregation();
     if (aggregation != null) {
       IntFunction<DataType> stateTypes =
-          oid -> bindings.resolveResult(RoutineTypes.getType(catalog, oid));
+          oid ->
+              collation.applyToDeclaration(
+                  bindings.resolveResult(RoutineTypes.getType(catalog, oid)));
       return new BoundCall(
-          createAggregate(aggregation, stateTypes, parameterTypes, resultType), inputs, "");
+          createAggregate(aggregation, stateTypes, parameterTypes, resultType, collation),
+          inputs,
+          "");
     }
     statement.effects.addAll(RoutineInvoker.getEffects(routine));
     List<RoutineDefinition.Parameter> outputs = routine.listOutputs();
     return new BoundCall(
-        createRoutine(parameterTypes, inputs, resultType),
+        createRoutine(parameterTypes, inputs, resultType, collation),
         inputs,
         outputs.size() == 1 ? outputs.getFirst().name() : "");
+  }
+
+  /** Returns the collation of the routine's parameters and variables, which is C or the default. */
+  private Collation deriveCollation(List<Scalar> inputs) {
+    // As in PostgreSQL, a standard body keeps the collations that it had at its creation.
+    if (routine.body().isStandard() || Collations.derive(inputs) != Collation.C) {
+      return Collation.DEFAULT;
+    }
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordCollatedCall();
+    }
+    return catalog.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? Collation.C
+        : Collation.DEFAULT;
+  }
+
+  /** The planner compares routines by name, and must not take this for a built-in function. */
+  private String formatName(Collation collation) {
+    return catalog.get(Schema.class, routine.schemaOid()).name()
+        + "."
+        + routine.name()
+        + (collation == Collation.C ? " COLLATE \"C\"" : "");
   }
 
   /** The function runs as a built-in one does. A plan is specific to a role. */
@@ -212,10 +243,11 @@ final class RoutineBinder {
       RoutineDefinition.Aggregation aggregation,
       IntFunction<DataType> stateTypes,
       List<DataType> parameterTypes,
-      DataType resultType) {
+      DataType resultType,
+      Collation collation) {
     RoutineInvoker.requireExecute(routine, catalog, statement.context.getCurrentRole());
     return new Routine(
-        catalog.get(Schema.class, routine.schemaOid()).name() + "." + routine.name(),
+        formatName(collation),
         parameterTypes,
         resultType,
         Volatility.STABLE,
@@ -225,16 +257,19 @@ final class RoutineBinder {
   }
 
   private Routine createRoutine(
-      List<DataType> parameterTypes, List<Scalar> inputs, DataType resultType) {
+      List<DataType> parameterTypes,
+      List<Scalar> inputs,
+      DataType resultType,
+      Collation collation) {
     if (resultType.is(Types.TRIGGER)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
     }
     RoutineDefinition.Attributes attributes = routine.attributes();
-    RoutineInvoker invoker = new RoutineInvoker(routine.oid(), parameterTypes, resultType, null);
+    RoutineInvoker invoker =
+        new RoutineInvoker(routine.oid(), parameterTypes, resultType, null, collation);
     return new Routine(
-        // The schema keeps the planner from taking it for a built-in function of that name.
-        catalog.get(Schema.class, routine.schemaOid()).name() + "." + routine.name(),
+        formatName(collation),
         Scalars.getTypes(inputs),
         Collations.applyTo(resultType, inputs),
         // Planning and commit validation evaluate immutable calls without a transaction.

@@ -2,6 +2,7 @@ package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -70,10 +71,17 @@ public final class Scope {
   }
 
   /**
-   * Returns whether the text is, or will be, part of a definition. It must bind as in earlier
-   * releases, because stored keys, values and column types depend on the result.
+   * Returns whether an operand keeps a domain where PostgreSQL gives it the base type. It does in
+   * definitions before cluster version 5, because stored keys and values depend on the result.
    */
-  boolean isInDefinition() {
+  boolean keepsOperandDomain() {
+    if (resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      BindingTrace trace = statement.findTrace();
+      if (trace != null) {
+        trace.recordOperandWithoutDomain();
+      }
+      return false;
+    }
     return clause.isStoredExpression()
         || statement.definesView
         || resolver.isForStoredText()

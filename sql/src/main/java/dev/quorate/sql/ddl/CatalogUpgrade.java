@@ -12,6 +12,15 @@ import java.util.function.Consumer;
 public final class CatalogUpgrade {
   private CatalogUpgrade() {}
 
+  /** Applies {@code change} to the database of {@code execution}, ahead of {@link #run}. */
+  public static void editDatabase(
+      ExecutionContext execution, CatalogStore store, Consumer<CatalogEditor> change) {
+    CatalogEditor editor =
+        new DdlContext(execution, execution.getTransaction(), store, false).editor;
+    change.accept(editor);
+    editor.publish();
+  }
+
   /** Runs each step up to {@code version}, which {@code versionWriter} stores. */
   public static void run(
       ExecutionContext execution,

@@ -79,7 +79,7 @@ final class DatabaseCopy {
           .with(SqlException.Field.HINT, "Copy the database with pg_dump.");
     }
     if (object instanceof Table table
-        && (source.getUpgradeState().unverifiedTableOids().contains(table.oid())
+        && (source.getUpgradeState().needsRepair(table.oid())
             || table.indexes().stream()
                 .anyMatch(index ->
                     source.getUpgradeState().getIndexState(index) != IndexState.TRUSTED))) {

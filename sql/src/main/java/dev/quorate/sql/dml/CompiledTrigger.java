@@ -14,6 +14,7 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.RoutineInvoker;
 import dev.quorate.sql.runtime.TriggerData;
 import dev.quorate.sql.table.TableLayout;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import java.util.Arrays;
@@ -54,7 +55,9 @@ final class CompiledTrigger {
         trigger.condition() == null
             ? null
             : TriggerConditions.compile(context, relation, trigger.condition());
-    invoker = new RoutineInvoker(trigger.action().routineOid(), List.of(), rowType, relation);
+    invoker =
+        new RoutineInvoker(
+            trigger.action().routineOid(), List.of(), rowType, relation, Collation.DEFAULT);
   }
 
   /**

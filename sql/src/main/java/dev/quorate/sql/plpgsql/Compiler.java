@@ -10,6 +10,7 @@ import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.VariableResolver;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
@@ -62,6 +63,10 @@ final class Compiler {
           ? e.addStatementContext("body", source, 0)
           : e;
     }
+  }
+
+  Collation getCollation() {
+    return routine.collation();
   }
 
   boolean isRoutineImmutable() {

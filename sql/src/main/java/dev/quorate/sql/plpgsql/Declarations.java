@@ -131,6 +131,13 @@ final class Declarations {
   }
 
   private static DataType parseType(Compiler compiler, String variableName, String... terminators) {
+    return compiler
+        .getCollation()
+        .applyToDeclaration(parseDeclaredType(compiler, variableName, terminators));
+  }
+
+  private static DataType parseDeclaredType(
+      Compiler compiler, String variableName, String... terminators) {
     BodyScanner scanner = compiler.scanner;
     int nameLength = 1;
     while (scanner.peek(nameLength).is(".")) {

@@ -11,6 +11,7 @@ import dev.quorate.sql.runtime.ResultSink;
 import dev.quorate.sql.runtime.RoutineCall;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.runtime.TransactionControl;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.Types;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ public record DoPlan(String source, boolean mayEndTransaction) implements Statem
         context.getSession().getSettings().get("check_function_bodies").equals("on");
     Program program =
         Compiler.compile(
-            new ResolvedRoutine(definition, List.of(), Types.VOID, null, NAME),
+            new ResolvedRoutine(definition, List.of(), Types.VOID, null, Collation.DEFAULT, NAME),
             context,
             checksSyntax);
     ExecutionContext body = context.createForRoutine(false, null);

@@ -29,6 +29,7 @@ public final class PlpgsqlLanguage implements RoutineLanguage {
             routine.parameterTypes().stream().map(PolymorphicTypes::instantiateSample).toList(),
             PolymorphicTypes.instantiateSample(routine.resultType()),
             null,
+            routine.collation(),
             routine.signatureText());
     var _ = Compiler.compile(sample, context, true);
   }

@@ -3,6 +3,7 @@ package dev.quorate.sql.runtime;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineTypes;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     of the caller's column definition list, or none. A trigger function has the row type of
  *     {@code triggerRelation}.
  * @param triggerRelation the table or view whose trigger calls the routine
+ * @param collation that of the arguments, which {@code parameterTypes} already have
  * @param signatureText the name and input types for an error's context, such as {@code f(integer)}
  */
 public record ResolvedRoutine(
@@ -23,6 +25,7 @@ public record ResolvedRoutine(
     List<DataType> parameterTypes,
     DataType resultType,
     @Nullable Relation triggerRelation,
+    Collation collation,
     String signatureText) {
   /** Returns {@code routine} with its declared types. */
   public static ResolvedRoutine ofDeclaration(RoutineDefinition routine, ExecutionContext context) {
@@ -31,6 +34,7 @@ public record ResolvedRoutine(
         RoutineTypes.listParameterTypes(context.getCatalog(), routine),
         RoutineTypes.getResultType(context.getCatalog(), routine),
         null,
+        Collation.DEFAULT,
         RoutineInvoker.formatSignature(routine, context));
   }
 }

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.CatalogWindow;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.transaction.HeapMonitor;
 import dev.quorate.transaction.MemoryBudget;
@@ -25,6 +26,7 @@ public final class RoutineCache {
       int routineOid,
       List<DataType> parameterTypes,
       DataType resultType,
+      Collation collation,
       int triggerRelationOid,
       Set<String> transitionNames) {}
 

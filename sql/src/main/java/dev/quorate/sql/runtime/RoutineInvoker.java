@@ -17,6 +17,7 @@ import dev.quorate.sql.expression.RoutineMemory;
 import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.settings.Settings;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
@@ -59,18 +60,21 @@ public final class RoutineInvoker {
   private final List<DataType> parameterTypes;
   private final DataType resultType;
   private final @Nullable Relation triggerRelation;
+  private final Collation collation;
   private volatile @Nullable Prepared prepared;
 
-  /** The last three parameters are those of {@link ResolvedRoutine}. */
+  /** The last four parameters are those of {@link ResolvedRoutine}. */
   public RoutineInvoker(
       int oid,
       List<DataType> parameterTypes,
       DataType resultType,
-      @Nullable Relation triggerRelation) {
+      @Nullable Relation triggerRelation,
+      Collation collation) {
     this.oid = oid;
     this.parameterTypes = List.copyOf(parameterTypes);
     this.resultType = resultType;
     this.triggerRelation = triggerRelation;
+    this.collation = collation;
   }
 
   public static PlanEffects getEffects(RoutineDefinition routine) {
@@ -195,6 +199,7 @@ public final class RoutineInvoker {
             oid,
             parameterTypes,
             resultType,
+            collation,
             triggerRelation == null ? 0 : triggerRelation.oid(),
             trigger == null ? Set.of() : Set.copyOf(trigger.transitionTables().keySet())),
         () ->
@@ -206,6 +211,7 @@ public final class RoutineInvoker {
                         parameterTypes,
                         resultType,
                         triggerRelation,
+                        collation,
                         formatSignature(definition, context)),
                     context));
   }

@@ -30,6 +30,13 @@ public enum Collation {
     return compareTo(other) >= 0 ? this : other;
   }
 
+  /**
+   * Returns the type of a parameter or variable in a routine that is called with this collation.
+   */
+  public DataType applyToDeclaration(DataType type) {
+    return this != DEFAULT && type.isCollatable() ? type.withCollation(this) : type;
+  }
+
   /** Returns whether the character {@code code} can have a class or a case. */
   public boolean classifies(int code) {
     return code < 0x80 || this != C;

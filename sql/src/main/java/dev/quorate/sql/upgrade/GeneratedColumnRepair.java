@@ -2,6 +2,7 @@ package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.catalog.RoutineCalls;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.TableExpressions;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recomputes the stale generated columns of one table, while others write. A column that calls a
  * user's function keeps its values, as in PostgreSQL: such a function can depend on the time or on
- * its writer's settings, so another result does not show that a rule has changed.
+ * its writer's settings, so another result does not show that a rule has changed. Only {@link
+ * Version5Changes} overrides that.
  */
 final class GeneratedColumnRepair {
   private final MigrationTransactions transactions;
@@ -66,9 +68,14 @@ final class GeneratedColumnRepair {
   }
 
   private static GeneratedColumns compileColumns(ExecutionContext context, Table table) {
+    UpgradeState state = context.getCatalog().getUpgradeState();
     return new GeneratedColumns(
         new TableExpressions(context, table),
-        expression -> RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty());
+        expression ->
+            (state.unverifiedTableOids().contains(table.oid())
+                    && RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty())
+                || (state.version4TableOids().contains(table.oid())
+                    && new Version5Changes(context, table).isAffected(expression)));
   }
 
   private void repairRow(byte[] key) {

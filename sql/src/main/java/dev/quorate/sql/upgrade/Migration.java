@@ -42,11 +42,13 @@ public final class Migration {
    * Stores {@code version}, with every result that can differ from that of the present version as
    * unverified.
    */
-  public static void raiseClusterVersion(CatalogEditor editor, ClusterVersion version) {
+  public static void raiseClusterVersion(
+      CatalogEditor editor, ClusterVersion version, ExecutionContext context) {
     Catalog catalog = editor.getCatalog();
     if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
-      // Versions 4 and 5 have equal results.
-      editor.put(catalog.getUpgradeState().withClusterVersion(version));
+      editor.put(catalog.getUpgradeState().withClusterVersion(version, editor.allocateId()));
+      // Earlier versions have neither routines nor domains.
+      Version5Changes.markResults(editor, context);
       return;
     }
     Set<Integer> storageIds =
@@ -71,7 +73,8 @@ public final class Migration {
                 .collect(Collectors.toSet()),
             catalog.getClusterVersion().isAtLeast(ClusterVersion.OLDEST_SERVED)
                 ? editor.allocateId()
-                : 0));
+                : 0,
+            Set.of()));
     editor.put(TimeZoneData.LOCAL);
   }
 
@@ -293,7 +296,7 @@ public final class Migration {
 
   private static List<Table> listUnverifiedTables(Catalog catalog) {
     return catalog.list(Table.class).stream()
-        .filter(table -> catalog.getUpgradeState().unverifiedTableOids().contains(table.oid()))
+        .filter(table -> catalog.getUpgradeState().needsRepair(table.oid()))
         .toList();
   }
 }

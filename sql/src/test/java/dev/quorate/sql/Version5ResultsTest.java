@@ -1,0 +1,154 @@
+package dev.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.catalog.ClusterVersion;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The results that cluster version 5 corrects, and the repair of those that were stored. */
+class Version5ResultsTest {
+  private static final String DEFINITIONS =
+      """
+      CREATE DOMAIN amount AS numeric NOT NULL;
+      CREATE DOMAIN measurements AS numeric(4, 1)[];
+      CREATE FUNCTION get_kind(amount) RETURNS text IMMUTABLE RETURN 'domain';
+      CREATE FUNCTION get_kind(numeric) RETURNS text IMMUTABLE RETURN 'base';
+      CREATE FUNCTION wrap(amount) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT public.get_kind(NULLIF($1, 1))';
+      CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+      CREATE FUNCTION fold_variable(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'DECLARE copy text := $1; BEGIN RETURN lower(copy); END';
+      CREATE FUNCTION fold_ascii(text) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT public.fold($1 COLLATE "C")';
+      CREATE FUNCTION fold_standard(text) RETURNS text IMMUTABLE RETURN lower($1);
+      CREATE FUNCTION repeat_twice(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || $1';
+      CREATE TABLE item (
+        id int PRIMARY KEY, code text COLLATE "C", title text, price amount, sizes measurements);
+      INSERT INTO item SELECT id, id, id, id, '{}' FROM generate_series(2, 600) id;
+      INSERT INTO item VALUES (1, 'ÉA', 'ÉA', 2, '{1.5}')
+      """;
+
+  private TestDatabase database;
+  private TestSession session;
+
+  @BeforeEach
+  void createDefinitions(@TempDir Path directory) {
+    database = new TestDatabase(directory, ClusterVersion.V4);
+    session = database.connect();
+    session.execute(DEFINITIONS);
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    session.close();
+    database.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          fold(code)                    | éa     | Éa
+          fold_variable(code)           | éa     | Éa
+          fold(title COLLATE "C")       | éa     | Éa
+          fold_ascii(title)             | éa     | Éa
+          CASE id WHEN 1 THEN wrap(price) END | domain | base
+          (sizes = '{1.54}')::text      | true   | false
+          fold(title)                   | éa     | éa
+          fold(code COLLATE "default")  | éa     | éa
+          fold_standard(code)           | éa     | éa
+          repeat_twice(code)            | ÉAÉA   | ÉAÉA
+          lower(code)                   | Éa     | Éa
+          """)
+  void raiseRepairsOnlyChangedResults(String expression, String oldResult, String newResult) {
+    session.execute(
+        """
+        CREATE INDEX item_key ON item ((%1$s));
+        ALTER TABLE item ADD result text GENERATED ALWAYS AS (%1$s) STORED;
+        ALTER TABLE item ADD tax numeric(10, 2) GENERATED ALWAYS AS (id / 3.0) STORED;
+        ALTER TABLE item ALTER tax TYPE numeric(12, 4)
+        """
+            .formatted(expression));
+    String valueQuery = "SELECT " + expression + ", result, tax FROM item WHERE id = 1";
+    String lookup = "SELECT 1 FROM item WHERE (%s) = '%s'".formatted(expression, newResult);
+    assertThat(session.query("SELECT result FROM item WHERE id = 1")).containsExactly(oldResult);
+
+    database.raiseClusterVersion();
+    assertThat(usesIndex(lookup)).isEqualTo(oldResult.equals(newResult));
+    database.migrate();
+
+    assertThat(usesIndex(lookup)).isTrue();
+    assertThat(session.query(lookup + " AND id + 0 = 1")).containsExactly("1");
+    assertThat(session.query(valueQuery)).containsExactly(newResult + "|" + newResult + "|0.3300");
+  }
+
+  @Test
+  void callsWithTwoCollationsDiffer() {
+    session.execute(
+        """
+        CREATE INDEX ON item (fold(title));
+        CREATE FUNCTION append(text, text) RETURNS text LANGUAGE sql AS 'SELECT $1 || lower($2)';
+        CREATE AGGREGATE fold_all (text) (sfunc = append, stype = text, initcond = '')
+        """);
+    database.raiseClusterVersion();
+    assertThat(session.query("SELECT id FROM item WHERE fold(title COLLATE \"C\") = 'Éa'"))
+        .containsExactly("1");
+    assertThat(
+            session.query(
+                "SELECT fold_all(title), fold_all(title COLLATE \"C\") FROM item WHERE id = 1"))
+        .containsExactly("éa|Éa");
+  }
+
+  @Test
+  void partitionKeyKeepsItsResultsInEveryDatabase() {
+    session.execute("CREATE DATABASE tenant");
+    try (TestSession tenant = database.connectTo("tenant", "quorate")) {
+      tenant.execute(DEFINITIONS);
+      tenant.execute(
+          """
+          CREATE INDEX ON item (fold(code));
+          CREATE TABLE tag (code text COLLATE "C") PARTITION BY LIST (fold(code));
+          CREATE TABLE accented PARTITION OF tag FOR VALUES IN ('éa');
+          CREATE TABLE other PARTITION OF tag DEFAULT;
+          INSERT INTO tag VALUES ('ÉA')
+          """);
+      database.raiseClusterVersion();
+      database.migrate();
+
+      tenant.execute("INSERT INTO tag VALUES ('ÉA')");
+      assertThat(tenant.query("SELECT count(*) FROM accented")).containsExactly("2");
+      assertThat(tenant.query("SELECT count(*) FROM tag WHERE fold(code) = 'Éa'"))
+          .containsExactly("2");
+      assertThat(tenant.query("SELECT id FROM item WHERE fold(code) = 'Éa'")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void earlierViewKeepsItsNullElement() {
+    session.execute(
+        """
+        CREATE VIEW price AS SELECT NULLIF(price, 2) AS value, ARRAY[NULLIF(price, 2)] AS elements
+          FROM item WHERE id = 1;
+        CREATE MATERIALIZED VIEW price_copy AS SELECT elements FROM price
+        """);
+    database.raiseClusterVersion();
+    session.execute("REFRESH MATERIALIZED VIEW price_copy");
+    assertThat(session.query("SELECT elements FROM price UNION ALL TABLE price_copy"))
+        .containsExactly("{NULL}", "{NULL}");
+    assertThat(session.getSqlState("UPDATE item SET price = (SELECT value FROM price)"))
+        .isEqualTo("23502");
+  }
+
+  private boolean usesIndex(String query) {
+    session.execute("SET enable_seqscan = off");
+    return session.query("EXPLAIN " + query).toString().contains("item_key");
+  }
+}

@@ -10,18 +10,9 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 
 | Script | Cause | Test |
 |---|---|---|
-| `read_only_function_keeps_snapshot.py` | A READ ONLY transaction runs nested statements on the caller's snapshot | `RoutineIssuesIT.readOnlyFunctionGetsANewSnapshot` |
-| `rollback_to_undoes_earlier_routine_state.sql` | Two savepoints without a write between them have one number | `RoutineIssuesIT.rollbackToKeepsEarlierRoutineState` |
-| `listen_in_routine_misses_notification.py` | A session subscribes when the client's statement has ended | `RoutineIssuesIT.listenInARoutineStartsAtItsCommit` |
-| `handler_misses_lock_timeout.py` | The wait times out on the event loop, where no handler sees it | `RoutineIssuesIT.handlerCatchesALockTimeoutOfItsBlock` |
-| `reader_of_volatile_function_gets_40001.py` | Each call of a volatile function counts as a write | `RoutineIssuesIT.readerOfAVolatileFunctionCommits` |
-| `rollback_closes_cursor_of_for_loop.sql` | The undo action of OPEN closes a pinned cursor | `RoutineIssuesIT.rollbackKeepsTheCursorOfAForLoop` |
-| `streamed_query_refuses_volatile_callee.sql` | A query moves to the coordinator only before its first reply | `RoutineIssuesIT.streamedQueryCanCallAVolatileFunction` |
 | `archive_list_reports_copy_as_discard.py` | A bulk load deletes and loads its first rows again | `ClusterIssuesIT.archiveListsABulkCopyAsWritten` |
 | `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
 | `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
-| `routine_cursor_is_not_a_portal.sql` | The session adopts a routine's cursor only at FETCH, MOVE or CLOSE | `SessionIssuesIT.routineCursorIsAPortal` |
-| `routine_cursor_needs_type_schema.sql` | FETCH resolves the names of the columns' types as the client | `SessionIssuesIT.routineCursorNeedsNoTypeSchema` |
 | `raise_lets_unique_index_accept_duplicate.py` | The scan for rows without an entry does not see open transactions | `Version3KnownIssuesTest` |
 | `upgrade_breaks_whole_row_views.py` | From version 4, the whole rows of two tables unite to a record without fields | `Version3KnownIssuesTest` |
 | `view_migration_uses_shadowed_alias.py` | The migration qualifies a column with an alias that a subquery shadows | `Version3KnownIssuesTest` |

@@ -174,6 +174,13 @@ final class EngineStatements implements NestedStatements {
       session.setInTransactionBlock(true);
       applyLockTimeout(caller);
       try {
+        session.getActiveStatements().prepareForLockTimeout(caller);
+        if (statement.getCommand() == Command.LOCK_TABLES
+            && statement.getSyntacticEffects().needsCoordinator()
+            && caller.getTransaction().isReadOnly()) {
+          caller.lockOnCoordinator(statement.getText());
+          return CommandResult.of("LOCK TABLE");
+        }
         return switch (statement.getKind()) {
           case READ, WRITE -> engine.executeNested(statement, caller, parameters, sink);
           case SETTING -> {

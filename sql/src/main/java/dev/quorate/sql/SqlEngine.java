@@ -602,7 +602,9 @@ public final class SqlEngine {
     if (effects.needsCoordinator()
         && context.getTransaction().isReadOnly()
         && !session.isReadOnly()
-        && !session.canForwardCalls()) {
+        && !session.canForwardCalls()
+        // It is too late to reroute, but most VOLATILE routines only read.
+        && !(context.isNested() && session.hasSentOutput())) {
       throw new NeedsCoordinatorException();
     }
   }

@@ -88,7 +88,7 @@ public final class TestSession implements AutoCloseable {
     }
   }
 
-  private record Savepoint(int position, SessionSettings settings) {}
+  private record Savepoint(int position, SessionState.Checkpoint checkpoint) {}
 
   private static final AtomicInteger LAST_PROCESS_ID = new AtomicInteger();
 
@@ -258,15 +258,14 @@ public final class TestSession implements AutoCloseable {
       case TransactionStatement.Commit _ -> commit();
       case TransactionStatement.Rollback _ -> rollBack();
       case TransactionStatement.Savepoint savepoint -> {
-        int position = transaction.createSavepoint();
-        state.recordSavepoint(position);
-        savepoints.put(savepoint.name(), new Savepoint(position, state.getSessionSettings()));
+        savepoints.put(
+            savepoint.name(),
+            new Savepoint(transaction.createSavepoint(), state.createCheckpoint()));
       }
       case TransactionStatement.RollbackToSavepoint savepoint -> {
         int position = savepoints.get(savepoint.name()).position();
         transaction.rollbackToSavepoint(position);
-        state.rollBackToSavepoint(position);
-        state.setSessionSettings(savepoints.get(savepoint.name()).settings());
+        state.rollBackTo(savepoints.get(savepoint.name()).checkpoint());
       }
       default -> throw new IllegalArgumentException("TestSession does not execute " + statement);
     }

@@ -67,9 +67,9 @@ public interface StatementOperations {
 
   /**
    * Runs {@code statement} in a frame of its own, at any point of the running attempt. It treats
-   * the writes so far as those of earlier statements, and at READ COMMITTED on the coordinator has
-   * a new snapshot. Afterwards the enclosing statement has its snapshot and its cursors as before;
-   * it misses the writes of {@code statement}, which count as its own.
+   * the writes so far as those of earlier statements, and at READ COMMITTED has a new snapshot.
+   * Afterwards the enclosing statement has its snapshot and its cursors as before; it misses the
+   * writes of {@code statement}, which count as its own.
    *
    * <p>A conflict reruns the outermost statement. The writes of a {@code statement} that throws are
    * kept, so a caller that handles the error calls {@link #undoWritesSince}.

@@ -20,16 +20,4 @@ class SessionIssuesIT {
   void skippedKeyIsUnlockedBeforeTheNextWait() throws Exception {
     IssueScript.assertPasses("discarded_lock_causes_deadlock.py", directory);
   }
-
-  @Test
-  @ExpectedToFail("The session adopts a routine's cursor only at FETCH, MOVE or CLOSE")
-  void routineCursorIsAPortal() throws Exception {
-    IssueScript.assertPasses("routine_cursor_is_not_a_portal.sql", directory);
-  }
-
-  @Test
-  @ExpectedToFail("FETCH resolves the names of the columns' types as the client")
-  void routineCursorNeedsNoTypeSchema() throws Exception {
-    IssueScript.assertPasses("routine_cursor_needs_type_schema.sql", directory);
-  }
 }

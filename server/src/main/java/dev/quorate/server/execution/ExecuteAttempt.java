@@ -172,6 +172,11 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   }
 
   @Override
+  public boolean hasSentOutput() {
+    return running.hasSentIntermediate();
+  }
+
+  @Override
   public String getClientText() {
     return request.hasFlag(Execute.LITERAL_TEMPLATE)
         ? LiteralNormalizer.restoreLiterals(

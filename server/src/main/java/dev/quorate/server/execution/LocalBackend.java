@@ -340,7 +340,7 @@ public final class LocalBackend implements Backend {
                 if (failure != null) {
                   return Errors.toReply(failure);
                 }
-                session.rollBackToSavepoint(savepoint);
+                savepoints.finishRollback(handle);
                 return Reply.COMPLETE;
               });
         }
@@ -530,6 +530,9 @@ public final class LocalBackend implements Backend {
     return pendingReply.thenCompose(reply -> {
       if (reply.error() != null) {
         return endTransaction(open, Transaction::rollback).thenApply(_ -> reply);
+      }
+      if (!reply.isIntermediate()) {
+        session.notifyCommitListener();
       }
       Reply announcement = reply.isIntermediate() ? reply : work.takeAnnouncement();
       return announcement != null

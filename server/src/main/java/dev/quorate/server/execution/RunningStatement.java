@@ -156,6 +156,10 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     this.mayOnlyRead = mayOnlyRead;
   }
 
+  boolean hasSentIntermediate() {
+    return followUp != null;
+  }
+
   boolean isLong() {
     return isLong;
   }

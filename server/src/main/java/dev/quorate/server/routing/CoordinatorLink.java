@@ -389,6 +389,7 @@ final class CoordinatorLink {
   /** Follows the announcement of a commit, which has brought the state of deferred triggers. */
   private CompletableFuture<Reply> continueCommit(Call call, boolean isFirst) {
     record.markAllSent();
+    session.notifyCommitListener();
     return submit(call, isFirst)
         .thenApply(reply -> {
           if (reply.error() != null) {
@@ -499,7 +500,10 @@ final class CoordinatorLink {
     return aborted
         .thenCompose(_ -> routes.awaitDelay(RETRY_DELAY_MILLIS))
         .thenCompose(_ -> {
-          session.rollBackToSavepoint(0);
+          // The replay repeats its steps, but not the queries that have run on this node's replica.
+          if (record.hasUnsentSteps()) {
+            session.undoTo(0);
+          }
           session.restore(call.checkpoint);
           return attempt(call);
         });

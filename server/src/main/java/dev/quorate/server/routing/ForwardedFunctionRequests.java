@@ -40,8 +40,16 @@ final class ForwardedFunctionRequests {
       values[index] = encoding.encode(call.arguments().get(index));
       typeOids[index] = call.signature().parameters().get(index).type().getOid();
     }
+    return createRequest(sql.toString(), typeOids, values);
+  }
+
+  static Request.Execute createRequest(ForwardedFunctionCalls.TableLock lock) {
+    return createRequest(lock.sql(), new int[0], new byte[0][]);
+  }
+
+  private static Request.Execute createRequest(String sql, int[] typeOids, byte[][] values) {
     return new Request.Execute(
-        new StatementSource(sql.toString(), typeOids, 0, null),
+        new StatementSource(sql, typeOids, 0, null),
         new Request.Parameters(Formats.TEXT, values),
         Formats.TEXT,
         null,
@@ -49,7 +57,10 @@ final class ForwardedFunctionRequests {
         0);
   }
 
-  /** Reads the reply to {@link #createRequest}, whose output is one DataRow and any notices. */
+  /**
+   * Reads the reply to {@link #createRequest}, whose output is at most one DataRow, and any
+   * notices.
+   */
   static Result readFunctionResult(Reply reply, Encoding encoding) {
     if (reply.error() != null) {
       return Result.createFailure(reply.error());

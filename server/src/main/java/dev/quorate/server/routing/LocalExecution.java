@@ -323,6 +323,11 @@ final class LocalExecution {
     if (effects.accessLog() == null) {
       netCost += 1 + effects.workCount() / RESCAN_ROWS_PER_EXECUTION;
     }
+    if (step.writesRows() && isReadOfReader(statement, step, effects)) {
+      netCost--;
+      record.addUnsentRead(step);
+      return new Answered(reply);
+    }
     PlanEffects planEffects = session.getPlanEffects();
     boolean reportsLock =
         planEffects.needsCoordinator()
@@ -356,6 +361,21 @@ final class LocalExecution {
         effects.locksStoredRow()
             || (effects.locksKeys() && planEffects.contains(Effect.LOCKS_STORED_ROWS)));
     return new Answered(reply);
+  }
+
+  /**
+   * Returns whether a query's routines have only read, as has the transaction so far. Unless it
+   * writes later, it is serialized at its snapshot, and no replay gives them other rows.
+   */
+  private boolean isReadOfReader(
+      SqlStatement statement, ReplayStep step, StatementEffects effects) {
+    return !effects.writesRows()
+        && !effects.locksKeys()
+        && step.volatileValues().length == 0
+        && statement.isQueryWithoutWrites()
+        && !statement.getSyntacticEffects().needsCoordinator()
+        && !link.getRecord().hasWrites()
+        && link.isUnopened();
   }
 
   /** Returns false if the reply reports the outcome of a lock request. */

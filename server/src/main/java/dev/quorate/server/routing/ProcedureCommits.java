@@ -33,6 +33,7 @@ final class ProcedureCommits {
   boolean recordReply(Reply reply) {
     if (reply.tag().equals(Reply.COMMITTING_TAG)) {
       announcedSettings = session.getSessionSettings().dropLocalValues();
+      session.notifyCommitListener();
       return true;
     }
     if (reply.tag().equals(Reply.COMMITTED_TAG)) {

@@ -61,6 +61,16 @@ final class ReplayRecord {
     hasDeferredRowLocks |= locksStoredRow;
   }
 
+  /**
+   * Adds a query that has written and locked nothing at this node's snapshot, although its routines
+   * may in a replay.
+   */
+  void addUnsentRead(ReplayStep step) {
+    boolean hadWrites = hasWrites;
+    addUnsent(step, false);
+    hasWrites = hadWrites;
+  }
+
   /** The session reserves one version of its settings, and each further one is a step's own. */
   private long estimateAddedBytes(ReplayStep step) {
     long settingsBytes =
@@ -104,6 +114,7 @@ final class ReplayRecord {
     return statement != null
         && !statement.getSyntacticEffects().needsCoordinator()
         && statement.isQueryWithoutWrites()
+        && !step.writesRows()
         // A view can lock rows or draw from a sequence.
         && step.locks().equals(LockSummary.NONE)
         && step.volatileValues().length == 0
@@ -188,7 +199,7 @@ final class ReplayRecord {
 
   boolean hasUnsentWrites() {
     // It follows each statement, and the newest step is the one in the processor's cache.
-    for (int index = steps.size() - 1; index >= sentCount; index--) {
+    for (int index = steps.size() - 1; hasWrites && index >= sentCount; index--) {
       if (steps.get(index).writesRows()) {
         return true;
       }

@@ -17,7 +17,9 @@ import dev.quorate.sql.runtime.ForwardedFunctionCalls.Call;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls.Result;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.LocalTransaction.SequenceDemand;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +49,17 @@ final class ReplicaExecution {
           Effect.LOCKS_TABLES,
           Effect.TAKES_TRANSACTION_LOCK);
 
+  /** {@code coordinatorHandle} is 0 if it precedes all that the coordinator has run. */
+  private record Savepoint(long undoPosition, int coordinatorHandle) {}
+
   private final Mode mode;
   private final SessionState session;
   private final LocalBackend backend;
   private final CoordinatorLink link;
   private final @Nullable ForwardedFunctionCalls calls;
+
+  /** Indexed by handle. The first stands for those of local execution, which has ended. */
+  private final List<Savepoint> savepoints = new ArrayList<>(1);
 
   /** The portals that were opened on the coordinator. */
   private final Set<Integer> forwardedPortalIds = new HashSet<>(0);
@@ -67,6 +75,7 @@ final class ReplicaExecution {
     this.link = link;
     calls = mode == Mode.TENTATIVE || mode == Mode.STANDALONE ? null : new ForwardedFunctionCalls();
     session.setForwardedFunctionCalls(calls);
+    savepoints.add(new Savepoint(session.getUndoPosition(), 0));
   }
 
   CompletableFuture<Reply> submit(Request request) {
@@ -78,16 +87,14 @@ final class ReplicaExecution {
       session.clearPlanEffects();
       session.setCoordinatorTransactionId(link.getTransactionId());
     }
-    if (route == StatementRoute.COORDINATOR) {
-      // A savepoint of local execution precedes everything that the coordinator has run.
-      boolean isLocalSavepoint =
-          request instanceof Request.RollbackToSavepoint(int savepoint) && savepoint < 0;
-      return forward(
-          isLocalSavepoint ? new Request.RollbackToSavepoint(0) : request,
-          request.getSyntacticEffects());
+    if (request == Step.CREATE_SAVEPOINT) {
+      return createSavepoint();
     }
-    if (mode == Mode.STALE && isSavepointRequest(request)) {
-      return completedFuture(Reply.COMPLETE);
+    if (request instanceof Request.RollbackToSavepoint(int handle)) {
+      return rollBackToSavepoint(Math.max(handle, 0));
+    }
+    if (route == StatementRoute.COORDINATOR) {
+      return forward(request, request.getSyntacticEffects());
     }
     if (calls == null) {
       return backend.submit(request);
@@ -104,6 +111,39 @@ final class ReplicaExecution {
   /** Follows the transaction's last statement. */
   void finish() {
     session.setForwardedFunctionCalls(null);
+  }
+
+  /** The snapshot has nothing to undo, but routines change the session's resources. */
+  private CompletableFuture<Reply> createSavepoint() {
+    return forwardIfOpen(Step.CREATE_SAVEPOINT)
+        .thenApply(reply -> {
+          if (reply.error() != null) {
+            return reply;
+          }
+          Savepoint savepoint = new Savepoint(session.getUndoPosition(), (int) reply.value());
+          if (!savepoints.getLast().equals(savepoint)) {
+            savepoints.add(savepoint);
+          }
+          return Reply.createComplete(savepoints.size() - 1);
+        });
+  }
+
+  private CompletableFuture<Reply> rollBackToSavepoint(int handle) {
+    Savepoint savepoint = savepoints.get(handle);
+    return forwardIfOpen(new Request.RollbackToSavepoint(savepoint.coordinatorHandle()))
+        .thenApply(reply -> {
+          if (reply.error() == null) {
+            savepoints.subList(handle + 1, savepoints.size()).clear();
+            session.undoTo(savepoint.undoPosition());
+          }
+          return reply;
+        });
+  }
+
+  private CompletableFuture<Reply> forwardIfOpen(Request request) {
+    return link.isUnopened()
+        ? completedFuture(Reply.COMPLETE)
+        : forward(request, request.getSyntacticEffects());
   }
 
   /** A portal stays where it was opened. */
@@ -125,18 +165,11 @@ final class ReplicaExecution {
   }
 
   private StatementRoute chooseInitialRoute(Request request) {
-    if (isSavepointRequest(request) && !link.isUnopened()) {
-      return StatementRoute.COORDINATOR;
-    }
     return calls == null || request.findStatement() == null
         ? StatementRoute.REPLICA
         : RoutingPolicy.chooseRoute(
             request.getSyntacticEffects(),
             new RoutingPolicy.Reading(session.isSerializable(), link.holdsSessionLocks()));
-  }
-
-  private static boolean isSavepointRequest(Request request) {
-    return request == Step.CREATE_SAVEPOINT || request instanceof Request.RollbackToSavepoint;
   }
 
   private CompletableFuture<Reply> forward(Request request, PlanEffects effects) {
@@ -198,6 +231,12 @@ final class ReplicaExecution {
           forward(
                   ForwardedFunctionRequests.createRequest(function, session.getClientEncoding()),
                   function.effects())
+              .thenApply(reply ->
+                  ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
+      case ForwardedFunctionCalls.TableLock lock ->
+          forward(
+                  ForwardedFunctionRequests.createRequest(lock),
+                  PlanEffects.of(Effect.LOCKS_TABLES))
               .thenApply(reply ->
                   ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
       // The coordinator confirms its term for this demand, and compares no schema version.

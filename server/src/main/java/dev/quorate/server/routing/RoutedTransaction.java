@@ -25,6 +25,7 @@ import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.plpgsql.CursorFunctions;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,13 @@ public final class RoutedTransaction {
   /** See {@link CoordinatorLink#mayHaveWritten}. */
   public boolean mayHaveWritten() {
     return link.mayHaveWritten();
+  }
+
+  /** Returns false if no routine has opened a cursor in the transaction, which forbids a replay. */
+  public boolean mayHaveRoutineCursors() {
+    return state instanceof Reading
+        ? CursorFunctions.hasOpenCursors(session)
+        : isStarted() && supportsPortalCalls() && !link.getRecord().isReplayable();
   }
 
   /** Returns whether a failover or a failed replay has aborted the whole transaction. */
@@ -318,6 +326,7 @@ public final class RoutedTransaction {
       }
       record.discardUnsentSteps();
     }
+    session.notifyCommitListener();
     var _ = enterState(Plain.COMMITTING);
     return link.send(ReplayStep.of(Step.COMMIT, session))
         .thenApply(reply -> {

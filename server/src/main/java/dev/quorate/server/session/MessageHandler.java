@@ -183,9 +183,13 @@ final class MessageHandler {
       case FrontendMessage.Bind bind -> bind(bind);
       case FrontendMessage.Describe describe ->
           describe.target() == Target.PORTAL
-              ? describePortal(describe.name())
+              ? Steps.runAfter(
+                  adoptRoutineCursor(describe.name()), () -> describePortal(describe.name()))
               : describeStatement(describe.name());
-      case FrontendMessage.Execute execute -> execute(execute, 0);
+      case FrontendMessage.Execute execute ->
+          execute.portalName().isEmpty()
+              ? execute(execute, 0)
+              : Steps.runAfter(adoptRoutineCursor(execute.portalName()), () -> execute(execute, 0));
       case Signal signal -> handleSignal(signal);
       case FrontendMessage.Query query -> startScript(query.sql());
       case FrontendMessage.Parse parse -> parse(parse);
@@ -199,6 +203,12 @@ final class MessageHandler {
         throw malformed.error();
       }
     };
+  }
+
+  private CompletableFuture<?> adoptRoutineCursor(String name) {
+    return session.block.canRunStatements()
+        ? dispatcher.getRoutineCursors().adoptCursor(name)
+        : Steps.DONE;
   }
 
   private CompletableFuture<?> handleSignal(Signal signal) {
@@ -400,11 +410,19 @@ final class MessageHandler {
     if (close.target() == Target.STATEMENT) {
       session.statements.remove(close.name());
     } else if (input.peek() == Signal.SYNC) {
-      closed = session.portals.close(close.name());
+      closed = closePortal(close.name());
     } else {
       // pgjdbc sends Close ahead of its next statement, which may be COMMIT or SAVEPOINT.
-      closed = session.block.closePortalBeforeStatement(close.name());
+      closed = session.block.deferFailure(closePortal(close.name()));
     }
     return closed.thenRun(() -> output.writeSignal(BackendEncoder.Signal.CLOSE_COMPLETE));
+  }
+
+  private CompletableFuture<?> closePortal(String name) {
+    return Steps.runAfter(
+        !name.isEmpty() && session.block.canRunStatements()
+            ? dispatcher.getRoutineCursors().closeCursors(name)
+            : Steps.DONE,
+        () -> session.portals.close(name));
   }
 }

@@ -28,6 +28,12 @@ final class Portal {
   /** Whether DECLARE created it. */
   boolean isCursor;
 
+  /** Whether it is the copy of a routine's cursor; see {@link RoutineCursorPortals}. */
+  boolean isRoutineCursor;
+
+  /** Whether a rollback to a savepoint may have closed that cursor. */
+  boolean mayBeRolledBack;
+
   /** Whether it is a WITH HOLD cursor. */
   boolean isHoldable;
 

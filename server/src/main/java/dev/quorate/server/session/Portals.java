@@ -40,10 +40,14 @@ final class Portals {
   Portal get(String name, String kind) {
     Portal portal = find(name);
     if (portal == null) {
-      throw new SqlException(
-          SqlState.INVALID_CURSOR_NAME, kind + " \"" + name + "\" does not exist");
+      throw createMissingError(name, kind);
     }
     return portal;
+  }
+
+  static SqlException createMissingError(String name, String kind) {
+    return new SqlException(
+        SqlState.INVALID_CURSOR_NAME, kind + " \"" + name + "\" does not exist");
   }
 
   @Nullable Portal find(String name) {
@@ -162,12 +166,14 @@ final class Portals {
   /** Closes every portal, and refuses those of a step that is still under way. */
   void closeAll() {
     isClosed = true;
-    closeSince(0);
+    closeIf(_ -> true);
   }
 
   /** Closes the portals created since {@code mark}. No statement may be running. */
   void closeSince(long mark) {
-    closeIf(portal -> portal.number >= mark);
+    // A routine's cursor can be older than its copy.
+    closeIf(portal -> portal.number >= mark && !portal.isRoutineCursor);
+    namedPortals.values().forEach(portal -> portal.mayBeRolledBack |= portal.number >= mark);
   }
 
   /** Closes all but the WITH HOLD cursors that were committed. No statement may be running. */

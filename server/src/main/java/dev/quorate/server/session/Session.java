@@ -127,6 +127,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
             channel, state, timer, memory, error -> terminate(Errors.toSqlException(error)));
     output = new ClientOutput(channel, state, timer, memory);
     transaction = new RoutedTransaction(state, router);
+    // A routine's LISTEN can commit before its client's statement ends.
+    state.setCommitListener(this::followChannels);
     transaction.setRequestAge(
         () -> TimeUnit.MILLISECONDS.toNanos(RequestWaits.readMillisSinceArrival(channel)));
     portals = new Portals(services.memory(), transaction);

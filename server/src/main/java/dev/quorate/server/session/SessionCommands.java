@@ -23,7 +23,6 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;
 import dev.quorate.sql.parser.SqlPrinter;
-import dev.quorate.sql.plpgsql.CursorFunctions;
 import dev.quorate.sql.runtime.SequenceValues;
 import dev.quorate.sql.system.TemporaryStorageFunctions;
 import dev.quorate.sql.type.DataType;
@@ -44,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 final class SessionCommands {
   private static final int[] NO_TYPES = {};
 
+  final RoutineCursorPortals routineCursors;
+
   private final Session session;
   private final StatementDispatcher dispatcher;
   private final DataStatements dataStatements;
@@ -52,6 +53,7 @@ final class SessionCommands {
     this.session = session;
     this.dispatcher = dispatcher;
     this.dataStatements = dataStatements;
+    routineCursors = new RoutineCursorPortals(session, this, dataStatements);
   }
 
   CompletableFuture<Description> describe(SessionStatement statement, int[] declaredTypeOids) {
@@ -65,7 +67,8 @@ final class SessionCommands {
               .thenApply(
                   target -> new Description(declaredTypeOids, getDescription(target).columns()));
       case SessionStatement.Fetch fetch when !fetch.isMove() ->
-          adoptRoutineCursor(fetch.cursorName())
+          routineCursors
+              .adoptCursor(fetch.cursorName())
               .thenApply(_ -> new Description(declaredTypeOids, findColumns(fetch.cursorName())));
       default -> completedFuture(new Description(declaredTypeOids, null));
     };
@@ -80,7 +83,7 @@ final class SessionCommands {
     }
     if (statement instanceof SessionStatement.Fetch fetch) {
       return Steps.runAfter(
-          adoptRoutineCursor(fetch.cursorName()), () -> fetch(fetch, portal, options));
+          routineCursors.adoptCursor(fetch.cursorName()), () -> fetch(fetch, portal, options));
     }
     dispatcher.writeDescription(portal, null, options.describeFlags());
     return switch (statement) {
@@ -106,7 +109,7 @@ final class SessionCommands {
     return description == null ? null : description.columns();
   }
 
-  private CompletableFuture<PreparedStatement> prepare(String sql, int[] parameterTypeOids) {
+  CompletableFuture<PreparedStatement> prepare(String sql, int[] parameterTypeOids) {
     return dispatcher.parseStatement(sql, parameterTypeOids).thenCompose(dispatcher::analyze);
   }
 
@@ -171,7 +174,7 @@ final class SessionCommands {
   }
 
   /** Returns whether every node knows {@link ArgumentCasts}. The cluster version never falls. */
-  private CompletableFuture<Boolean> supportsArgumentCasts() {
+  CompletableFuture<Boolean> supportsArgumentCasts() {
     ExecutionServices services = session.services.execution();
     Function<Transaction, Boolean> query =
         reader ->
@@ -201,7 +204,7 @@ final class SessionCommands {
   }
 
   /** Runs a query of one row in the session's transaction. */
-  private CompletableFuture<Parameters> queryRow(String sql, Formats formats) {
+  CompletableFuture<Parameters> queryRow(String sql, Formats formats) {
     return dispatcher
         .parseStatement(sql, NO_TYPES)
         .thenCompose(query -> {
@@ -290,8 +293,10 @@ final class SessionCommands {
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");
     }
-    return session
-        .prepareForStatement()
+    // A routine's cursor can have the name.
+    return routineCursors
+        .adoptCursor(declare.name())
+        .thenCompose(_ -> session.prepareForStatement())
         .thenCompose(
             _ -> prepare(declare.queryText(), portal.prepared.getSource().parameterTypeOids()))
         .thenCompose(query -> {
@@ -397,45 +402,22 @@ final class SessionCommands {
 
   private CompletableFuture<?> closeCursor(@Nullable String name) {
     if (name == null) {
-      return Steps.runAfter(
-          session.portals.closeCursors(), () -> session.output.complete("CLOSE CURSOR ALL"));
+      return session
+          .portals
+          .closeCursors()
+          .thenCompose(_ -> routineCursors.closeCursors(null))
+          .thenCompose(_ -> session.output.complete("CLOSE CURSOR ALL"));
     }
-    return Steps.runAfter(
-        adoptRoutineCursor(name),
-        () -> {
-          session.portals.get(name, "cursor");
-          return Steps.runAfter(
-              session.portals.close(name), () -> session.output.complete("CLOSE CURSOR"));
+    return routineCursors
+        .closeCursors(name)
+        .thenCompose(isClosed -> {
+          Portal portal = session.portals.find(name);
+          CompletableFuture<?> closed = session.portals.close(name);
+          if (!isClosed && (portal == null || portal.isRoutineCursor)) {
+            throw Portals.createMissingError(name, "cursor");
+          }
+          return Steps.runAfter(closed, () -> session.output.complete("CLOSE CURSOR"));
         });
-  }
-
-  /** Makes the cursor {@code name} one of the session's, if a routine has opened it. */
-  private CompletableFuture<?> adoptRoutineCursor(String name) {
-    if (session.portals.find(name) != null
-        || !session.transaction.isStarted()
-        || !session.transaction.supportsPortalCalls()) {
-      return Steps.DONE;
-    }
-    String lookup =
-        "SELECT pg_catalog.%s(%s)"
-            .formatted(CursorFunctions.QUERY_FUNCTION, Identifiers.quoteLiteral(name));
-    return session
-        .prepareForStatement()
-        .thenCompose(_ -> queryRow(lookup, Formats.TEXT))
-        .thenCompose(row ->
-            row.values()[0] == null
-                ? completedFuture(null)
-                : prepare(
-                        new String(row.values()[0], session.state.getClientEncoding().getCharset()),
-                        NO_TYPES)
-                    .thenCompose(query -> {
-                      Portal cursor = new Portal(query, Parameters.NONE, Formats.TEXT);
-                      cursor.isCursor = true;
-                      session.portals.add(name, cursor);
-                      // A row limit of 0 would leave the routine's cursor open until a fetch.
-                      return dataStatements.openQuery(
-                          cursor, Request.Execute.BOTH_FORMATS, 1, true);
-                    }));
   }
 
   private static Description getDescription(PreparedStatement analyzed) {

@@ -57,6 +57,10 @@ final class StatementDispatcher {
     boundTimeZone = new BoundTimeZone(session, this);
   }
 
+  RoutineCursorPortals getRoutineCursors() {
+    return sessionCommands.routineCursors;
+  }
+
   /** Runs {@code parser} on {@code sql}, off the event loop if the text is long. */
   <T> CompletableFuture<T> parse(String sql, Supplier<T> parser) {
     if (sql.length() <= StatementSource.MAX_INLINE_LENGTH) {

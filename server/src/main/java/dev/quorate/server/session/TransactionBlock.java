@@ -92,6 +92,11 @@ final class TransactionBlock {
     return state != State.NONE;
   }
 
+  /** Returns whether a transaction is open, and has had no error. */
+  boolean canRunStatements() {
+    return isOpen() && state != State.FAILED && errors.findDeferredError() == null;
+  }
+
   boolean isImplicit() {
     return state == State.IMPLICIT;
   }

@@ -21,26 +21,8 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
         """
         CREATE TABLE account (id int PRIMARY KEY, version int);
         INSERT INTO account VALUES (1, 0);
-        CREATE FUNCTION lock_account() RETURNS int LANGUAGE plpgsql AS $$
-        BEGIN LOCK TABLE account IN SHARE MODE; RETURN 1; END $$;
         SET quorate.local_execution = always
         """);
-  }
-
-  @Test
-  @ExpectedToFail("A routine that runs on the follower's snapshot cannot lock a table")
-  void readOnlyFunctionCanLockBesideATransactionId() {
-    runInSession("BEGIN READ ONLY; TABLE account");
-    assertThat(session.query("SELECT lock_account(), txid_current()")).startsWith("D(1,");
-  }
-
-  @Test
-  @ExpectedToFail("The lock needs a hand-over, which repeats the stale read")
-  void functionOfAStaleReaderCanLockBesideATransactionId() {
-    runInSession("BEGIN; TABLE account");
-    queryInOtherSession("UPDATE account SET version = 1");
-    runInSession("SELECT pg_sleep(0)");
-    assertThat(session.query("SELECT lock_account(), txid_current()")).startsWith("D(1,");
   }
 
   @Test

@@ -168,10 +168,7 @@ final class Activation {
     if (control != null) {
       return new Savepoint(control.enterSubtransaction(), session.createCheckpoint());
     }
-    if (session.getSettings().getLockTimeoutMillis() != 0) {
-      // Otherwise a lock wait would end the attempt, and time out where no handler sees it.
-      context.requireBlocking();
-    }
+    session.getActiveStatements().enterHandlerBlock(context);
     return new Savepoint(context.getTransaction().getWritePosition(), session.createCheckpoint());
   }
 
@@ -179,6 +176,8 @@ final class Activation {
   void leaveSavepoint() {
     if (control != null) {
       control.leaveSubtransaction();
+    } else {
+      context.getSession().getActiveStatements().leaveHandlerBlock();
     }
   }
 

@@ -28,6 +28,7 @@ final class RoutineCursor implements AutoCloseable {
   private long position;
 
   private boolean isPinned;
+  private boolean isCopied;
 
   private RoutineCursor(
       List<ResultColumn> columns, DataType rowType, BufferedRows rows, boolean isScrollable) {
@@ -69,6 +70,19 @@ final class RoutineCursor implements AutoCloseable {
     isPinned = pinned;
   }
 
+  /** Returns whether the client's session has taken a copy of the rows and the position. */
+  boolean isCopied() {
+    return isCopied;
+  }
+
+  void markCopied() {
+    isCopied = true;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
   /** Moves as the SQL command does, and returns the number of rows that it would fetch. */
   long move(SessionStatement.FetchDirection direction, long count) {
     long end = getRows().getRowCount() + 1;
@@ -104,7 +118,7 @@ final class RoutineCursor implements AutoCloseable {
         : new Object[columns.size()];
   }
 
-  private BufferedRows getRows() {
+  BufferedRows getRows() {
     return Objects.requireNonNull(rows, "the cursor is closed");
   }
 

@@ -56,9 +56,12 @@ final class RoutineCursors implements SessionState.Resource {
     RoutineCursor cursor = opening.get();
     Runnable undoAction =
         () -> {
-          entriesByName.computeIfPresent(
-              name, (_, entry) -> entry.cursor().equals(cursor) ? null : entry);
-          cursor.close();
+          // A ROLLBACK in the body of a FOR loop keeps the loop's cursor.
+          if (!cursor.isPinned()) {
+            entriesByName.computeIfPresent(
+                name, (_, entry) -> entry.cursor().equals(cursor) ? null : entry);
+            cursor.close();
+          }
         };
     context.getSession().addUndoAction(undoAction);
     // The query may have opened cursors too.
@@ -83,14 +86,18 @@ final class RoutineCursors implements SessionState.Resource {
     return entry == null ? null : entry.cursor();
   }
 
+  boolean isEmpty() {
+    return entriesByName.isEmpty();
+  }
+
   /** Returns a cursor that the running statement is about to move or close. */
   RoutineCursor acquire(String name, ExecutionContext context) {
     Entry entry = entriesByName.get(name);
-    if (entry == null) {
+    // Once the client has a copy, only that has the position.
+    if (entry == null || entry.cursor().isCopied()) {
       // The coordinator may have it, and a handler would hide the error of a local execution.
       context.forbidReplay();
-      throw new SqlException(
-          SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+      throw createMissingError(name);
     }
     if (!entry.opener().equals(context.getOutermost())) {
       // As in PostgreSQL, no rollback restores its position.
@@ -98,6 +105,10 @@ final class RoutineCursors implements SessionState.Resource {
       context.startIrreversibleEffect();
     }
     return entry.cursor();
+  }
+
+  static SqlException createMissingError(String name) {
+    return new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
   }
 
   void close(RoutineCursor cursor) {
@@ -118,6 +129,10 @@ final class RoutineCursors implements SessionState.Resource {
 
   @Override
   public void resetTransactionState() {
+    closeUnpinned();
+  }
+
+  void closeUnpinned() {
     List.copyOf(entriesByName.values()).stream()
         .map(Entry::cursor)
         .filter(cursor -> !cursor.isPinned())

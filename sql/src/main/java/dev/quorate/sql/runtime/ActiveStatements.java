@@ -37,6 +37,9 @@ public final class ActiveStatements {
 
   private int schemaChangeCount;
 
+  /** The number of running blocks that have exception handlers. */
+  private int handlerBlockCount;
+
   /** Has the bit of each table that nested statements have written; see {@link #trackWrites}. */
   private long writtenTableMask;
 
@@ -61,6 +64,30 @@ public final class ActiveStatements {
 
   public void leave() {
     tableOidSets.removeLast();
+  }
+
+  /** Starts a block with exception handlers, which {@link #leaveHandlerBlock} must end. */
+  public void enterHandlerBlock(ExecutionContext context) {
+    requireBlockingForLockTimeout(context);
+    handlerBlockCount++;
+  }
+
+  public void leaveHandlerBlock() {
+    handlerBlockCount--;
+  }
+
+  /** Precedes each nested statement, since a block can set {@code lock_timeout} itself. */
+  public void prepareForLockTimeout(ExecutionContext context) {
+    if (handlerBlockCount > 0) {
+      requireBlockingForLockTimeout(context);
+    }
+  }
+
+  /** Otherwise a lock wait would end the attempt, and time out where no handler sees it. */
+  private static void requireBlockingForLockTimeout(ExecutionContext context) {
+    if (context.getSession().getSettings().getLockTimeoutMillis() != 0) {
+      context.requireBlocking();
+    }
   }
 
   /** Returns a number that changes at the end of each schema change, also of a failed one. */

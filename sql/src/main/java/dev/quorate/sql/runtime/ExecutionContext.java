@@ -633,16 +633,26 @@ public final class ExecutionContext implements QueryContext {
     if (!transaction.isReadOnly()) {
       return body.call(this, arguments);
     }
-    // The coordinator would check the privileges of the session's role.
-    if (!session.canForwardCalls()
-        || getCurrentRole().oid() != getSecurity().getCallerRole().oid()) {
-      throw new NeedsCoordinatorException();
-    }
+    requireForwardableCall();
     List<String> texts = Arrays.stream(arguments).map(Object::toString).toList();
     return forwardCall(new ForwardedFunctionCalls.FunctionCall(signature, effects, texts))
             instanceof String text
         ? signature.resultType().parseText(text, this)
         : null;
+  }
+
+  /** Has the coordinator run the LOCK statement {@code sql} for a transaction on a replica. */
+  public void lockOnCoordinator(String sql) {
+    requireForwardableCall();
+    forwardCall(new ForwardedFunctionCalls.TableLock(sql));
+  }
+
+  private void requireForwardableCall() {
+    // The coordinator would check the privileges of the session's role.
+    if (!session.canForwardCalls()
+        || getCurrentRole().oid() != getSecurity().getCallerRole().oid()) {
+      throw new NeedsCoordinatorException();
+    }
   }
 
   private @Nullable Object forwardCall(ForwardedFunctionCalls.Call call) {

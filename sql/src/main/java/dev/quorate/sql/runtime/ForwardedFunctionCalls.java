@@ -19,6 +19,9 @@ public final class ForwardedFunctionCalls {
   public record FunctionCall(Signature signature, PlanEffects effects, List<String> arguments)
       implements Call {}
 
+  /** A LOCK statement of a routine. Its result is null. */
+  public record TableLock(String sql) implements Call {}
+
   /** Its result is a {@code SequenceState}, or null if the sequence has none. */
   public record SequenceRead(long sequenceId) implements Call {}
 

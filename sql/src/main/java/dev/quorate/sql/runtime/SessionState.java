@@ -56,9 +56,6 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
 
   private long nextUndoPosition;
 
-  /** The value of {@link #nextUndoPosition} at savepoint 1, 2 and so on. */
-  private final List<Long> savepointUndoPositions = new ArrayList<>();
-
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
   private long unrepeatableEffectCount;
@@ -66,6 +63,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   private @Nullable StatementHost statementHost;
   private @Nullable ExcludedTables excludedTables;
   private @Nullable Runnable deferredEffectAnnouncer;
+  private Runnable commitListener = () -> {};
   private @Nullable ForwardedFunctionCalls forwardedFunctionCalls;
   private @Nullable InetSocketAddress clientAddress;
   private long coordinatorTransactionId;
@@ -195,17 +193,26 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     return undoActions.size();
   }
 
-  /** Records {@code savepoint}, a result of {@code Transaction.createSavepoint}. */
-  public void recordSavepoint(int savepoint) {
-    if (savepoint > savepointUndoPositions.size()) {
-      savepointUndoPositions.add(nextUndoPosition);
+  /** Returns the present position for {@link #undoTo}. */
+  public long getUndoPosition() {
+    return nextUndoPosition;
+  }
+
+  /** Reverts the changes to resources since {@code position}. The caller restores the settings. */
+  public void undoTo(long position) {
+    while (!undoActions.isEmpty() && undoActions.getLast().position() >= position) {
+      undoActions.removeLast().action().run();
     }
   }
 
-  /** Reverts the changes to resources since {@code savepoint}. The caller restores the settings. */
-  public void rollBackToSavepoint(int savepoint) {
-    undoTo(savepoint == 0 ? 0 : savepointUndoPositions.get(savepoint - 1));
-    savepointUndoPositions.subList(savepoint, savepointUndoPositions.size()).clear();
+  /** Sets what {@link #notifyCommitListener} runs, on the session's own node. */
+  public void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  /** Precedes each commit, on the session's event loop and while no statement changes the state. */
+  public void notifyCommitListener() {
+    commitListener.run();
   }
 
   /** Declares that the transaction had an effect that no rollback undoes, such as setval's. */
@@ -258,6 +265,11 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     return statementHost != null
         ? statementHost.getClientText()
         : inTransactionBlock ? "COMMIT" : null;
+  }
+
+  /** See {@link StatementHost#hasSentOutput}. */
+  public boolean hasSentOutput() {
+    return statementHost != null && statementHost.hasSentOutput();
   }
 
   /** Returns null for an internal session. */
@@ -334,7 +346,6 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     statementTimestamp = timestamp;
     hasIrreversibleEffect = false;
     undoActions.clear();
-    savepointUndoPositions.clear();
     for (int index = 0; index < resources.size(); index++) {
       resources.get(index).resetTransactionState();
     }
@@ -451,11 +462,5 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   @Override
   public int getExtraFloatDigits() {
     return settings.current().getExtraFloatDigits();
-  }
-
-  private void undoTo(long position) {
-    while (!undoActions.isEmpty() && undoActions.getLast().position() >= position) {
-      undoActions.removeLast().action().run();
-    }
   }
 }

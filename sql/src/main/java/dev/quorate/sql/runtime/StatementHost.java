@@ -17,6 +17,9 @@ public interface StatementHost {
   /** Sends the session an intermediate reply without output, and blocks until its next request. */
   void yieldToSession();
 
+  /** Returns whether the session has had a reply, after which it cannot reroute the statement. */
+  boolean hasSentOutput();
+
   /** Returns the text of the client's statement. It never blocks. */
   String getClientText();
 }

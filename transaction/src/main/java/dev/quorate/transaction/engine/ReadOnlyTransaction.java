@@ -32,6 +32,13 @@ import org.jspecify.annotations.Nullable;
  * store snapshot, so it never aborts, never blocks a writer, and outlives any coordinator.
  */
 sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransaction {
+  /**
+   * How long the nested statements of READ COMMITTED share a read index while their statement tells
+   * nobody of its progress. No client can then know that a commit preceded one of them, and a
+   * quorum round for each would dominate a query that calls a function for every row.
+   */
+  private static final long READ_INDEX_REUSE_NANOS = 1_000_000;
+
   private final Database database;
   private final Isolation isolation;
   private final Supplier<CompletableFuture<?>> readBarrier;
@@ -41,6 +48,9 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
 
   /** Whether a statement has ended since the snapshot was taken. */
   private boolean isSnapshotReused;
+
+  /** The {@link System#nanoTime} from which a nested statement needs a new read index. */
+  private long readIndexExpiryNanos;
 
   /** Each snapshot is taken when a new future of {@code readBarrier} has completed. */
   ReadOnlyTransaction(
@@ -75,13 +85,18 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
     if (pendingReadIndex == null) {
       pendingReadIndex = readBarrier.get();
     }
-    control.awaitShared(pendingReadIndex);
-    if (pendingReadIndex.isCompletedExceptionally()) {
+    awaitReadIndex(pendingReadIndex);
+    takeAppliedSnapshot();
+  }
+
+  private void awaitReadIndex(CompletableFuture<?> readIndex) {
+    control.awaitShared(readIndex);
+    if (readIndex.isCompletedExceptionally()) {
       throw new TransactionException(
           Reason.NO_QUORUM,
           "this node cannot confirm that its data is current: it has no quorum, or is catching up");
     }
-    takeAppliedSnapshot();
+    readIndexExpiryNanos = System.nanoTime() + READ_INDEX_REUSE_NANOS;
   }
 
   final void takeAppliedSnapshot() {
@@ -117,6 +132,8 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   @Override
   public void forbidRerun() {
     control.requireBlocking();
+    // The statement is about to send output, or to wait for a lock on the coordinator.
+    readIndexExpiryNanos = System.nanoTime();
   }
 
   @Override
@@ -175,7 +192,24 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
 
   @Override
   public <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
-    return statement.get();
+    if (isolation == Isolation.SERIALIZABLE) {
+      return statement.get();
+    }
+    if (System.nanoTime() - readIndexExpiryNanos >= 0) {
+      // A wait would end a non-blocking attempt, and the next one would start it again.
+      control.requireBlocking();
+      awaitReadIndex(readBarrier.get());
+    }
+    AppliedSnapshot newest = database.acquireSnapshot();
+    OpenCursors outerCursors = cursors;
+    cursors = new OpenCursors(this, control);
+    try {
+      return runAt(newest, statement);
+    } finally {
+      cursors.closeFrom(0);
+      cursors = outerCursors;
+      newest.rows().close();
+    }
   }
 
   @Override

@@ -1,0 +1,81 @@
+package dev.quorate.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The effects of a routine's statements on its session, where they need real threads. */
+class RoutineSessionTest extends WireSessionTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET LOCAL lock_timeout = 20; DELETE FROM item",
+        "PERFORM set_config('lock_timeout', '20', true); DELETE FROM item",
+        "PERFORM delete_items()"
+      })
+  void handlerCatchesALockTimeoutThatItsBlockHasSet(String body) throws IOException {
+    client.query(
+        """
+        CREATE FUNCTION delete_items() RETURNS void LANGUAGE sql SET lock_timeout = 20
+        AS 'DELETE FROM item';
+        CREATE FUNCTION try_delete() RETURNS text LANGUAGE plpgsql AS $$
+        BEGIN %s; RETURN 'done'; EXCEPTION WHEN lock_not_available THEN RETURN 'busy'; END $$
+        """
+            .formatted(body));
+    try (WireClient holder = connect()) {
+      holder.query("BEGIN; SELECT FROM item FOR UPDATE");
+
+      // The first call may compile on a worker.
+      for (int count = 0; count < 2; count++) {
+        assertThat(client.query("SELECT try_delete()")).contains("D(busy)");
+      }
+    }
+  }
+
+  @Test
+  void listenInAProcedureStartsAtItsCommit() throws IOException {
+    try (WireClient sender = connect()) {
+      sender.query("SELECT pg_advisory_lock(1)");
+      client
+          .add(
+              'Q',
+              """
+              DO $$ BEGIN
+                LISTEN jobs; COMMIT; RAISE NOTICE 'listening'; INSERT INTO item VALUES (2); COMMIT;
+                PERFORM pg_advisory_xact_lock(1);
+              END $$
+              """)
+          .flush();
+      client.readUntil('N');
+
+      sender.query("NOTIFY jobs, 'during'");
+      // A read on the listener's node follows the notification.
+      queryInOtherSession("TABLE item");
+      sender.query("SELECT pg_advisory_unlock(1)");
+
+      assertThat(client.readUntil('Z')).contains("A(jobs,during)");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT join_channel(%d)", "INSERT INTO item VALUES (%d)"})
+  void listenInARoutineGetsTheNotificationsOfItsTransaction(String sql) throws IOException {
+    client.query(
+        """
+        CREATE FUNCTION join_channel(id int) RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN EXECUTE 'LISTEN room' || id; PERFORM pg_notify('room' || id, ''); END $$;
+        CREATE FUNCTION join_item() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN PERFORM join_channel(NEW.id); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER joins AFTER INSERT ON item DEFERRABLE INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION join_item()
+        """);
+
+    for (int id = 2; id < 50; id++) {
+      assertThat(client.query(sql.formatted(id)) + client.query("TABLE item"))
+          .containsOnlyOnce("A(room" + id + ",)");
+    }
+  }
+}

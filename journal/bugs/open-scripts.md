@@ -10,7 +10,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 
 | Script | Cause | Test |
 |---|---|---|
-| `archive_list_reports_copy_as_discard.py` | A bulk load deletes and loads its first rows again | `ClusterIssuesIT.archiveListsABulkCopyAsWritten` |
 | `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
 | `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
 | `raise_lets_unique_index_accept_duplicate.py` | The scan for rows without an entry does not see open transactions | `Version3KnownIssuesTest` |

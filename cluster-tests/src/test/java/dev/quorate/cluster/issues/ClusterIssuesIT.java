@@ -3,14 +3,12 @@ package dev.quorate.cluster.issues;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The open bugs of failovers, membership and operations. */
 class ClusterIssuesIT {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail("A bulk load deletes and loads its first rows again")
   void archiveListsABulkCopyAsWritten() throws Exception {
     IssueScript.assertPasses("archive_list_reports_copy_as_discard.py", directory);
   }

@@ -143,7 +143,10 @@ public final class CommitScanner {
         partial);
   }
 
-  /** The transaction that ends a pending record gets its batches, unless they were discarded. */
+  /**
+   * The transaction that ends a pending record gets its batches, unless they were discarded. If it
+   * discards that storage itself, the rows have moved to a load's storage or were never committed.
+   */
   private void trackPendingStorage(Change change, Map<Integer, TableChanges> changesByStorageId) {
     int storageId = KeySpace.getId(change.key());
     if (change.kind() == Change.Kind.PUT) {
@@ -151,7 +154,13 @@ public final class CommitScanner {
       return;
     }
     TableChanges batches = batchesByPendingStorageId.remove(storageId);
-    if (batches != null && batches.writtenCount() > 0 && !batches.discarded()) {
+    TableChanges own = changesByStorageId.getOrDefault(storageId, NO_CHANGES);
+    if (own.discarded()) {
+      changesByStorageId.remove(storageId);
+      if (own.deletedCount() > 0) {
+        changesByStorageId.put(storageId, new TableChanges(0, own.deletedCount(), false));
+      }
+    } else if (batches != null && batches.writtenCount() > 0 && !batches.discarded()) {
       changesByStorageId.merge(storageId, batches, TableChanges::add);
     }
   }

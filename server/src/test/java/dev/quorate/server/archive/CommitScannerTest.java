@@ -109,6 +109,22 @@ class CommitScannerTest {
         .containsExactly("6 schema change; item: 3 written");
   }
 
+  @Test
+  void countsTheRowsThatALoadHasMovedOnce() throws IOException {
+    byte[] oldPrefix = KeySpace.DATA.getPrefix(9);
+    log.addCommit(
+        1,
+        100,
+        Change.put(oldPrefix, new byte[1]),
+        Change.deleteRange(oldPrefix, KeySpace.DATA.getPrefix(10)),
+        new Change.Unversioned(Change.Kind.DELETE, KeySpace.PENDING_STORAGE.getPrefix(9), null),
+        WRITE,
+        Change.put(ReservedKeys.SCHEMA_VERSION, new byte[8]));
+
+    assertThat(describeCommits(0, Long.MAX_VALUE))
+        .containsExactly("1 schema change; item: 1 written");
+  }
+
   private List<String> describeCommits(long sinceMicros, long untilMicros) throws IOException {
     LogArchive archive = log.writeArchive(directory, 1);
     new TableNames(Map.of(TABLE_ID, "item"), Set.of(TABLE_ID)).mergeInto(directory);

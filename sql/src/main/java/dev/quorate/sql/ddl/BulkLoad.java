@@ -42,6 +42,9 @@ public final class BulkLoad {
         TableSweep.EncodedPart.NONE,
         (_, row) -> output.addRow(row, 0));
     ddl.discardStorage(table);
+    if (!table.isTemporary()) {
+      PendingStorage.markRowsMoved(transaction, table.storageId());
+    }
   }
 
   /**

@@ -34,6 +34,14 @@ final class PendingStorage {
     transaction.delete(KeySpace.PENDING_STORAGE.getPrefix(storageId));
   }
 
+  /**
+   * Tells a reader of the log that the range deletion of {@code storageId} discards no committed
+   * row. Only a build's storage otherwise loses its record and its keys in one transaction.
+   */
+  static void markRowsMoved(Transaction transaction, int storageId) {
+    deleteRecord(transaction, storageId);
+  }
+
   /** The keys go in a side transaction, since the statement may be a retry that fails too. */
   static void discardAbandoned(ExecutionContext context) {
     List<Integer> storageIds = new ArrayList<>();

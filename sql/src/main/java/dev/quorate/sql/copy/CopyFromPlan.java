@@ -59,6 +59,9 @@ public final class CopyFromPlan implements StatementPlan {
   /** Whether a function can read or write the table, and so must not miss rows of a bulk load. */
   private final boolean callsVolatileRoutine;
 
+  /** A load that starts in the middle would show a function the earlier rows, and later commits. */
+  private final boolean callsStableRoutine;
+
   /** As in PostgreSQL, a row of a view counts whatever its INSTEAD OF trigger returns. */
   private final boolean countsSkippedRows;
 
@@ -119,6 +122,7 @@ public final class CopyFromPlan implements StatementPlan {
     callsVolatileRoutine =
         expressions.getEffects().contains(Effect.WRITES_ROWS)
             || (condition != null && Scalars.callsUserRoutine(condition));
+    callsStableRoutine = expressions.getEffects().contains(Effect.CALLS_STABLE_ROUTINE);
     countsSkippedRows = context.getCatalog().find(ViewDefinition.class, table.oid()) != null;
   }
 
@@ -281,6 +285,7 @@ public final class CopyFromPlan implements StatementPlan {
       if (mayBulkLoad && context.getTransaction().getSchemaVersion() < 0) {
         bulkLoad = BulkLoad.start(context, store, table);
       }
+      mayBulkLoad &= !callsStableRoutine;
     }
 
     /** Returns what encodes the values of a line, if they are the whole row of a bulk load. */

@@ -27,6 +27,8 @@ public enum Effect {
   CHANGES_SETTINGS,
   /** Calls a volatile function that does more than generate a random or clock value. */
   CALLS_VOLATILE_FUNCTION,
+  /** Calls a user's STABLE routine, whose queries use the statement's snapshot. */
+  CALLS_STABLE_ROUTINE,
   /** Does something that a replay on the coordinator would neither repeat nor detect as changed. */
   PREVENTS_REPLAY,
   /** Does something that no rollback undoes, so it is not retried even if its reply is lost. */

@@ -78,9 +78,11 @@ public final class RoutineInvoker {
   }
 
   public static PlanEffects getEffects(RoutineDefinition routine) {
-    return routine.attributes().volatility() == Volatility.VOLATILE
-        ? VOLATILE_EFFECTS
-        : READING_EFFECTS;
+    return switch (routine.attributes().volatility()) {
+      case VOLATILE -> VOLATILE_EFFECTS;
+      case STABLE -> READING_EFFECTS.with(Effect.CALLS_STABLE_ROUTINE);
+      case IMMUTABLE -> READING_EFFECTS;
+    };
   }
 
   /** Returns the text for {@link ResolvedRoutine#signatureText}. */

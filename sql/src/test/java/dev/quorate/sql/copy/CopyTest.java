@@ -256,6 +256,19 @@ class CopyTest extends DatabaseTest {
         .containsExactly("1 t", "2 t", "1 f", "2 f", "3 t");
   }
 
+  @Test
+  void stableFunctionSeesNoRowOfALargeCopy() {
+    session.execute(
+        """
+        CREATE FUNCTION count_rows() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM t';
+        ALTER TABLE t ADD row_count bigint, ALTER row_count SET DEFAULT count_rows()
+        """);
+    session.setTransactionDecorator(CopyTest::reachLimitAtThirdRow);
+    session.copyIn("COPY t (id) FROM STDIN", "1\n2\n3\n4\n".getBytes(UTF_8));
+
+    assertThat(session.query("SELECT row_count FROM t")).containsExactly("0", "0", "0", "0");
+  }
+
   private int getStorageId() {
     return readCatalog().list(Table.class).getFirst().storageId();
   }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.catalog.CatalogReads;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -62,6 +63,13 @@ public final class PartitionConstraint {
   }
 
   SqlException createViolation(ExecutionContext context, Object[] row) {
+    // A handler can commit what it has learned of a sibling, whose removal locks no default.
+    for (Level level : levels) {
+      int oid = level.map.findPartition(evaluateKey(context, level, row));
+      if (oid != level.expectedOid && oid != PartitionMap.NO_PARTITION) {
+        CatalogReads.record(context.getTransaction(), oid);
+      }
+    }
     return Violations.create(
         context,
         SqlState.CHECK_VIOLATION,

@@ -30,6 +30,23 @@ class PartitionTest extends DatabaseTest {
         .isEqualTo("23503");
   }
 
+  /** The writer precedes the DDL, whose bounds it has missed, and follows its read of total. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE day_1", "ALTER TABLE event DETACH PARTITION day_1"})
+  void handledViolationOfTheDefaultPartitionConflictsWithARemovedSibling(String ddl) {
+    session.execute("CREATE TABLE day_other PARTITION OF event DEFAULT");
+    session.execute(
+        """
+        BEGIN;
+        DO 'BEGIN INSERT INTO day_other VALUES (1, 3, 0);
+          EXCEPTION WHEN check_violation THEN INSERT INTO total VALUES (1); END'
+        """);
+    assertThat(other.query("BEGIN; SELECT count(*) FROM total")).containsExactly("0");
+    other.execute(ddl + "; COMMIT");
+
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("40001");
+  }
+
   @BeforeEach
   void createTables() {
     session.execute(

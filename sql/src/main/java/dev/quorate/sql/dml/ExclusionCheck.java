@@ -44,6 +44,9 @@ final class ExclusionCheck {
 
   private record Conflict(byte[] rowKey, Object[] row) {}
 
+  /** What a scan from {@code from} up to {@code to} has found, the checked row if {@code exists}. */
+  private record Scan(byte[] from, byte[] to, boolean exists, @Nullable Conflict conflict) {}
+
   ExclusionCheck(TableExpressions expressions, IndexWriter writer) {
     this.writer = writer;
     table = expressions.getTable();
@@ -70,6 +73,27 @@ final class ExclusionCheck {
     if (conflict != null) {
       throw createViolation(context, "conflicting key value violates", row, conflict);
     }
+  }
+
+  /**
+   * Is {@link #checkRow} for {@code rows} that have entries. It waits for the writers of conflicting
+   * rows before it locks any prefix, which their own deferred checks may need.
+   */
+  void checkIndexedRows(ExecutionContext context, List<Object[]> rows) {
+    Transaction transaction = context.getTransaction();
+    for (Object[] row : rows) {
+      Object[] values = writer.computeValues(context, row);
+      if (canConflict(values)) {
+        transaction.invalidateAccessLog();
+        transaction.refreshSerializableSnapshot();
+        Scan scan = transaction.runNestedStatement(() -> scanEntries(context, values, true, true));
+        // The scan has locked the conflicting entry, which the prefix's holder may want to delete.
+        if (scan.exists() && scan.conflict() != null) {
+          throw createViolation(context, "conflicting key value violates", row, scan.conflict());
+        }
+      }
+    }
+    rows.forEach(row -> checkRow(context, row, true));
   }
 
   /** Is {@link #checkRow} for a table that has no other writer. */
@@ -112,6 +136,21 @@ final class ExclusionCheck {
   /** A deferred check may be of a row that is gone, which conflicts with nothing. */
   private @Nullable Conflict findConflict(
       ExecutionContext context, Object[] values, boolean isIndexed, boolean hasOtherWriters) {
+    Scan scan = scanEntries(context, values, isIndexed, hasOtherWriters);
+    if (scan.exists() && scan.conflict() != null) {
+      return scan.conflict();
+    }
+    if (!scan.exists() && hasDisjointRanges) {
+      checkNextRow(context, values, hasOtherWriters);
+    }
+    if (hasOtherWriters && Arrays.compareUnsigned(scan.from(), scan.to()) < 0) {
+      context.getTransaction().recordConstraintScan(scan.from(), scan.to());
+    }
+    return null;
+  }
+
+  private Scan scanEntries(
+      ExecutionContext context, Object[] values, boolean isIndexed, boolean hasOtherWriters) {
     Transaction transaction = context.getTransaction();
     byte[] ownKey = codec.encode(values);
     byte[] from = findScanStart(values);
@@ -148,16 +187,7 @@ final class ExclusionCheck {
         }
       }
     }
-    if (exists && conflict != null) {
-      return conflict;
-    }
-    if (!exists && hasDisjointRanges) {
-      checkNextRow(context, values, hasOtherWriters);
-    }
-    if (hasOtherWriters && Arrays.compareUnsigned(from, to) < 0) {
-      transaction.recordConstraintScan(from, to);
-    }
-    return null;
+    return new Scan(from, to, exists, conflict);
   }
 
   /**

@@ -254,15 +254,26 @@ public final class IndexWriter {
    */
   void checkDuplicates(ExecutionContext context, List<Object[]> rows) {
     if (exclusion != null) {
-      rows.forEach(row -> exclusion.checkRow(context, row, true));
+      exclusion.checkIndexedRows(context, rows);
       return;
     }
     Transaction transaction = context.getTransaction();
-    List<byte[]> prefixes = new ArrayList<>();
-    for (Object[] row : rows) {
-      prefixes.add(codec.encode(computeValues(context, row)));
-      transaction.getForUpdate(prefixes.getLast(), LockMode.UPDATE, ColumnMasks.NONE);
+    List<byte[]> prefixes =
+        rows.stream().map(row -> codec.encode(computeValues(context, row))).toList();
+    // This waits for the writers of duplicates, whose own deferred checks may need the prefixes.
+    requireSingleEntries(context, rows, prefixes);
+    for (byte[] prefix : prefixes) {
+      transaction.getForUpdate(prefix, LockMode.UPDATE, ColumnMasks.NONE);
     }
+    requireSingleEntries(context, rows, prefixes);
+    for (byte[] prefix : prefixes) {
+      transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
+    }
+  }
+
+  private void requireSingleEntries(
+      ExecutionContext context, List<Object[]> rows, List<byte[]> prefixes) {
+    Transaction transaction = context.getTransaction();
     transaction.refreshSerializableSnapshot();
     transaction.exposeWrites();
     for (int number = 0; number < rows.size(); number++) {
@@ -282,9 +293,6 @@ public final class IndexWriter {
           entryCount++;
         }
       }
-    }
-    if (entryCount < 2) {
-      transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
     }
     return entryCount == 2;
   }

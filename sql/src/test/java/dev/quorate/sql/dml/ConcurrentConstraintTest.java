@@ -20,6 +20,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrentConstraintTest extends DatabaseTest {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED;";
 
+  @ParameterizedTest
+  @ValueSource(strings = {BEGIN, "BEGIN;"})
+  void changeOfThePrimaryKeyCommitsWhileADeferredDuplicateWaitsForIt(String begin) {
+    session.execute("CREATE TABLE seat (id int PRIMARY KEY, number int UNIQUE INITIALLY DEFERRED)");
+    session.execute("INSERT INTO seat VALUES (1, 1)");
+    session.execute(begin + "UPDATE seat SET id = 2");
+    CompletableFuture<String> blocked =
+        startBlocked(begin + "INSERT INTO seat VALUES (3, 1); COMMIT");
+
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
+    assertThat(blocked.join()).isEqualTo("23505");
+  }
+
   @BeforeEach
   void createTables() {
     session.execute(

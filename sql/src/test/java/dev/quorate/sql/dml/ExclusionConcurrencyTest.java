@@ -81,6 +81,26 @@ class ExclusionConcurrencyTest extends DatabaseTest {
     assertThat(session.query("SELECT count(*) > 5 FROM booking")).containsExactly("t");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+        "READ COMMITTED, INITIALLY DEFERRED, id = -id, 23P01",
+    "SERIALIZABLE, INITIALLY DEFERRED, id = -id, 23P01",
+    "READ COMMITTED, INITIALLY DEFERRED, 'during = int4range(20, 30)', 00000",
+    "SERIALIZABLE, INITIALLY DEFERRED, 'during = int4range(20, 30)', 00000"
+  })
+  void updateCommitsWhileAnOverlappingInsertionWaitsForIt(
+      String isolation, String timing, String assignment, String expectedState) {
+    session.execute(
+        ADD_CONSTRAINT + timing + "; INSERT INTO booking (room, during) VALUES (1, '[1,5)')");
+    String begin = "BEGIN ISOLATION LEVEL " + isolation + "; ";
+    session.execute(begin + "UPDATE booking SET " + assignment);
+    CompletableFuture<String> blocked =
+        startBlocked(begin + "INSERT INTO booking (room, during) VALUES (1, '[4,9)'); COMMIT");
+
+    assertThat(session.getSqlState("COMMIT")).isEqualTo("00000");
+    assertThat(blocked.join()).isEqualTo(expectedState);
+  }
+
   /** Returns the number of violations that were refused. */
   private int writeRandomly(String isolation, Random random) {
     int violationCount = 0;

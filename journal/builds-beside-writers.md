@@ -33,5 +33,9 @@ At READ COMMITTED a build has the rows of its snapshot and ignores writers, whic
 through views, and `ExcludedTables` extends an attempt's request to its nested statements and builds. The test is whether a plan scans, not whether it is long:
 a write by key waits for its row and does not fail, so it never takes a table lock.
 
+The first version started the time limit for every nested `INSERT ... SELECT`. That canceled a long `UPDATE` whose trigger ran one, and a long routine that a later attempt
+might have committed. Now a nested statement locks no source after a lock for an `UPDATE` or `DELETE`, and a routine that exceeds the limit runs again without locks.
+The request's flags fill their byte, so the session cannot ask for one kind of lock alone.
+
 A nested statement asks for its lock while the transaction may hold row locks. A writer that needs one of those rows during that wait, of at most 0.5 s, can get 40P01.
 It takes four failed attempts first.

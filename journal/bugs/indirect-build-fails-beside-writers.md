@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Every build now follows [one rule](../builds-beside-writers.md), and its later attempts lock its sources. The earlier tests expected a serializable block to commit after a change of the source. That is [the cycle](refresh-is-not-serializable.md) of `QueryLoadOrderTest` without its reader, which a commit cannot detect. They now expect the commit at READ COMMITTED, and 40001 at SERIALIZABLE.
 
-**Cost.** The writers wait for at most 2.5 s. A routine that holds those locks for longer gets 57014.
+**Cost.** The writers wait for at most 2.5 s. A routine that holds those locks for longer runs again without them.
 
 **Test.** `BusySourceTest`, `WholeTableWriteTest.indirectWriteSucceedsBesideSteadyInserts`.

@@ -123,8 +123,8 @@ public sealed interface Request {
     public static final int COMMIT_IF_PREDICTED = 16;
 
     /**
-     * The statement keeps losing to concurrent writers, so a long one keeps them out of the tables
-     * that it changes or, if it is an INSERT, reads.
+     * The statement keeps losing to concurrent writers, so it keeps them out of the tables that it
+     * scans. See {@code WriterExclusion}.
      */
     public static final int EXCLUDE_WRITERS = 32;
 

@@ -93,7 +93,7 @@ final class DataStatements {
       return copyInPipeline(portal, options);
     }
     if ((options.isLast() || portal.prepared.commitsAtOnce()) && session.block.isImplicit()) {
-      return executeAndCommit(portal, options, rowLimit, 1);
+      return executeAndCommit(portal, options, rowLimit, 1, true);
     }
     boolean isLimitedQuery = rowLimit != 0 && getStatement(portal).isQueryWithoutWrites();
     if (isLimitedQuery && session.transaction.supportsPortalCalls()) {
@@ -309,7 +309,7 @@ final class DataStatements {
    * commit is requested, so it survives the coordinator's death with the commit in doubt.
    */
   private CompletableFuture<?> executeAndCommit(
-      Portal portal, ExecuteOptions options, int rowLimit, int attempt) {
+      Portal portal, ExecuteOptions options, int rowLimit, int attempt, boolean mayLockTables) {
     boolean isAlone = !session.state.isInTransactionBlock();
     SessionState.Checkpoint checkpoint = session.state.createCheckpoint();
     long startNanos = attempt == MAX_OPTIMISTIC_ATTEMPTS ? System.nanoTime() : 0;
@@ -317,7 +317,7 @@ final class DataStatements {
             portal,
             options.describeFlags()
                 | Request.Execute.COMMIT_FOLLOWS
-                | (attempt > MAX_OPTIMISTIC_ATTEMPTS ? Request.Execute.EXCLUDE_WRITERS : 0),
+                | (attempt > MAX_OPTIMISTIC_ATTEMPTS && mayLockTables ? Request.Execute.EXCLUDE_WRITERS : 0),
             rowLimit,
             !session.transaction.isStarted())
         .thenCompose(first -> {
@@ -328,11 +328,18 @@ final class DataStatements {
                   last -> last.error() != null ? completedFuture(last) : commitWithReply(last))
               .thenCompose(reply -> {
                 SqlException error = reply.error();
+                // A routine's length is unknown until it has held its sources for too long.
+                boolean hasExceededLockTime =
+                    error != null
+                        && attempt > MAX_OPTIMISTIC_ATTEMPTS
+                        && mayLockTables
+                        && !portal.prepared.getCommand().locksSources()
+                        && WriterExclusion.isTimeout(error);
                 if (canRetry
                     && !session.state.hasIrreversibleEffect()
                     && session.transaction.mayRepeatStatement()
                     && error != null
-                    && error.getState() == SqlState.SERIALIZATION_FAILURE
+                    && (error.getState() == SqlState.SERIALIZATION_FAILURE || hasExceededLockTime)
                     && !FailoverBacklog.isRefusal(error)) {
                   if (attempt == MAX_OPTIMISTIC_ATTEMPTS
                       && portal.prepared.getCommand().locksSources()
@@ -347,7 +354,7 @@ final class DataStatements {
                         session.block.startStatement(false);
                         return portal.bindArguments();
                       })
-                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1))
+                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1, mayLockTables && !hasExceededLockTime))
                       .thenAccept(_ -> {});
                 }
                 if (attempt == MAX_AUTOCOMMIT_ATTEMPTS

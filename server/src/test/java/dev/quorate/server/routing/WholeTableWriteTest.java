@@ -123,6 +123,44 @@ class WholeTableWriteTest {
         });
   }
 
+  @Test
+  void insertOfATriggerDoesNotLimitTheTimeOfAnUpdate(@TempDir Path directory) throws Exception {
+    runBesideInserts(
+        directory,
+        writer -> {
+          execute(
+              writer,
+              """
+              CREATE TABLE setting (id int);
+              CREATE FUNCTION copy_settings() RETURNS trigger LANGUAGE plpgsql AS
+                'BEGIN INSERT INTO summary TABLE setting; RETURN NULL; END';
+              CREATE TRIGGER audit BEFORE UPDATE ON item EXECUTE FUNCTION copy_settings();
+              SET quorate.exclude_writers = on
+              """);
+          String sql = "UPDATE item SET weight = 1" + SLOW_CONDITION.replace("0.05", "3");
+          assertThat(execute(writer, sql)).isPositive();
+        });
+  }
+
+  /** The sequence counts the attempts, of which the fifth locks its source for too long. */
+  @Test
+  void routineThatExceedsTheTimeOfItsLocksRunsAgainWithoutThem(@TempDir Path directory)
+      throws Exception {
+    runBesideInserts(
+        directory,
+        writer -> {
+          execute(writer, "CREATE SEQUENCE attempt");
+          execute(
+              writer,
+              """
+              DO $$ DECLARE number int := nextval('attempt'); BEGIN
+                IF number <= 5 THEN INSERT INTO summary SELECT count(*) FROM item; END IF;
+                PERFORM pg_sleep(CASE number WHEN 5 THEN 60 ELSE 0.05 END);
+              END $$
+              """);
+        });
+  }
+
   /** The setting asks for the locks of a fifth attempt, which a block keeps until its end. */
   @ParameterizedTest
   @CsvSource({

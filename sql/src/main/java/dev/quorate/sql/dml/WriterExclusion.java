@@ -55,6 +55,7 @@ public final class WriterExclusion {
       return;
     }
     for (int oid : plan.getChangedTableOids()) {
+      excluded.markChange();
       if (excluded.addTable(oid)) {
         tryLockTable(context, context.getCatalog().get(Table.class, oid));
       }
@@ -83,7 +84,8 @@ public final class WriterExclusion {
   public static void lockSourceTables(ExecutionContext context, Set<Integer> sourceOids) {
     Transaction transaction = context.getTransaction();
     ExcludedTables excluded = context.getSession().findExcludedTables(transaction);
-    if (excluded == null) {
+    // The time limit must not end a long UPDATE for the sake of its triggers.
+    if (excluded == null || (context.isNested() && excluded.hasChange())) {
       return;
     }
     for (int oid : new TreeSet<>(sourceOids)) {
@@ -103,6 +105,12 @@ public final class WriterExclusion {
     return Stream.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
         .anyMatch(privilege ->
             context.getCatalog().hasPrivilege(context.getCurrentRole(), table.acl(), privilege));
+  }
+
+  /** Returns whether {@code error} ended an attempt that had locked its sources for too long. */
+  public static boolean isTimeout(SqlException error) {
+    return error.getState() == SqlState.QUERY_CANCELED
+        && LONG_STATEMENT_HINT.equals(error.getFields().get(SqlException.Field.HINT));
   }
 
   /** A serialization failure would be retried, and delay the writers again. */

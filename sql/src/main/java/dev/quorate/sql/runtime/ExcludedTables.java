@@ -12,6 +12,7 @@ public final class ExcludedTables {
   private final Transaction transaction;
   private final Set<Integer> tableOids = new HashSet<>();
   private boolean hasTimer;
+  private boolean hasChange;
 
   public ExcludedTables(Transaction transaction) {
     this.transaction = transaction;
@@ -26,6 +27,15 @@ public final class ExcludedTables {
   /** Returns whether {@code tableOid} is new. */
   public boolean addTable(int tableOid) {
     return tableOids.add(tableOid);
+  }
+
+  /** Records that one of the tables is locked for an UPDATE or DELETE, which has no time limit. */
+  public void markChange() {
+    hasChange = true;
+  }
+
+  public boolean hasChange() {
+    return hasChange;
   }
 
   /** Returns true only at the first call. */

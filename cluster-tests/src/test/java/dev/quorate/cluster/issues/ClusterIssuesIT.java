@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The open bugs of failovers, membership and operations. */
+/** Bugs of failovers, membership and operations that only a script shows. */
 class ClusterIssuesIT {
   @TempDir Path directory;
 

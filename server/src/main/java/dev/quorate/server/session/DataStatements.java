@@ -317,7 +317,9 @@ final class DataStatements {
             portal,
             options.describeFlags()
                 | Request.Execute.COMMIT_FOLLOWS
-                | (attempt > MAX_OPTIMISTIC_ATTEMPTS && mayLockTables ? Request.Execute.EXCLUDE_WRITERS : 0),
+                | (attempt > MAX_OPTIMISTIC_ATTEMPTS && mayLockTables
+                    ? Request.Execute.EXCLUDE_WRITERS
+                    : 0),
             rowLimit,
             !session.transaction.isStarted())
         .thenCompose(first -> {
@@ -354,7 +356,13 @@ final class DataStatements {
                         session.block.startStatement(false);
                         return portal.bindArguments();
                       })
-                      .thenCompose(_ -> executeAndCommit(portal, options, rowLimit, attempt + 1, mayLockTables && !hasExceededLockTime))
+                      .thenCompose(_ ->
+                          executeAndCommit(
+                              portal,
+                              options,
+                              rowLimit,
+                              attempt + 1,
+                              mayLockTables && !hasExceededLockTime))
                       .thenAccept(_ -> {});
                 }
                 if (attempt == MAX_AUTOCOMMIT_ATTEMPTS

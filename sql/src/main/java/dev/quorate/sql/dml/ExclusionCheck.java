@@ -44,7 +44,9 @@ final class ExclusionCheck {
 
   private record Conflict(byte[] rowKey, Object[] row) {}
 
-  /** What a scan from {@code from} up to {@code to} has found, the checked row if {@code exists}. */
+  /**
+   * What a scan from {@code from} up to {@code to} has found, the checked row if {@code exists}.
+   */
   private record Scan(byte[] from, byte[] to, boolean exists, @Nullable Conflict conflict) {}
 
   ExclusionCheck(TableExpressions expressions, IndexWriter writer) {
@@ -76,8 +78,8 @@ final class ExclusionCheck {
   }
 
   /**
-   * Is {@link #checkRow} for {@code rows} that have entries. It waits for the writers of conflicting
-   * rows before it locks any prefix, which their own deferred checks may need.
+   * Is {@link #checkRow} for {@code rows} that have entries. It waits for the writers of
+   * conflicting rows before it locks any prefix, which their own deferred checks may need.
    */
   void checkIndexedRows(ExecutionContext context, List<Object[]> rows) {
     Transaction transaction = context.getTransaction();

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** INSERT ... SELECT into a table that its transaction has truncated. */
 class BulkInsertTest extends DatabaseTest {
@@ -55,6 +56,15 @@ class BulkInsertTest extends DatabaseTest {
   void loadChecksConstraints(String code, String expectedState) {
     assertThat(session.getSqlState("INSERT INTO item (code) SELECT " + code + SOURCE))
         .isEqualTo(expectedState);
+  }
+
+  @Test
+  @ExpectedToFail("A load finds duplicates when it sorts, after its last row")
+  void duplicateIsReportedBeforeTheErrorOfALaterRow() {
+    assertThat(
+            session.getSqlState(
+                "INSERT INTO item (code) SELECT n % 10000 + 0 / (20000 - n)" + SOURCE))
+        .isEqualTo("23505");
   }
 
   @Test

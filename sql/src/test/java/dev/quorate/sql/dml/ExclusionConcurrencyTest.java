@@ -83,7 +83,7 @@ class ExclusionConcurrencyTest extends DatabaseTest {
 
   @ParameterizedTest
   @CsvSource({
-        "READ COMMITTED, INITIALLY DEFERRED, id = -id, 23P01",
+    "READ COMMITTED, INITIALLY DEFERRED, id = -id, 23P01",
     "SERIALIZABLE, INITIALLY DEFERRED, id = -id, 23P01",
     "READ COMMITTED, INITIALLY DEFERRED, 'during = int4range(20, 30)', 00000",
     "SERIALIZABLE, INITIALLY DEFERRED, 'during = int4range(20, 30)', 00000"

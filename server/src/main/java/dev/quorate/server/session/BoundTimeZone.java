@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.Request.Parameters;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Encoding;
 import dev.quorate.sql.type.TypeCategory;
+import dev.quorate.sql.type.TypeContext;
 import dev.quorate.sql.type.Types;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the literals and text parameters of a portal the time zone and DateStyle of its Bind. They
  * are read when the portal starts, so they get ISO text with offsets if those have changed by then.
+ * Parameters likewise keep the characters that they had in the encoding of Bind.
  */
 final class BoundTimeZone {
   private static final String TIME_ZONE = "TimeZone";
@@ -36,7 +41,8 @@ final class BoundTimeZone {
     Settings bound = portal.boundSettings;
     SessionSettings current = session.state.getSessionSettings();
     if (bound == null
-        || hasSameDateInput(bound, current.current())
+        || (hasSameDateInput(bound, current.current())
+            && bound.getClientEncoding() == current.current().getClientEncoding())
         || !requireNonNull(portal.prepared.getStatement()).isDataStatement()) {
       return Steps.DONE;
     }
@@ -51,7 +57,10 @@ final class BoundTimeZone {
           portal.prepared = analyzed;
           return findTypes(requireNonNull(analyzed.getDescription()).parameterTypeOids());
         })
-        .thenAccept(types -> portal.parameters = addOffsets(portal.parameters, types))
+        .thenAccept(types ->
+            portal.parameters =
+                addOffsets(
+                    convertEncoding(portal.parameters, types, bound.getClientEncoding()), types))
         .whenComplete((_, _) -> session.state.setSessionSettings(current));
   }
 
@@ -77,6 +86,34 @@ final class BoundTimeZone {
       types.add(finder.apply(oid));
     }
     return types;
+  }
+
+  /** Returns {@code parameters}, which are in {@code source}, in the session's encoding. */
+  private Parameters convertEncoding(
+      Parameters parameters, List<@Nullable DataType> types, Encoding source) {
+    Encoding target = session.state.getClientEncoding();
+    if (source == target) {
+      return parameters;
+    }
+    TypeContext sourceContext = session.state.withClientEncoding(source);
+    var values = parameters.values().clone();
+    for (int index = 0; index < Math.min(values.length, types.size()); index++) {
+      DataType type = types.get(index);
+      if (values[index] == null) {
+        continue;
+      }
+      if (!parameters.formats().isBinary(index)) {
+        values[index] = target.encode(source.decode(ByteBuffer.wrap(values[index])));
+      } else if (type == null) {
+        throw SqlException.unsupported(
+            "a change of client_encoding after the Bind of a binary value of an uncommitted type");
+      } else {
+        values[index] =
+            type.encodeValue(
+                type.decodeValue(values[index], true, sourceContext), true, session.state);
+      }
+    }
+    return new Parameters(parameters.formats(), values);
   }
 
   private Parameters addOffsets(Parameters parameters, List<@Nullable DataType> types) {

@@ -290,7 +290,7 @@ final class DataStatements {
         opening,
         session.output,
         new RowSpool(session.services, session.eventLoop),
-        new RowReformatter(session.state, portal.resultFormats, columns),
+        new RowReformatter(session, portal.resultFormats, columns),
         getStatement(portal).getKind() == StatementKind.WRITE,
         isScrollable);
   }

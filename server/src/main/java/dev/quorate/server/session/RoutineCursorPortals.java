@@ -62,7 +62,7 @@ final class RoutineCursorPortals {
       Supplier<CompletableFuture<T>> step, Supplier<CompletableFuture<T>> olderStep) {
     return session
         .prepareForStatement()
-        .thenCompose(_ -> commands.supportsArgumentCasts())
+        .thenCompose(_ -> commands.supportsArgumentCasts(true))
         .thenCompose(isCurrent -> isCurrent ? step.get() : olderStep.get());
   }
 

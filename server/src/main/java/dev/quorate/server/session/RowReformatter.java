@@ -2,19 +2,24 @@ package dev.quorate.server.session;
 
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.pgwire.Formats;
+import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.ResultEncoder;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.Encoding;
+import dev.quorate.sql.type.RecordValue;
 import dev.quorate.sql.type.Types;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +52,8 @@ final class RowReformatter {
 
   final Formats formats;
   private final SessionState state;
+  private final ExecutionServices services;
+  private final Map<Integer, DataType> userTypesByOid = new HashMap<>(0);
 
   /** Those of the rows so far; empty before the first. */
   private final Set<OutputSettings> storedSettings = new HashSet<>(2);
@@ -54,8 +61,9 @@ final class RowReformatter {
   /** Empty if the client has not asked for the description of its statement. */
   private int[] typeOids;
 
-  RowReformatter(SessionState state, Formats formats, @Nullable List<Column> columns) {
-    this.state = state;
+  RowReformatter(Session session, Formats formats, @Nullable List<Column> columns) {
+    state = session.state;
+    services = session.services.execution();
     this.formats = formats;
     typeOids = columns == null ? new int[0] : columns.stream().mapToInt(Column::typeOid).toArray();
   }
@@ -93,10 +101,11 @@ final class RowReformatter {
     var values = DataRows.readValues(row);
     boolean hasBothFormats = values.length > typeOids.length;
     for (int index = 0; index < typeOids.length; index++) {
-      DataType type = Types.findByOid(typeOids[index]);
+      DataType type = findType(typeOids[index]);
       boolean isBinary = formats.isBinary(index);
       if (type == null
-          || !ResultEncoder.dependsOnSettings(type)
+          || type.contains(Types::isOidAlias)
+          || !(type.is(Types.RECORD) || ResultEncoder.dependsOnSettings(type))
           || requested.isBinary(index)
           || (isBinary && !hasBothFormats)) {
         continue;
@@ -115,12 +124,50 @@ final class RowReformatter {
     return output.nioBuffer();
   }
 
+  /** Returns null for a type that this node has not applied. */
+  private @Nullable DataType findType(int oid) {
+    DataType builtIn = Types.findByOid(oid);
+    return builtIn != null
+        ? builtIn
+        : userTypesByOid.computeIfAbsent(
+            oid,
+            _ ->
+                services.<@Nullable DataType>tryReadAppliedData(reader ->
+                    services.engine().createContext(state, reader).getCatalog().findType(oid)));
+  }
+
+  /** Only the binary format of an anonymous row has the types of its fields. */
+  private @Nullable RecordValue decodeRecord(byte[] binary) {
+    ByteBuffer input = ByteBuffer.wrap(binary);
+    Object[] values = new Object[input.getInt()];
+    List<DataType.Field> fields = new ArrayList<>();
+    for (int index = 0; index < values.length; index++) {
+      DataType type = findType(input.getInt());
+      int length = input.getInt();
+      // The session cannot resolve the name of an OID.
+      if (type == null || type.contains(Types::isOidAlias)) {
+        return null;
+      }
+      if (length >= 0) {
+        byte[] bytes = new byte[length];
+        input.get(bytes);
+        values[index] = type.decodeValue(bytes, true, state);
+      }
+      fields.add(new DataType.Field("", type));
+    }
+    return new RecordValue(DataType.createRecord(fields), values);
+  }
+
   private byte[] reformatValue(DataType type, byte[] text, byte @Nullable [] binary) {
     if (binary == null && storedSettings.stream().anyMatch(stored -> stored.hasInexactText(type))) {
       // The digits that were rounded off are lost, and a zone's abbreviation is ambiguous.
       return text;
     }
     try {
+      if (type.is(Types.RECORD)) {
+        RecordValue row = binary == null ? null : decodeRecord(binary);
+        return row == null ? text : row.type().encodeValue(row, false, state);
+      }
       Object value = type.decodeValue(binary == null ? text : binary, binary != null, state);
       return type.encodeValue(value, false, state);
     } catch (SqlException _) {

@@ -167,36 +167,39 @@ final class SessionCommands {
     if (arguments.isEmpty()) {
       return completedFuture(Parameters.NONE);
     }
-    return (Arrays.stream(typeOids).allMatch(oid -> Types.findByOid(oid) != null)
-            ? completedFuture(false)
-            : supportsArgumentCasts())
-        .thenCompose(castsUserTypes -> queryArguments(arguments, typeOids, castsUserTypes));
+    boolean hasUserType = Arrays.stream(typeOids).anyMatch(oid -> Types.findByOid(oid) == null);
+    return supportsArgumentCasts(hasUserType)
+        .thenCompose(assignsArguments -> queryArguments(arguments, typeOids, assignsArguments));
   }
 
-  /** Returns whether every node knows {@link ArgumentCasts}. The cluster version never falls. */
-  CompletableFuture<Boolean> supportsArgumentCasts() {
+  /**
+   * Returns whether every node knows {@link ArgumentCasts}. The cluster version never falls, so the
+   * applied one suffices unless {@code confirmsRefusal}.
+   */
+  CompletableFuture<Boolean> supportsArgumentCasts(boolean confirmsRefusal) {
     ExecutionServices services = session.services.execution();
     Function<Transaction, Boolean> query =
         reader ->
             services.engine().getCatalog(reader).getClusterVersion().isAtLeast(ClusterVersion.V5);
-    return Boolean.TRUE.equals(services.tryReadAppliedData(query))
-        ? completedFuture(true)
+    boolean isSupported = Boolean.TRUE.equals(services.tryReadAppliedData(query));
+    return isSupported || !confirmsRefusal
+        ? completedFuture(isSupported)
         : services.readCurrentData(session.eventLoop, query);
   }
 
   private CompletableFuture<Parameters> queryArguments(
-      List<Expr> arguments, int[] typeOids, boolean castsUserTypes) {
+      List<Expr> arguments, int[] typeOids, boolean assignsArguments) {
     StringJoiner sql = new StringJoiner(", ", "SELECT ", "");
     boolean[] isBinary = new boolean[typeOids.length];
     for (int index = 0; index < typeOids.length; index++) {
       DataType type = Types.findByOid(typeOids[index]);
-      if (type == null && castsUserTypes) {
-        isBinary[index] = true;
+      // The text of a float or a date can be inexact, and the arguments can change the settings.
+      isBinary[index] =
+          type == null ? assignsArguments : type.hasFloats() || ResultEncoder.hasDates(type);
+      if (assignsArguments) {
         sql.add(ArgumentCasts.formatCast(SqlPrinter.print(arguments.get(index)), typeOids[index]));
         continue;
       }
-      // The text of a float or a date can be inexact, and the arguments can change the settings.
-      isBinary[index] = type != null && (type.hasFloats() || ResultEncoder.hasDates(type));
       String cast = type == null ? "" : "::pg_catalog." + Identifiers.quote(type.getName());
       sql.add("(" + SqlPrinter.print(arguments.get(index)) + ")" + cast);
     }

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts an argument of EXECUTE to the user-defined type of its parameter. The cast syntax cannot
- * do that: it truncates strings, and needs the type's name and USAGE on its schema.
+ * Converts an argument of EXECUTE to the type of its parameter. The cast syntax cannot do that: it
+ * truncates strings, accepts explicit casts, and needs the type's name and USAGE on its schema.
  */
 public final class ArgumentCasts {
   static final String FUNCTION_NAME = "quorate_assign_argument";

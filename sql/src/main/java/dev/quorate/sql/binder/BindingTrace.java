@@ -77,6 +77,14 @@ public final class BindingTrace {
             .allMatch(index -> matches(entries.get(index), other.entries.get(index)));
   }
 
+  /** Returns whether a star has more columns than in the earlier trace {@code other}. */
+  public boolean hasWiderStar(BindingTrace other) {
+    return other.starColumnsByOffset.entrySet().stream()
+        .anyMatch(old ->
+            starColumnsByOffset.getOrDefault(old.getKey(), List.of()).size()
+                > old.getValue().size());
+  }
+
   private static boolean matches(Object entry, Object oldEntry) {
     if (entry instanceof Expansion expansion && oldEntry instanceof Expansion old) {
       return expansion.keepsPositionsOf(old);

@@ -314,10 +314,14 @@ final class FunctionBinder {
       scope.resolver.resolveSchema(schema);
     }
     scope.resolver.recordRoutineLookup(call.name(), null);
+    // PostgreSQL has no such built-in function, so a user's takes precedence.
+    boolean replacesBuiltIn =
+        call.name().name().equals(FunctionRegistry.EXTENSION_FUNCTION)
+            && routines.stream().anyMatch(routine -> routine.listInputTypeOids().isEmpty());
     RoutineOverloads.Candidate chosen =
         overloads.select(
             routines,
-            schema == null && !call.variadic()
+            schema == null && !call.variadic() && !replacesBuiltIn
                 ? statement.functions.findOverloads(call.name().name())
                 : List.of());
     if (isProcedureCall != (chosen != null && chosen.routine().isProcedure())) {

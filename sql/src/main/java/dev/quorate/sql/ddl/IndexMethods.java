@@ -32,6 +32,7 @@ final class IndexMethods {
     String name = statement.method();
     // A hash index serves equality alone, so an ordered one does all that it does.
     if (name.equals(IndexMethod.BTREE) || name.equals("hash")) {
+      checkUniqueClasses(statement, keys);
       return null;
     }
     if (!IndexMethod.OIDS.containsKey(name)) {
@@ -67,6 +68,19 @@ final class IndexMethods {
         statement.operatorClasses(),
         List.of(),
         IntStream.range(0, keys.size()).boxed().toList());
+  }
+
+  /** A B-tree records no operator class, so a unique one needs the equality of its key's type. */
+  private static void checkUniqueClasses(DdlStatement.CreateIndex statement, List<Index.Key> keys) {
+    List<String> classes = statement.operatorClasses();
+    for (int index = 0; statement.unique() && index < classes.size(); index++) {
+      DataType type = keys.get(index).type();
+      if (classes.get(index).startsWith("bpchar") && !type.is(Types.BPCHAR)) {
+        throw SqlException.unsupported(
+            "operator class %s for a unique key of type %s"
+                .formatted(classes.get(index), type.getDisplayName()));
+      }
+    }
   }
 
   private static boolean hasOperatorClass(Catalog catalog, String method, DataType type) {

@@ -224,11 +224,12 @@ final class MeaningCheck {
     }
     BindingTrace actual = new BindingTrace();
     SqlException error = findError(after, kept.binding(), actual);
-    if (error == null && actual.hasSameMeaning(expected)) {
+    boolean isValid = error == null && actual.hasSameMeaning(expected);
+    if (isValid && !actual.hasWiderStar(expected)) {
       return;
     }
     if (object instanceof RoutineDefinition routine && old.part().equals(StoredDefinitions.BODY)) {
-      RoutineDefinition adapted = adaptBody(routine);
+      RoutineDefinition adapted = isValid ? null : adaptBody(routine);
       if (adapted == null) {
         adapted = adaptBody(StandardBodies.expandChangedStars(routine, expected, actual));
       }
@@ -236,6 +237,10 @@ final class MeaningCheck {
         context.editor.put(adapted);
         return;
       }
+    }
+    // A star follows new columns if the routine's result type has gained them too.
+    if (isValid) {
+      return;
     }
     Dependencies dependencies = new Dependencies(after);
     throw new SqlException(

@@ -55,6 +55,8 @@ final class StandardBodies {
   private static final Pattern QUALIFIER =
       Pattern.compile("(\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)\\s*\\.\\s*");
   private static final Pattern STAR = Pattern.compile("(?:" + QUALIFIER + ")*\\*");
+  private static final Pattern TABLE_KEYWORD =
+      Pattern.compile("table\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern KEY_CLAUSE =
       Pattern.compile("group|constraint", Pattern.CASE_INSENSITIVE);
 
@@ -118,10 +120,15 @@ final class StandardBodies {
     new TreeMap<>(expected.getStarColumnsByOffset())
         .reversed()
         .forEach((offset, columns) -> {
+          if (columns.equals(actual.getStarColumnsByOffset().get(offset))) {
+            return;
+          }
+          String list = " " + String.join(", ", columns) + " ";
           Matcher star = STAR.matcher(source).region(offset, source.length());
-          // The star of TABLE is not in the text.
-          if (!columns.equals(actual.getStarColumnsByOffset().get(offset)) && star.lookingAt()) {
-            source.replace(offset, star.end(), " " + String.join(", ", columns) + " ");
+          if (star.lookingAt()) {
+            source.replace(offset, star.end(), list);
+          } else if (star.usePattern(TABLE_KEYWORD).region(offset, source.length()).lookingAt()) {
+            source.replace(offset, star.end(), "SELECT" + list + "FROM");
           }
         });
     return replaceSource(routine, source.toString());

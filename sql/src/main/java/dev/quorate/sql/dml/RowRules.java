@@ -10,6 +10,7 @@ import dev.quorate.sql.expression.EvaluationContext;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -74,7 +75,8 @@ final class RowRules {
       if (isNewRow
           || !check.validated()
           || !Scalars.isImmutable(condition)
-          || Scalars.getSlots(condition).intersects(changedColumns)) {
+          || Scalars.getSlots(condition).intersects(changedColumns)
+          || readsComposite(condition)) {
         affected.add(new Check(check.name(), condition));
         evaluatedExpressions.add(check.expression());
         condition.collectSlots(readColumns);
@@ -102,6 +104,14 @@ final class RowRules {
                 .map(Check::condition)
                 .anyMatch(condition ->
                     !Scalars.isImmutable(condition) || Scalars.callsUserRoutine(condition));
+  }
+
+  /** A change of a row type's fields validates no check. */
+  private boolean readsComposite(Scalar condition) {
+    return Scalars.getSlots(condition).stream()
+        .anyMatch(position ->
+            position < table.columns().size()
+                && table.columns().get(position).type().contains(DataType::isComposite));
   }
 
   static BitSet getAllColumns(Table table) {

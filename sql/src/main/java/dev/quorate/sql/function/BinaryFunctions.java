@@ -99,14 +99,16 @@ public final class BinaryFunctions {
       typesByName.put(type + "_send", type);
     }
     // As in PostgreSQL, those that can depend on an encoding or on the catalog are stable.
-    typesByName.forEach((name, type) ->
-        registry
-            .define(name + "(" + type + ") bytea")
-            .withVolatility(
-                type.matches("any.*|record|text|varchar|bpchar")
-                    ? Volatility.STABLE
-                    : Volatility.IMMUTABLE)
-            .asTyped((_, types, arguments) -> types.getFirst().formatBinary(arguments[0])));
+    typesByName.forEach((name, type) -> {
+      boolean isStable = type.matches("any.*|record|text|varchar|bpchar");
+      registry
+          .define(name + "(" + type + ") bytea")
+          .withVolatility(isStable ? Volatility.STABLE : Volatility.IMMUTABLE)
+          .asTyped((context, types, arguments) ->
+              isStable
+                  ? types.getFirst().encodeValue(arguments[0], true, context)
+                  : types.getFirst().formatBinary(arguments[0]));
+    });
     // That of PostgreSQL's uncompressed value with a long header, but from the binary format.
     registry
         .define("pg_column_size(any) int4")

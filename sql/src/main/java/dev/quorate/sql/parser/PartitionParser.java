@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.PartitionClause;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,13 @@ final class PartitionParser {
         ? new PartitionClause.Key(
             tokens.parseName(),
             tokens.parseParenthesizedList(() -> {
-              SortKey part = CreateParser.parseIndexKey(tokens);
+              List<String> operatorClasses = new ArrayList<>();
+              SortKey part = CreateParser.parseIndexKey(tokens, "btree", operatorClasses);
+              // No class is recorded, and these ignore the trailing spaces of any string type.
+              if (operatorClasses.getLast().startsWith("bpchar")) {
+                throw tokens.createUnsupportedError(
+                    "operator class " + operatorClasses.getLast() + " in a partition key");
+              }
               tokens.require(!part.descending() && !part.nullsFirst());
               return part;
             }))

@@ -54,7 +54,7 @@ public record SessionSettings(
   /** Sets {@code name} to {@code value}, or to its initial value if that is null. */
   public SessionSettings set(String name, @Nullable String value, boolean local) {
     Settings newCurrent =
-        value == null ? current.withValueOf(name, initial) : current.withValue(name, value);
+        value == null ? current.withValueOf(name, initial) : applyValue(name, value);
     // As in PostgreSQL, a custom setting exists from now on, with an empty initial value.
     Settings newInitial = initial.find(name) == null ? initial.withValue(name, "") : initial;
     if (local) {
@@ -64,6 +64,16 @@ public record SessionSettings(
         newInitial,
         session == current ? newCurrent : session.withValueOf(name, newCurrent),
         newCurrent);
+  }
+
+  /** In a DateStyle, the word DEFAULT stands for the session's initial value. */
+  private Settings applyValue(String name, String value) {
+    return current.withValue(
+        name,
+        name.equalsIgnoreCase(Settings.DATE_STYLE)
+            ? SettingValues.parseDateStyle(value, current.getDateStyle(), initial.getDateStyle())
+                .toString()
+            : value);
   }
 
   /** Gives {@code name} the value that it has in {@code source}, until the transaction ends. */

@@ -109,6 +109,10 @@ final class SettingValues {
 
   /** Returns {@code current} with the parts that {@code value} names. */
   static DateStyle parseDateStyle(String value, DateStyle current) {
+    return parseDateStyle(value, current, DateStyle.DEFAULT);
+  }
+
+  static DateStyle parseDateStyle(String value, DateStyle current, DateStyle initial) {
     String name = Settings.DATE_STYLE;
     Set<DateStyle.Output> outputs = EnumSet.noneOf(DateStyle.Output.class);
     Set<DateStyle.FieldOrder> orders = EnumSet.noneOf(DateStyle.FieldOrder.class);
@@ -121,7 +125,7 @@ final class SettingValues {
         case "MDY", "US", "NONEURO", "NONEUROPEAN" -> orders.add(DateStyle.FieldOrder.MDY);
         case "DMY", "EURO", "EUROPEAN" -> orders.add(DateStyle.FieldOrder.DMY);
         case "YMD" -> orders.add(DateStyle.FieldOrder.YMD);
-        case "DEFAULT" -> base = DateStyle.DEFAULT;
+        case "DEFAULT" -> base = initial;
         default ->
             throw createInvalidValueError(name, value)
                 .with(SqlException.Field.DETAIL, "Unrecognized key word: \"" + word + "\".");

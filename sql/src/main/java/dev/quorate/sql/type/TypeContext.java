@@ -91,6 +91,27 @@ public interface TypeContext {
     };
   }
 
+  /** Returns a context for binary values whose text is in {@code encoding}. */
+  default TypeContext withClientEncoding(Encoding encoding) {
+    TypeContext source = this;
+    return new TypeContext() {
+      @Override
+      public ZoneId getTimeZone() {
+        return source.getTimeZone();
+      }
+
+      @Override
+      public long getTransactionTimestamp() {
+        return source.getTransactionTimestamp();
+      }
+
+      @Override
+      public Encoding getClientEncoding() {
+        return encoding;
+      }
+    };
+  }
+
   /** Returns whether the {@code IntervalStyle} setting is iso_8601 instead of postgres. */
   default boolean hasIsoIntervalStyle() {
     return false;

@@ -353,6 +353,10 @@ class DefinitionMeaningTest extends DatabaseTest {
       strings = {
         "INSERT INTO history SELECT *, 'x' FROM item",
         "INSERT INTO history SELECT*FROM item",
+        "INSERT INTO history TABLE item",
+        "INSERT INTO history SELECT 1, to_json(rows) FROM (SELECT * FROM item) rows",
+        "INSERT INTO history SELECT 1, rows::text FROM (TABLE item) rows",
+        "WITH moved AS (DELETE FROM item RETURNING *) INSERT INTO history SELECT id, moved::text FROM moved",
         "INSERT INTO history SELECT \"a*\" . *, 'x' FROM item \"a*\"",
         "INSERT INTO history SELECT * FROM item, (SELECT 'x') actor",
         "INSERT INTO history SELECT * FROM item JOIN (SELECT 1 AS id, 'x' AS note) actor USING (id)",
@@ -387,7 +391,7 @@ class DefinitionMeaningTest extends DatabaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TABLE item", "SELECT (item).*, 'x' FROM item"})
+  @ValueSource(strings = {"SELECT (item).*, 'x' FROM item"})
   void addedColumnIsRefusedIfAStarCannotBeExpanded(String query) {
     session.execute(
         """

@@ -97,6 +97,19 @@ class SessionValueTest extends WireSessionTest {
     assertThat(client.query("UPDATE fee SET note = 'a'")).contains("E(23514)");
   }
 
+  @Test
+  void compositeValueCanBeBetweenRows() throws IOException {
+    client.query("CREATE TYPE pair AS (first int, second int)");
+    assertThat(client.query("SELECT (1, 2)::pair BETWEEN (1, 2) AND (3, 2)")).contains("D(t)");
+  }
+
+  @Test
+  void assignmentOfASubqueryToFieldsIsUnsupported() throws IOException {
+    client.query("CREATE TYPE pair AS (first int, second int); CREATE TABLE spot (at pair)");
+    assertThat(client.query("UPDATE spot SET (at.first, at.second) = (SELECT 3, 4)"))
+        .contains("E(0A000");
+  }
+
   /** PostgreSQL compares such keys without their trailing spaces. */
   @Test
   void operatorClassWithAnotherEqualityIsRefused() throws IOException {

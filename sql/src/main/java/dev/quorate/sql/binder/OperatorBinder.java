@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -147,13 +148,24 @@ final class OperatorBinder {
 
   Scalar bindBetween(Expr.Between expr) {
     List<Scalar> operand = bindComparand(expr.operand());
-    List<Scalar> lower = bindComparand(expr.lower());
-    List<Scalar> upper = bindComparand(expr.upper());
+    List<Scalar> lower = bindBound(expr.lower(), operand);
+    List<Scalar> upper = bindBound(expr.upper(), operand);
     Scalar test = testRange(operand, lower, upper);
     if (expr.symmetric()) {
       test = Junction.or(List.of(test, testRange(operand, upper, lower)));
     }
     return expr.negated() ? new Not(test) : test;
+  }
+
+  /** A composite value is compared with a whole row, not with its fields. */
+  private List<Scalar> bindBound(Expr bound, List<Scalar> operand) {
+    // An earlier release could not bind such a definition.
+    return operand.size() == 1
+            && operand.getFirst().type().isComposite()
+            && bound instanceof Expr.Row
+            && scope.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? requireRepeatable(List.of(expressions.bind(bound)))
+        : bindComparand(bound);
   }
 
   private Scalar testRange(List<Scalar> operand, List<Scalar> lower, List<Scalar> upper) {

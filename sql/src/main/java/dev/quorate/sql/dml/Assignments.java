@@ -78,16 +78,15 @@ final class Assignments {
         targets.stream().map(target -> relation.resolveColumn(target, Privilege.UPDATE)).toList();
     List<Column> columns = positions.stream().map(table.columns()::get).toList();
     columns.forEach(Assignments::requireAssignable);
+    if (targets.stream().anyMatch(target -> !target.path().isEmpty())) {
+      throw SqlException.unsupported("assigning a subquery's column to a field or an array element");
+    }
 
     // Assignments are evaluated in the order of the table's columns.
     List<Scalar> values =
         binder.bindRowAssignment(
             subquery.query(), scope, columns, positions.indexOf(Collections.min(positions)));
     for (int index = 0; index < values.size(); index++) {
-      if (!targets.get(index).path().isEmpty()) {
-        throw SqlException.unsupported(
-            "assigning a subquery's column to a field or an array element");
-      }
       put(positions.get(index), values.get(index));
     }
   }

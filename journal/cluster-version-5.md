@@ -1,7 +1,7 @@
 # Cluster version 5, and what the fixes of losses cost
 
 - Area: Operations and security
-- Decision: Gate the new peer formats on a version whose raise from 4 migrates nothing
+- Decision: Gate the new peer formats and results on a version whose raise from 4 repairs only what they change
 - Measured: The ledger commits 29,452 writes a second against 28,336 before, in the quietest run of each; the other runs follow the host's steal
 
 ## What it gates
@@ -22,8 +22,14 @@ matter of reading the old code, so they are gated too. Until the raise, those bu
 
 ## The raise
 
-Every earlier raise verified all expression indexes and generated columns. This one changes no result, so it marks nothing: queries keep their indexes, and
-a generated column whose type was widened keeps its values. A fix that changes a stored result must add its migration here.
+Every earlier raise verified all expression indexes and generated columns. This one changes three results: [a routine's
+collation](bugs/function-ignores-argument-collation.md), and [the type of `NULLIF` and of a literal beside an array domain](bugs/definition-keeps-operand-domain.md).
+`Version5Changes` binds each stored expression and marks it only if one of those rules applies. A routine's body is bound only when it runs, so its
+text and parameter types decide. Other indexes stay in use, and a generated column whose type was widened keeps its values, also in a marked table.
+A fix that changes another stored result must add its rule there.
+
+A partition key gets `COLLATE "default"` on the arguments of its calls instead. Moving its rows was rejected: their partitions may not exist, and
+queries would miss them meanwhile. A key whose result changes inside a body is not rewritten, and `quorate verify` reports its rows.
 
 Verifying the indexes on users' functions at the raise, to repair what 8459effd may have damaged, was rejected. The repair cannot know its writers'
 search path, and would disable healthy indexes. Scans now recheck such entries, and `quorate verify` reports the index.

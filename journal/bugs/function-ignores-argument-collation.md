@@ -1,20 +1,19 @@
-# A function's parameter ignores the collation of its argument
+# A function's parameter ignored the collation of its argument
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `function_ignores_argument_collation.sql`.
 
-**Symptom.** `lower(name)` in a function folds 'É' although the argument has `COLLATE "C"`.
+**Symptom.** `lower(name)` in a function folded 'É' although the argument had `COLLATE "C"`.
 
-**Cause.** `RoutineBinder.createRoutine` passes the declared parameter types, which have the default collation.
+**Cause.** `RoutineBinder.createRoutine` passed the declared parameter types, which have the default collation.
 
-**Fix.** None yet; the design was read through, and not built. It is `Collations.applyTo` on each parameter type, with the
-collations in the keys of `RoutineCache` and of the body's plans, since `DataType.equals` ignores them. That changes the results
-of immutable functions, which index keys, generated columns and partition keys store. So it needs a cluster version whose raise
-rebuilds those, and the raise to 5 migrates nothing.
+**Fix.** From cluster version 5, the parameters, PL/pgSQL variables and aggregate state of a routine with a string body get the arguments'
+collation. It is part of the key of `RoutineCache`, and of the name by which the planner matches calls. The raise [repairs the stored
+results](../cluster-version-5.md#the-raise). Applying it only outside stored expressions was rejected: a query would then disagree with its
+index.
 
-**Rejected.** Applying it only outside stored expressions: a query would then disagree with its index.
+**Cost.** Affected indexes are unused until they are repaired, and affected generated values change.
 
-**Cost.** Until then, write `lower(name COLLATE "C")` in the body.
-
-**Test.** `DomainValueTest.parameterOfFunctionHasCollationOfArgument`, expected to fail.
+**Test.** `DomainValueTest.parameterOfFunctionHasCollationOfArgument` and `Version5ResultsTest`. In a rolling upgrade of three nodes from
+8459effd, all nodes gave equal results after each step, and the raise repaired two indexes and 3,000 rows.

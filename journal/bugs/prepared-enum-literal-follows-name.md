@@ -1,21 +1,22 @@
-# A prepared statement's enum literal follows the label's name
+# A prepared statement's enum literal followed the label's name
 
-Status: documented difference
+Status: fixed
 
 **Found by** an independent tester (a model), as a lead without a script.
 
 **Symptom.** After two renames gave a label's name to another, the statement matched that one. PostgreSQL keeps the first label.
 
-**Cause.** A prepared statement is kept as text and bound again for each catalog. Its result is that of the same text, sent anew.
+**Cause.** A prepared statement is kept as text and bound again for each catalog, and a label has no text but its name.
 
-**Fix.** None. `SqlEngine.resolveLiterals` fixes a value by writing it as text, and a label has no text but its name.
+**Fix.** From cluster version 5, each enum literal gets a comment with the OIDs of its labels and the digest of the statement's tables
+(`EnumLiterals`). The node that plans the statement uses the OIDs only if the digest holds in its own catalog, and otherwise the names. The
+digest now covers privileges and analyzed row counts, after whose change PostgreSQL reads the text again too. The first attempt, fd1b3d24, left
+that decision to the session's node, [which can lag](prepared-enum-literal-misses-acknowledged-ddl.md), and was reverted. Two cases still follow
+the name: a composite literal that also has a date or a time, and a rename that follows a change of the table before the session's node has
+applied that change.
 
-**Failed attempt.** fd1b3d24 put a comment with the OIDs of its labels before each enum literal, and read the client's text again
-after a change of the statement's tables. It was reverted, because it [kept the old label after an acknowledged
-migration](prepared-enum-literal-misses-acknowledged-ddl.md), and after the `GRANT` or `ANALYZE` at which PostgreSQL reads the text
-again. An exact fix must decide that where the statement runs, with the catalog that it runs on. Rewriting the names on the
-session's node has the same flaw: that node can learn of a rename later than the coordinator.
+**Cost.** Parse of such a statement waits for a quorum. Each Bind reads the applied schema version, and the statement is analyzed once after each
+schema change. The digest changes at the raise, so prepared literals are then read again. Not measured.
 
-**Cost.** None.
-
-**Test.** None, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.
+**Test.** `PreparedStatementChangeTest.enumLiteralKeepsItsLabelThroughRenames`, `everyFormOfEnumLiteralKeepsItsLabel`,
+`enumLiteralKeepsItsLabelInRowsAndRanges` and `PreparedLiteralLagTest.enumLiteralIsReadAgainAfterAnUnappliedCommand`.

@@ -12,7 +12,7 @@ and that lags acknowledged commits. The text with the old label's OID then ran o
 
 **Fix.** fd1b3d24 is reverted, so the name is resolved in the catalog that the statement runs on.
 
-**Cost.** The literal [follows its name](prepared-enum-literal-follows-name.md) again.
+**Cost.** The literal [follows its name](prepared-enum-literal-follows-name.md) again, until a later fix.
 
 **Test.** `PreparedLiteralLagTest.enumLiteralIsReadAgainAfterItsTableChanged`. The revert also removes the three tests that
 fd1b3d24 added for its annotations.

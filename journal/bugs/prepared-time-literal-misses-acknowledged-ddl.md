@@ -17,12 +17,15 @@ read in, and none came from the clock. Otherwise each Bind or `EXECUTE` analyzes
 a forwarded batch ends before it. That also ends a variant in which a transaction with an older snapshot marked the new version as verified,
 so that the old value stayed. Bind now closes the unnamed portal before that analysis, which used to compute all of its remaining rows.
 
-Two differences remain, and docs/compatibility.md lists them. A change that commits after the Bind or the transaction's snapshot counts
-from a later execution. So does an unapplied one while the values would be equal, which shows only if the time zone changes before that later
-execution. Removing them needs the tables' digest in each request, which changes the peer protocol.
+That left two cases, whose tests f2498dd1 deleted: a change after the transaction's snapshot, and an unapplied one before a change of the time
+zone. The guess that they need a digest in each request was wrong. PostgreSQL locks the tables at a transaction's first Bind, so one check in each
+transaction suffices. That Bind now always analyzes the statement, and in a started transaction also digests its tables in the newest catalog.
+It skips the latter on a replica that is known to lag or has no quorum, where it would wait.
 
-**Cost.** A prepared statement with a literal such as `'now'`, or with a time literal from another time zone, takes one more round trip for each
-execution, and outside a transaction waits for its node to catch up. Other statements are unaffected. Not measured.
+**Not chosen.** A read index in the background: it cannot tell whether a change preceded the last execution or followed it.
+
+**Cost.** A prepared statement with a literal that depends on the time zone or the clock takes one more round trip in each transaction, and a
+read index if that has started. A forwarded batch ends before that Bind. Other statements are unaffected. Not measured.
 
 **Test.** `PreparedLiteralLagTest`, whose five tests of time literals fail without the fix. On three nodes, none of 80 trials kept the old value.
-The two differences have no test, since [PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result) either.
+`changeAfterTheSnapshotCountsAtTheNextExecution` and `unappliedChangeCountsBeforeTheTimeZoneChanges` show the two later cases.

@@ -17,4 +17,4 @@ that binds such a call checks every assignment to a domain, so a view's null can
 **Cost.** New definitions have that type too. As in 8459effd, their null can still pass as an array's element or a routine's result.
 The string body of a routine that is not `IMMUTABLE` gets PostgreSQL's type, so it can call another overload after the upgrade.
 
-**Test.** `DomainValueTest.nullIfInDefinitionKeepsOverloadOfEarlierReleases`, `nullIfOfViewIsCheckedByAssignment`, `nullIfMatchesItsIndex`.
+**Test.** `Version5ResultsTest`, since [version 5 ends that rule](definition-keeps-operand-domain.md), and `DomainValueTest`'s `nullIfOfViewIsCheckedByAssignment`, `nullIfMatchesItsIndex`.

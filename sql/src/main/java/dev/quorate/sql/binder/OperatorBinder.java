@@ -1,7 +1,7 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.executor.Subplan;

@@ -79,7 +79,8 @@ final class Assignments {
     List<Column> columns = positions.stream().map(table.columns()::get).toList();
     columns.forEach(Assignments::requireAssignable);
     if (targets.stream().anyMatch(target -> !target.path().isEmpty())) {
-      throw SqlException.unsupported("assigning a subquery's column to a field or an array element");
+      throw SqlException.unsupported(
+          "assigning a subquery's column to a field or an array element");
     }
 
     // Assignments are evaluated in the order of the table's columns.

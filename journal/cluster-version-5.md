@@ -15,6 +15,7 @@
 | The digest or the hashes of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |
 | Domains as the types of parameters | [prepare-drops-domain](bugs/prepare-drops-parameter-domain.md) |
+| The discarded volatile calls beside a set-returning function and under `DISTINCT ON` | [volatile-calls](bugs/volatile-call-missing-after-last-set-row.md) |
 | The publisher's time in the state of a table copy | A publisher's rewind during a copy |
 
 The second and fourth were first written at any version, since 8459effd reads them correctly. That would have made every such claim a

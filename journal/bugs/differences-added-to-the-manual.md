@@ -8,8 +8,6 @@ Status: open
 
 | Difference | Why it remains |
 |---|---|
-| A nested `NOT EXISTS` is tested again after a lock wait | [Only the plain form was changed](not-exists-rechecked-after-lock-wait.md) |
-| Two counts of volatile calls | [They come from PostgreSQL's executor](volatile-calls-merged.md) |
 | Five pairs of types in a foreign key get 0A000 | [Not implemented](foreign-key-to-a-narrower-type.md) |
 | Renaming what another session's temporary table names gets 55006 | [It would change the expression's meaning](rename-breaks-temporary-expressions.md) |
 | `'1day2h'::interval` and `trunc('1')` are accepted | [Released definitions can contain them](time-input-with-offset.md) |
@@ -25,5 +23,5 @@ Status: open
 **Cost.** None.
 
 **Test.** `KnownDifferencesTest.timestamptzCanReferToADate` and `sequenceOfATemporaryDefaultCanBeRenamed` are expected to fail.
-The other foreign keys to narrower types now work (`foreign-key-types.sql`). For the first two differences,
-[PostgreSQL has no single result](../../docs/compatibility.md#where-postgresql-has-no-single-result).
+The other foreign keys to narrower types now work (`foreign-key-types.sql`).
+[Nested subqueries](nested-subquery-rechecked-after-lock-wait.md) and [the extra volatile call](volatile-call-missing-after-last-set-row.md) have since been fixed.

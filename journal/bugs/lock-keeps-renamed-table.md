@@ -1,6 +1,6 @@
 # `LOCK` also keeps the lock of a table that was renamed while it waited
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), as a lead without a script.
 
@@ -10,8 +10,9 @@ first lock and differ on the second: four modes, both isolation levels, with and
 
 **Cause.** The schema change makes the statement run again, and a rerun keeps the table locks of the earlier attempt.
 
-**Fix.** Not attempted. It must release only the mode that the attempt added, and a lock that is released wrongly is worse than a surplus one.
-`HeldLocks.endStatement` already does that for row locks. For tables it would have to spare intent locks, which a rerun does not request again.
+**Fix.** A client's `LOCK` ends by releasing the modes that only its discarded attempts requested. A lock that is released wrongly is worse than a surplus one,
+so three cases keep theirs, and the manual lists them: an intent lock, which a rerun does not request again; a routine's `LOCK`; and a table that an attempt had already marked as locked.
 
-**Test.** `DdlLockTest.lockThatWaitedForARenameReleasesTheRenamedTable` is expected to fail.
-`lockThatWaitedForARenameCoversTheReplacementTable` passes.
+**Cost.** None.
+
+**Test.** `DdlLockTest.lockThatWaitedForARenameReleasesTheRenamedTable` and `lockThatWaitedForARenameCoversTheReplacementTable`.

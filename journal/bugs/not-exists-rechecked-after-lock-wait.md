@@ -10,8 +10,8 @@ Status: fixed
 
 **Fix.** `FullRecheckPlanner.isAntiJoin` omits the test where PostgreSQL does. The first version also omitted it for a constant row, `UNION ALL` and
 a `MERGE` with an outer join, where PostgreSQL keeps the row, so the rule now errs toward testing. Of 111 statements, 106 give PostgreSQL's result.
-The other five keep a row that no longer qualifies: their `NOT EXISTS` is within or around `EXISTS`, or reads the source of a `MERGE`. Those forms stay
-[a known difference](differences-added-to-the-manual.md).
+The other five keep a row that no longer qualifies: their `NOT EXISTS` is within or around `EXISTS`, or reads the source of a `MERGE`. Those forms were
+[fixed later](nested-subquery-rechecked-after-lock-wait.md).
 
 **Regression.** An independent tester (a model) found with `not_exists_above_lock_sees_old_row.py` that the test was also omitted outside a locking
 subquery or view, and with a volatile call in a nested subquery, so a row that failed it was returned or deleted. It is now omitted only if it is

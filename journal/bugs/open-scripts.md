@@ -10,8 +10,6 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 
 | Script | Cause | Test |
 |---|---|---|
-| `absent_partitioned_key_is_not_locked.py` | A generic plan of a partitioned table locks only the rows that exist | `SessionIssuesIT.absentKeyOfAPartitionedTableIsLocked` |
-| `discarded_lock_causes_deadlock.py` | A discarded lock is released at the end of its statement | `SessionIssuesIT.skippedKeyIsUnlockedBeforeTheNextWait` |
 | `raise_lets_unique_index_accept_duplicate.py` | The scan for rows without an entry does not see open transactions | `Version3KnownIssuesTest` |
 | `upgrade_breaks_whole_row_views.py` | From version 4, the whole rows of two tables unite to a record without fields | `Version3KnownIssuesTest` |
 | `view_migration_uses_shadowed_alias.py` | The migration qualifies a column with an alias that a subquery shadows | `Version3KnownIssuesTest` |

@@ -5,10 +5,94 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** PostgreSQL's behavior, in cases where docs/compatibility.md lists a difference. */
 class KnownDifferencesTest extends DatabaseTest {
+
+  @Test
+  void nestedNotExistsIsNotRecheckedAfterALockWait() {
+    session.execute(
+        """
+        CREATE TABLE item (id int PRIMARY KEY, code int);
+        CREATE TABLE used (code int);
+        INSERT INTO item VALUES (1, 1);
+        INSERT INTO used VALUES (2)
+        """);
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET code = 2");
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            DELETE FROM item WHERE EXISTS (SELECT FROM used u WHERE u.code = item.id + 1
+              AND NOT EXISTS (SELECT FROM used WHERE used.code = item.code));
+            COMMIT
+            """);
+    session.execute("COMMIT");
+
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("TABLE item")).isEmpty();
+  }
+
+  /** The invalid value shows, without timing, whether the call precedes the lock wait. */
+  @Test
+  void updateSetsItsLockTimeoutBeforeItWaits() {
+    session.execute("CREATE TABLE item (note text); INSERT INTO item VALUES ('')");
+    session.execute("BEGIN; TABLE item FOR UPDATE");
+    other.execute("SET lock_timeout = 1");
+    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+
+    assertThat(other.getSqlState("UPDATE item SET note = set_config('lock_timeout', 'x', true)"))
+        .isEqualTo("22023");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          SELECT @, generate_series(1, 2) ! 3
+          SELECT generate_series(1, 2), @ FROM category ! 9
+          SELECT @, generate_series(1, 2) + 1 ! 2
+          SELECT @ + generate_series(1, 2) ! 2
+          SELECT @, generate_series(1, id - 1) FROM category ! 6
+          SELECT @, generate_series(1, 2) LIMIT 2 ! 2
+          SELECT @, generate_series(1, 2) FROM category ORDER BY bound DESC ! 9
+          SELECT @, generate_series(1, 2) FROM category ORDER BY 2 ! 6
+          SELECT @, generate_series(1, 2) FROM category ORDER BY 1 ! 3
+          SELECT @, generate_series(1, 2) FROM category ORDER BY 1, 2 ! 9
+          SELECT DISTINCT @, generate_series(1, 2) FROM category ! 9
+          SELECT @, generate_series(1, generate_series(1, 2)) ! 5
+          SELECT @, @, generate_series(1, 2), unnest(ARRAY[1,2,3]) ! 8
+          SELECT @, generate_series(1, 2), count(*) FROM category ! 3
+          SELECT @, generate_series(1, 2) FROM category GROUP BY 2 ! 2
+          SELECT @, generate_series(1, 2), rank() OVER () FROM category ! 9
+          SELECT g FROM (SELECT @, generate_series(1, 2) AS g FROM category) s ! 9
+          SELECT @, generate_series(1, 2) OFFSET 1 ! 3
+          SELECT (SELECT @ + 0 * id), generate_series(1, 2) FROM category ! 9
+          SELECT (SELECT @), generate_series(1, 2) FROM category ! 1
+          SELECT DISTINCT ON (id) @, generate_series(1, 2) FROM category ! 9
+          SELECT DISTINCT ON (id) @, generate_series(1, 2) FROM category ORDER BY id ! 9
+          SELECT * FROM category c, ROWS FROM (generate_series(c.id, 2), @) f ! 1
+          SELECT * FROM category c, ROWS FROM (generate_series(c.id, 2), generate_series(1, @)) f ! 1
+          """)
+  void volatileCallCountIsPostgresqls(String query, int expectedCount) {
+    session.execute(
+        "CREATE SEQUENCE counter; CREATE TABLE category AS SELECT id, id AS bound FROM generate_series(1, 3) id");
+    session.execute(query.replace("@", "nextval('counter')"));
+
+    assertThat(session.query("SELECT currval('counter')")).containsExactly("" + expectedCount);
+  }
+
+  @Test
+  void setReturningFunctionCausesAnExtraVolatileCall() {
+    session.execute("CREATE SEQUENCE counter");
+    session.execute("SELECT nextval('counter'), generate_series(1, 2)");
+
+    assertThat(session.query("SELECT currval('counter')")).containsExactly("3");
+  }
 
   @Test
   @ExpectedToFail("A rename cannot rewrite the expressions of another session")
@@ -51,7 +135,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("The lock of an earlier arbiter is kept")
   void skippedInsertKeepsNoLock() {
     session.execute(
         "CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE); INSERT INTO stop VALUES (1, 1)");
@@ -62,7 +145,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("An upsert keeps the lock of the entry while it waits for the row")
   void upsertThatAwaitedAnInsertDoesNotDeadlockWithADelete() {
     session.execute("CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE, n int)");
     session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO stop VALUES (1, 1)");
@@ -90,12 +172,11 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("Only a pending write of the index entry is awaited")
   void duplicateOfAnUpdatedRowWaitsForItsWriter() {
     session.execute(
         "CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO stop VALUES (1, 1)");
     session.execute("BEGIN; UPDATE stop SET n = 1");
-    other.execute("SET lock_timeout = 1; SET default_transaction_isolation = 'read committed'");
+    other.execute("SET lock_timeout = 1; BEGIN ISOLATION LEVEL READ COMMITTED");
     assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 1)")).isEqualTo("55P03");
   }
 

@@ -96,6 +96,7 @@ public final class TestSession implements AutoCloseable {
   private final SessionState state;
   private final Map<String, Savepoint> savepoints = new HashMap<>();
   private UnaryOperator<Transaction> transactionDecorator = UnaryOperator.identity();
+  private boolean startsBlocking;
   private Transaction transaction;
   private SessionSettings settingsAfterEnd;
 
@@ -112,6 +113,11 @@ public final class TestSession implements AutoCloseable {
 
   public void setTransactionDecorator(UnaryOperator<Transaction> decorator) {
     transactionDecorator = decorator;
+  }
+
+  /** Makes each later statement start as a long one does on a worker. */
+  public void startStatementsBlocking() {
+    startsBlocking = true;
   }
 
   public SessionState getState() {
@@ -207,12 +213,12 @@ public final class TestSession implements AutoCloseable {
   private Result run(SqlStatement statement, Object[] parameters, byte[] copyInput) {
     transaction.setLockTimeout(state.getSettings().getLockTimeoutMillis());
     // As in the server, a statement gets its generic plan until it proves to be long.
-    transaction.setBlocking(false);
+    transaction.setBlocking(startsBlocking);
     SessionState.Checkpoint checkpoint = state.createCheckpoint();
     try {
       return runAttempts(statement, parameters, copyInput, checkpoint);
     } catch (WouldBlockException wait) {
-      if (wait.getReadiness() != null) {
+      if (wait.getReadiness() != null && !wait.prefersBlocking()) {
         wait.getReadiness().exceptionally(_ -> null).join();
         if (transaction.isReadOnly()) {
           // A wait for the last commit to be applied must not select a custom plan.

@@ -92,6 +92,28 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
     return get(key, ColumnMasks.NONE);
   }
 
+  /**
+   * Is {@link #findConflictingValue}, but at READ COMMITTED it waits for the writer of {@code key}.
+   * It keeps no lock, so the key may exist by the time of {@link #lockIfAbsent}.
+   */
+  default byte @Nullable [] awaitConflictingValue(byte[] key) {
+    return findConflictingValue(key);
+  }
+
+  /**
+   * At READ COMMITTED, waits for another transaction that has written {@code key}, and returns
+   * whether there was one. It keeps no lock.
+   */
+  default boolean awaitWriter(byte[] key) {
+    return false;
+  }
+
+  /**
+   * Records that the attempt has used a value, such as the clock's, that changes during a lock
+   * wait. See {@link WouldBlockException#prefersBlocking}.
+   */
+  default void recordVolatileRead() {}
+
   /** Deletes {@code key}. The next write must store the same row under its new key. */
   default void deleteForMove(byte[] key) {
     delete(key);

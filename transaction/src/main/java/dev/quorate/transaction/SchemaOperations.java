@@ -84,6 +84,12 @@ public interface SchemaOperations {
    */
   void awaitTableWriters(long tableId);
 
+  /**
+   * Releases the table locks that only discarded attempts of the statement took, except those in
+   * {@link TableLockMode#WRITE}. The statement must need no further lock.
+   */
+  default void releaseDiscardedTableLocks() {}
+
   /** Opens the newest commit for a long check that does not keep writers out. */
   SnapshotReader openSnapshotReader();
 

@@ -11,7 +11,8 @@ public final class WouldBlockException extends RuntimeException {
   private enum Kind {
     STATEMENT,
     DISK_READ,
-    SHARED_WORK
+    SHARED_WORK,
+    UNREPEATABLE_WAIT
   }
 
   private static final long serialVersionUID = 1;
@@ -39,6 +40,19 @@ public final class WouldBlockException extends RuntimeException {
    */
   public static WouldBlockException forSharedWork() {
     return new WouldBlockException(null, Kind.SHARED_WORK);
+  }
+
+  /** A lock needs a wait, after which a rerun could give another result than this attempt would. */
+  public static WouldBlockException forUnrepeatableWait() {
+    return new WouldBlockException(CompletableFuture.completedFuture(null), Kind.UNREPEATABLE_WAIT);
+  }
+
+  /**
+   * Returns whether the statement should run again in blocking mode, and so continue after its
+   * wait. If it runs again in non-blocking mode, it waits as any other does.
+   */
+  public boolean prefersBlocking() {
+    return kind == Kind.UNREPEATABLE_WAIT;
   }
 
   /** Returns whether the statement's own work is too much for an event loop. */

@@ -405,11 +405,34 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     CompletableFuture<?> readiness = wait.getReadiness();
     if (readiness != null) {
       phase = Phase.QUEUED;
+      if (wait.prefersBlocking() && tryWaitOnWorker()) {
+        return;
+      }
       readiness.whenComplete((_, _) -> eventLoop.execute(this::runInline));
     } else if (isOnEventLoop && wait.isDiskRead()) {
       runWithDiskReads();
     } else {
       moveToWorker(wait.isLongStatement());
+    }
+  }
+
+  /** Returns false if no worker is free for a short statement that continues after a lock wait. */
+  private boolean tryWaitOnWorker() {
+    if (!workers.lockWaitPermits.tryAcquire()) {
+      return false;
+    }
+    try {
+      workers.execute(() -> {
+        try {
+          runBlocking(null);
+        } finally {
+          workers.lockWaitPermits.release();
+        }
+      });
+      return true;
+    } catch (SqlException _) {
+      workers.lockWaitPermits.release();
+      return false;
     }
   }
 
@@ -451,7 +474,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  private void runBlocking(StartQueue.Slot slot) {
+  private void runBlocking(StartQueue.@Nullable Slot slot) {
     phase = Phase.LATER_ATTEMPT;
     transaction.setBlocking(true);
     worker = Thread.currentThread();
@@ -472,7 +495,7 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  private void pauseIfOverloaded(StartQueue.Slot slot) {
+  private void pauseIfOverloaded(StartQueue.@Nullable Slot slot) {
     if ((!isLong || transaction.hasEffects()) && StatementMemory.isSmallStatement()) {
       // It is part of a short transaction, or such may be waiting for its locks.
       waitWhileStallIsImminent();
@@ -480,7 +503,9 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
       return;
     }
 
-    slot.close();
+    if (slot != null) {
+      slot.close();
+    }
     long sliceNanos = System.nanoTime() - sliceStartNanos;
     // All that have waited for the collector resume together, so each takes another turn.
     do {

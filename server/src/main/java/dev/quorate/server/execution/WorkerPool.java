@@ -23,6 +23,9 @@ public final class WorkerPool implements Executor, AutoCloseable {
   /** Portals that wait for idle clients must leave workers for other sessions. */
   public static final int MAX_PAUSED_COUNT = MAX_THREAD_COUNT / 2;
 
+  /** Statements that wait for locks must leave workers for the holders of those. */
+  private static final int MAX_LOCK_WAITER_COUNT = MAX_THREAD_COUNT / 4;
+
   private static final int MAX_OPTIONAL_TASK_COUNT = 8;
   private static final long IDLE_SECONDS = 30;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -30,6 +33,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
   private final WorkerThrottle throttle =
       new WorkerThrottle(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   final Semaphore pausePermits = new Semaphore(MAX_PAUSED_COUNT);
+  final Semaphore lockWaitPermits = new Semaphore(MAX_LOCK_WAITER_COUNT);
   final BooleanSupplier isStallImminent;
   private final Semaphore optionalTaskPermits = new Semaphore(MAX_OPTIONAL_TASK_COUNT);
   private final StartQueue startQueue;

@@ -26,6 +26,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.expression.Simplifier;
 import dev.quorate.sql.expression.Slot;
+import dev.quorate.sql.expression.VolatileValue;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.planner.BoundTable;
@@ -45,9 +46,13 @@ import dev.quorate.transaction.LockMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +66,17 @@ public final class Binder {
   /** The columns of RETURNING, and their values. */
   public record Outputs(List<ResultColumn> columns, List<Scalar> values) {}
 
-  /** The rows that an UPDATE or DELETE applies to, and the scope of its SET and RETURNING. */
+  /**
+   * The rows that an UPDATE or DELETE applies to, and the scope of its SET and RETURNING.
+   *
+   * @param earlyValues what each row computes before its lock
+   */
   public record Target(
-      Scope scope, WriteTarget relation, @Nullable LogicalNode otherRows, Scalar condition) {
+      Scope scope,
+      WriteTarget relation,
+      @Nullable LogicalNode otherRows,
+      Scalar condition,
+      SequencedMap<Slot, Scalar> earlyValues) {
     public BoundTable table() {
       return relation.getTable();
     }
@@ -82,7 +95,9 @@ public final class Binder {
     private LogicalNode bindRows(PolicyStatement.Command command) {
       LogicalNode rows = relation.bindRows(command);
       rows = otherRows == null ? rows : LogicalNode.createCrossJoin(rows, otherRows);
-      return condition.equals(Constant.TRUE) ? rows : new LogicalNode.Filter(rows, condition);
+      rows = condition.equals(Constant.TRUE) ? rows : new LogicalNode.Filter(rows, condition);
+      return LogicalNode.createProject(
+          rows, List.copyOf(earlyValues.keySet()), List.copyOf(earlyValues.values()));
     }
   }
 
@@ -361,7 +376,8 @@ public final class Binder {
         otherRows,
         where == null
             ? Constant.TRUE
-            : new ExpressionBinder(scope, Clause.WHERE).bindCondition(where, "WHERE"));
+            : new ExpressionBinder(scope, Clause.WHERE).bindCondition(where, "WHERE"),
+        Collections.emptySortedMap());
   }
 
   /**
@@ -380,6 +396,31 @@ public final class Binder {
     RowLock lock =
         new RowLock(target.table(), mode, Query.WaitPolicy.WAIT, Scalars.getSlots(revealedValues));
     return planner.plan(new LogicalNode.Lock(target.bindRows(command), lock), consumers);
+  }
+
+  /** Returns whether {@code tree} has a call that a lock of its statement may have to obey. */
+  public static boolean maySetLockTimeout(Object tree) {
+    return Trees.findAll(tree, Expr.FunctionCall.class).stream()
+        .anyMatch(call ->
+            call.name().name().equals("set_config")
+                && !call.arguments().isEmpty()
+                && (!(call.arguments().getFirst() instanceof Expr.Literal name)
+                    || name.text().equalsIgnoreCase("lock_timeout")));
+  }
+
+  /**
+   * Makes the rows of {@code target} compute {@code assignments} before their locks, and again
+   * after a change, as PostgreSQL does. It replaces each assignment by the slot of its value.
+   */
+  public Target evaluateBeforeLock(Target target, SortedMap<Integer, Scalar> assignments) {
+    SequencedMap<Slot, Scalar> valuesBySlot = new LinkedHashMap<>();
+    assignments.replaceAll((_, value) -> {
+      Slot slot = statement.slots.allocateFor(value);
+      valuesBySlot.put(slot, new VolatileValue(value));
+      return slot;
+    });
+    return new Target(
+        target.scope(), target.relation(), target.otherRows(), target.condition(), valuesBySlot);
   }
 
   /** Plans the rows of a {@code target} that is a view: all its columns, and no lock. */
@@ -420,9 +461,12 @@ public final class Binder {
 
   /** Plans how a MERGE joins the newest version of a target row that has changed. */
   public LockRows.Recheck planMergeRecheck(
-      MergeInput input, WriteTarget target, List<Scalar> consumers) {
+      MergeInput input, WriteTarget target, boolean insertsRows, List<Scalar> consumers) {
     return planner.planRecheck(
-        target.getTable(), target.guardCondition(input.condition()), consumers);
+        target.getTable(),
+        target.guardCondition(input.condition()),
+        consumers,
+        insertsRows ? input.sourceRows().getProducedSlots() : new BitSet());
   }
 
   /** Returns the types of at least {@code minimumCount} parameters; call it after binding. */

@@ -64,8 +64,8 @@ final class FromBinder {
   private final @Nullable Query query;
   private @Nullable Set<String> wholeRowNames;
 
-  /** Whether a locking clause names a join around the item that is being bound. */
-  private boolean isInLockedJoin;
+  /** The aliases of the joins around the item that is being bound. */
+  private final List<String> joinAliases = new ArrayList<>(0);
 
   /** {@code scope} is that of {@code query}, with no source yet; a modification has no query. */
   FromBinder(Scope scope, @Nullable Query query) {
@@ -92,25 +92,32 @@ final class FromBinder {
       case FromItem.Subquery subquery -> bindSubquery(subquery, lateralScope);
       case FromItem.Functions functions -> bindFunctions(functions, lateralScope);
       case FromItem.Join join -> {
-        boolean wasInLockedJoin = isInLockedJoin;
-        isInLockedJoin |= join.alias() != null && isLocked(join.alias().name());
+        if (join.alias() == null) {
+          yield bindJoin(join, lateralScope);
+        }
+        joinAliases.add(join.alias().name());
         Result result = bindJoin(join, lateralScope);
-        isInLockedJoin = wasInLockedJoin;
+        joinAliases.removeLast();
         yield result;
       }
     };
   }
 
-  /** Returns whether FOR UPDATE or a weaker form will apply to the item called {@code name}. */
-  private boolean isLocked(String name) {
-    return isInLockedJoin
-        || (query != null
-            && (statement.lockedQueries.contains(query)
-                || query.locking().stream()
-                    .anyMatch(clause ->
-                        clause.tables().isEmpty()
-                            || clause.tables().stream()
-                                .anyMatch(table -> table.name().equals(name)))));
+  /** Returns the locking clauses, without OF, that will apply to the item called {@code name}. */
+  private List<Query.Locking> listLocking(String name) {
+    if (query == null) {
+      return List.of();
+    }
+    List<Query.Locking> clauses =
+        new ArrayList<>(statement.inheritedLocking.getOrDefault(query, List.of()));
+    for (Query.Locking clause : query.locking()) {
+      if (clause.tables().isEmpty()
+          || clause.tables().stream()
+              .anyMatch(table -> table.name().equals(name) || joinAliases.contains(table.name()))) {
+        clauses.add(new Query.Locking(clause.strength(), List.of(), clause.waitPolicy()));
+      }
+    }
+    return clauses;
   }
 
   private Result bindRelation(FromItem.Relation item) {
@@ -154,7 +161,7 @@ final class FromBinder {
             BoundTable bound =
                 statement.binder.bindTableWithPartitions(table, referenceName, name.isOnly());
             List<PolicyStatement.Command> commands =
-                isLocked(referenceName)
+                !listLocking(referenceName).isEmpty()
                     ? List.of(PolicyStatement.Command.UPDATE, PolicyStatement.Command.SELECT)
                     : List.of(PolicyStatement.Command.SELECT);
             yield new Result(
@@ -163,7 +170,7 @@ final class FromBinder {
           }
           case ViewDefinition view when statement.resolvedNames != null ->
               bindComputed(view, referenceName, _ -> List.of());
-          case ViewDefinition view -> bindView(view, referenceName, isLocked(referenceName));
+          case ViewDefinition view -> bindView(view, referenceName, listLocking(referenceName));
           case VirtualTable table -> bindComputed(table, referenceName, table.rowSource());
           case Sequence sequence -> {
             statement.effects.add(Effect.READS_SEQUENCE);
@@ -251,14 +258,12 @@ final class FromBinder {
         Source.ofRelation(name, relation, slots, Lockable.NONE));
   }
 
-  Result bindView(ViewDefinition view, String name, boolean isLocked) {
+  Result bindView(ViewDefinition view, String name, List<Query.Locking> locking) {
     statement.planSize.addText(view.query());
     Query definition = Parser.parseQuery(view.query());
     Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
     viewScope.level.tree = definition;
-    if (isLocked) {
-      statement.lockedQueries.add(definition);
-    }
+    inheritLocking(definition, locking);
     BoundQuery query =
         statement.bindStoredQuery(() -> QueryBinder.bindQuery(definition, viewScope));
     List<BoundColumn> columns = new ArrayList<>();
@@ -303,9 +308,7 @@ final class FromBinder {
   }
 
   private Result bindSubquery(FromItem.Subquery item, Scope lateralScope) {
-    if (isLocked(item.alias().name())) {
-      statement.lockedQueries.add(item.query());
-    }
+    inheritLocking(item.query(), listLocking(item.alias().name()));
     BoundQuery query =
         QueryBinder.materializeColumns(
             QueryBinder.bindQuery(item.query(), item.lateral() ? lateralScope : scope),
@@ -313,6 +316,12 @@ final class FromBinder {
             hasGroupingSets());
     return new Result(
         query.node(), Source.of(null, query.columns(), query.lockable()).withAlias(item.alias()));
+  }
+
+  private void inheritLocking(Query definition, List<Query.Locking> locking) {
+    if (!locking.isEmpty()) {
+      statement.inheritedLocking.put(definition, locking);
+    }
   }
 
   /** A grouping set can make one of two names for the same column null, and not the other. */

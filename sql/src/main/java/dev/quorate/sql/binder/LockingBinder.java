@@ -40,6 +40,9 @@ final class LockingBinder {
                 use.resolver().requireColumnPrivilege(use.relation(), Privilege.UPDATE, List.of()));
       }
       for (BoundTable table : lockable.tables()) {
+        if (scope.statement.tablesLockedByInheritance.contains(table)) {
+          continue;
+        }
         RowLock lock = new RowLock(table, toLockMode(clause.strength()), clause.waitPolicy(), null);
         locks.merge(table, lock, LockingBinder::mergeLocks);
         scope.statement.locksRows = true;

@@ -234,6 +234,27 @@ final class PlanBuilder {
     addSetCalls(new LinkedHashMap<>(pendingSetCalls), toGrouped);
   }
 
+  /**
+   * Follows {@link #addSetCalls}. PostgreSQL computes {@code values} in the step that finds a set
+   * exhausted too, unless one of them has a call of that set as an operand.
+   */
+  void repeatVolatileValuesAtSetEnd(List<Scalar> values) {
+    if (node instanceof LogicalNode.ProjectSet sets
+        && !sets.isFromItem()
+        && values.stream()
+            .noneMatch(value ->
+                !(value instanceof Slot) && QueryLevel.readsAny(List.of(value), sets.slots()))) {
+      node =
+          new LogicalNode.ProjectSet(
+              sets.input(),
+              sets.calls(),
+              sets.slots(),
+              null,
+              false,
+              values.stream().filter(Scalars::isVolatile).toList());
+    }
+  }
+
   /** Returns the pending calls that {@code values} read, directly or through other calls. */
   private Map<SetCall, Slot> findPendingCalls(
       List<Scalar> values, UnaryOperator<Scalar> toGrouped) {

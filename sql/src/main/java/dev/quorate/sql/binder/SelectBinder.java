@@ -4,10 +4,9 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
 import dev.quorate.sql.ast.SortKey;
-import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.expression.Call;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.OrderKey;
@@ -83,19 +82,8 @@ final class SelectBinder {
     if (binder.existenceRows == null || !binder.keepsFirstRow()) {
       return Subquery.createExists(bound.node(), false);
     }
-    Subquery exists =
-        Subquery.createExists(
-            binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
-    BitSet otherSlots = Scalars.getSlots(exists);
-    for (Source source : outer.sources) {
-      if (source.relation() instanceof Table) {
-        otherSlots.andNot(Scalars.getSlots(BoundColumn.getValues(source.columns())));
-      }
-    }
-    if (otherSlots.isEmpty()) {
-      exists.markDirectTableReads();
-    }
-    return exists;
+    return Subquery.createExists(
+        binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
   }
 
   private static SelectBinder bindFrom(Query query, Query.Select select, Scope outer) {
@@ -185,7 +173,7 @@ final class SelectBinder {
       lockable = Lockable.forbid("window functions");
     }
     if (!expandsAfterSort) {
-      plan.addSetCalls(toGrouped);
+      addSetCalls(toGrouped, listValuesBeforeSort(select));
     }
     if (hasSetCalls) {
       lockable = Lockable.forbid("set-returning functions in the target list");
@@ -203,9 +191,37 @@ final class SelectBinder {
       plan.addSort(order);
     }
     if (expandsAfterSort) {
-      plan.addSetCalls(toGrouped);
+      addSetCalls(toGrouped, BoundColumn.getValues(outputs));
     }
     return finishQuery(lockable);
+  }
+
+  /** Adds the pending set-returning calls, which PostgreSQL evaluates with {@code values}. */
+  private void addSetCalls(UnaryOperator<Scalar> toGrouped, List<Scalar> values) {
+    if (!scope.level.setCalls.isEmpty()) {
+      plan.addSetCalls(toGrouped);
+      if (makesDiscardedCalls()) {
+        plan.repeatVolatileValuesAtSetEnd(values);
+      }
+    }
+  }
+
+  /** A replay on a node of an earlier release must draw the same sequence values. */
+  private boolean makesDiscardedCalls() {
+    return scope.statement.context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5);
+  }
+
+  /** A volatile output follows the sort unless it is a key. */
+  private List<Scalar> listValuesBeforeSort(Query.Select select) {
+    List<Scalar> values = BoundColumn.getValues(outputs);
+    Set<Scalar> keys = new LinkedHashSet<>(OrderKey.getValues(order));
+    keys.addAll(distinctKeys);
+    if (!order.isEmpty() && !(select.distinct() && distinctKeys.isEmpty())) {
+      values.removeIf(value -> Scalars.isVolatile(value) && !keys.contains(value));
+    }
+    values.forEach(keys::remove);
+    values.addAll(keys);
+    return values;
   }
 
   /** Set-returning calls follow ORDER BY and DISTINCT ON, unless a key of any clause has one. */
@@ -421,6 +437,9 @@ final class SelectBinder {
     int explicitKeyCount = order.size();
     order.addAll(OrderKey.createAscending(List.copyOf(unsortedKeys)));
     materializeOrder();
+    if (explicitKeyCount == 0 && makesDiscardedCalls()) {
+      evaluateVolatileOutputs();
+    }
     plan.addSort(order);
     plan.addUnique(distinctKeys);
     order = order.subList(0, explicitKeyCount);
@@ -445,12 +464,20 @@ final class SelectBinder {
   }
 
   private BoundQuery finishQuery(Lockable lockable) {
-    if (!query.locking().isEmpty()) {
-      if (outputs.stream()
-          .anyMatch(output -> Scalars.anyMatch(output.value(), SelectBinder::maySetLockTimeout))) {
+    List<Query.Locking> locking = new ArrayList<>(query.locking());
+    List<Query.Locking> inherited =
+        lockable.restriction() == null && !isFlattened()
+            ? scope.statement.inheritedLocking.getOrDefault(query, List.of())
+            : List.of();
+    locking.addAll(inherited);
+    if (!locking.isEmpty()) {
+      if (query.body() instanceof Query.Select select && Binder.maySetLockTimeout(select.items())) {
         evaluateMutableOutputs();
       }
-      plan.addLocks(LockingBinder.bindLocks(query.locking(), lockable, scope));
+      plan.addLocks(LockingBinder.bindLocks(locking, lockable, scope));
+      if (!inherited.isEmpty()) {
+        scope.statement.tablesLockedByInheritance.addAll(lockable.tables());
+      }
     }
     if (query.withTies() && order.isEmpty()) {
       throw new SqlException(
@@ -465,11 +492,17 @@ final class SelectBinder {
     return new BoundQuery(scope.level.addRunCounter(plan.getNode()), outputs, lockable);
   }
 
-  private static boolean maySetLockTimeout(Scalar value) {
-    return value instanceof Call call
-        && call.getRoutine().name().equals("set_config")
-        && (!(call.getChildren().getFirst() instanceof Constant(_, String name))
-            || name.equalsIgnoreCase("lock_timeout"));
+  /**
+   * Returns whether PostgreSQL merges this derived table into its enclosing query. Otherwise, that
+   * query's locking clause applies here, so LIMIT and outer conditions see the newest versions.
+   */
+  private boolean isFlattened() {
+    return query.with() == null
+        && query.orderBy().isEmpty()
+        && query.limit() == null
+        && query.offset() == null
+        && query.locking().isEmpty()
+        && outputs.stream().noneMatch(output -> Scalars.isVolatile(output.value()));
   }
 
   /** Evaluates the outputs that can read or change a setting, each once and in their order. */
@@ -496,7 +529,7 @@ final class SelectBinder {
             && !(constant.value() instanceof Long count && count <= 0));
   }
 
-  /** The rows that OFFSET skips have their side effects too. */
+  /** The rows that OFFSET or DISTINCT ON skips have their side effects too. */
   private void evaluateVolatileOutputs() {
     List<Scalar> values = BoundColumn.getValues(outputs);
     for (int index = 0; index < values.size(); index++) {

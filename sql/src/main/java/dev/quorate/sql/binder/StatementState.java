@@ -12,6 +12,7 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.FunctionRegistry;
+import dev.quorate.sql.planner.BoundTable;
 import dev.quorate.sql.planner.LogicalNode;
 import dev.quorate.sql.planner.SlotAllocator;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -55,7 +56,11 @@ final class StatementState {
   final Map<ColumnReads.Key, ColumnReads> readsByColumn = new HashMap<>();
 
   /** The subqueries and views in FROM whose tables an enclosing query locks. */
-  final Set<Query> lockedQueries = Collections.newSetFromMap(new IdentityHashMap<>(1));
+  final Map<Query, List<Query.Locking>> inheritedLocking = new IdentityHashMap<>(1);
+
+  /** The tables that a derived table has locked for all of its {@link #inheritedLocking}. */
+  final Set<BoundTable> tablesLockedByInheritance =
+      Collections.newSetFromMap(new IdentityHashMap<>(1));
 
   /** The tables of the policies whose subqueries are being bound. */
   final Set<Integer> activePolicyTableOids = new HashSet<>(0);

@@ -274,7 +274,7 @@ public final class WriteTarget {
       checkViewReads();
       FromBinder.Result result =
           new FromBinder(Scope.createRoot(statement, bottom.resolver()), null)
-              .bindView(view, table.getName(), false);
+              .bindView(view, table.getName(), List.of());
       rows =
           LogicalNode.createProject(
               result.node(), table.getColumns(), BoundColumn.getValues(result.getColumns()));

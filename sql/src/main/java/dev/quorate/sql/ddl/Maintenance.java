@@ -107,6 +107,10 @@ public final class Maintenance {
       lockRecursively(
           context, statement, relation, name.isOnly(), context.getCurrentRole(), new HashSet<>());
     }
+    if (!context.isNested()) {
+      // A name can have passed to another table during a wait.
+      context.getTransaction().releaseDiscardedTableLocks();
+    }
     return CommandResult.of("LOCK TABLE");
   }
 

@@ -46,7 +46,12 @@ record ConflictHandler(
       @Nullable Scalar condition,
       int firstSlot,
       int firstExcludedSlot,
-      long revealedMask) {}
+      long revealedMask) {
+    /** As in PostgreSQL, the columns of SET decide it, whether or not their values change. */
+    LockMode getLockMode() {
+      return updater.assignsKey() ? LockMode.EXCLUSIVE : LockMode.UPDATE;
+    }
+  }
 
   /** What became of a proposed row. */
   enum Resolution {
@@ -108,7 +113,7 @@ record ConflictHandler(
       if (update == null) {
         return Resolution.SKIPPED;
       }
-      byte[] value = lockConflictingRow(context.getTransaction(), key, update.revealedMask());
+      byte[] value = lockConflictingRow(context.getTransaction(), key, update);
       // The row may have been deleted, or have lost its unique key, before it was locked.
       if (value != null) {
         Object[] existingRow = layout.getRowCodec().decode(value);
@@ -142,6 +147,32 @@ record ConflictHandler(
    * Returns the key of a row that conflicts with {@code row}, or locks its keys and returns null.
    */
   private byte @Nullable [] findConflict(ExecutionContext context, Object[] row) {
+    // A row that is skipped must keep no lock of an earlier arbiter's key.
+    byte[] key = update == null && arbiters.size() > 1 ? findExistingRow(context, row) : null;
+    return key != null ? key : lockKeys(context, row);
+  }
+
+  /** Returns the key of a row that has a unique key of {@code row}. It keeps no lock. */
+  private byte @Nullable [] findExistingRow(ExecutionContext context, Object[] row) {
+    Transaction transaction = context.getTransaction();
+    for (IndexWriter arbiter : arbiters) {
+      IndexWriter.Entry entry =
+          arbiter.hasExactEntries() ? arbiter.computeEntry(context, row, NO_LOCATOR) : null;
+      if (entry == null || !entry.isUnique() || transaction.isWrittenByStatement(entry.key())) {
+        continue;
+      }
+      byte[] value = transaction.awaitConflictingValue(entry.key());
+      if (value != null && arbiter.getIndex().isPrimary()) {
+        return entry.key();
+      }
+      if (value != null && !transaction.awaitWriter(layout.toRowKey(value))) {
+        return layout.toRowKey(value);
+      }
+    }
+    return null;
+  }
+
+  private byte @Nullable [] lockKeys(ExecutionContext context, Object[] row) {
     Transaction transaction = context.getTransaction();
     for (IndexWriter arbiter : arbiters) {
       ExclusionCheck exclusion = arbiter.getExclusion();
@@ -164,12 +195,16 @@ record ConflictHandler(
       boolean isRowKey = arbiter.getIndex().isPrimary();
       byte[] value;
       if ((isRowKey && update != null) || transaction.isWrittenByStatement(entry.key())) {
-        value = transaction.getForUpdate(entry.key(), LockMode.UPDATE, ColumnMasks.NONE);
+        LockMode mode = isRowKey && update != null ? update.getLockMode() : LockMode.UPDATE;
+        value = transaction.getForUpdate(entry.key(), mode, ColumnMasks.NONE);
       } else {
         // An existing entry is read without a lock: DO NOTHING needs none, and other writers lock a
         // row before its index entries.
         value = transaction.findConflictingValue(entry.key());
         value = value == null ? transaction.lockIfAbsent(entry.key()) : value;
+      }
+      if (value != null && !isRowKey && update == null) {
+        value = arbiter.awaitDuplicate(transaction, entry.key(), value);
       }
       if (value != null && !isRowKey) {
         value = arbiter.confirmDuplicate(context, entry.key(), value, NO_LOCATOR);
@@ -182,7 +217,7 @@ record ConflictHandler(
   }
 
   private static byte @Nullable [] lockConflictingRow(
-      Transaction transaction, byte[] key, long revealedMask) {
+      Transaction transaction, byte[] key, Update update) {
     if (transaction.isWrittenByStatement(key)) {
       throw new SqlException(
               SqlState.CARDINALITY_VIOLATION,
@@ -191,7 +226,7 @@ record ConflictHandler(
               SqlException.Field.HINT,
               "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
-    return transaction.getForUpdate(key, LockMode.UPDATE, revealedMask);
+    return transaction.getForUpdate(key, update.getLockMode(), update.revealedMask());
   }
 
   private boolean hasSameKey(ExecutionContext context, Object[] existingRow, Object[] row) {

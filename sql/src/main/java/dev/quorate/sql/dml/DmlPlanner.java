@@ -132,10 +132,15 @@ public record DmlPlanner(ExecutionContext context, NameResolver resolver)
               RowGuard.create(expressions));
       return createPlan(binder, target, Event.UPDATE, targetColumns, returning, root);
     }
+    List<Scalar> revealedValues = new ArrayList<>(returning.values());
+    if (Binder.maySetLockTimeout(update.assignments())) {
+      // The updater no longer sees which columns these read.
+      revealedValues.addAll(assignments.values());
+      target = binder.evaluateBeforeLock(target, assignments);
+    }
     RowUpdater updater = TableWriter.forUpdate(expressions, assignments, firstSlot);
     binder.recordWrite(updater.removesParents());
     binder.recordChangedTable(table.getTable().oid());
-    List<Scalar> revealedValues = new ArrayList<>(returning.values());
     if (updater.changesAny(table.getColumnPositions(revealedValues))) {
       revealedValues.addAll(assignments.values());
     }

@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.IndexState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.IndexTokens;
 import dev.quorate.sql.codec.KeyCodec;
+import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.codec.TokenCollector;
 import dev.quorate.sql.dml.DeferredChecks.PendingCheck;
 import dev.quorate.sql.error.SqlException;
@@ -114,6 +115,26 @@ public final class IndexWriter {
                 && duplicateFinder.hasKey(context, entryLocator, key))
         ? entryLocator
         : duplicateFinder.findDuplicate(context, key, ownLocator);
+  }
+
+  /**
+   * Waits for the writer of the row at {@code locator}, which has the unique {@code key} and may
+   * yet lose it. Returns the locator that the key has afterwards, or locks the key and returns
+   * null.
+   */
+  byte @Nullable [] awaitDuplicate(Transaction transaction, byte[] key, byte[] locator) {
+    byte[] rowPrefix = KeySpace.DATA.getPrefix(table.storageId());
+    byte[] duplicate = locator;
+    while (duplicate != null
+        && transaction.awaitWriter(TableLayout.concatenate(rowPrefix, duplicate))) {
+      duplicate = transaction.lockIfAbsent(key);
+    }
+    return duplicate;
+  }
+
+  /** Returns whether each unique entry has a row with its key, and each such row an entry. */
+  boolean hasExactEntries() {
+    return duplicateFinder == null && exclusion == null;
   }
 
   @Nullable UntrustedIndex getUntrusted() {
@@ -532,6 +553,7 @@ public final class IndexWriter {
       byte[] duplicate;
       if (duplicateFinder == null || (untrusted == null && index.valid())) {
         duplicate = transaction.lockIfAbsent(entry.key());
+        duplicate = duplicate == null ? null : awaitDuplicate(transaction, entry.key(), duplicate);
         duplicate =
             duplicate == null ? null : confirmDuplicate(context, entry.key(), duplicate, locator);
       } else {

@@ -88,7 +88,7 @@ final class MergePlanner {
         new Merge(
             target.getTable(),
             binder.planMergeInput(input, relation, keepsUnmatched, consumers),
-            binder.planMergeRecheck(input, relation, consumers),
+            binder.planMergeRecheck(input, relation, events.contains(Event.INSERT), consumers),
             target.getKeySlot(),
             target.getValueSlot(),
             clauses);

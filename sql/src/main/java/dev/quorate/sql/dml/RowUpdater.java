@@ -66,6 +66,11 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
     readPositions = readColumns.stream().toArray();
   }
 
+  /** Returns whether a column that a foreign key could reference gets a new value. */
+  boolean assignsKey() {
+    return keyPositions.length > 0;
+  }
+
   /** Returns whether one of the columns at {@code positions} gets a new value. */
   boolean changesAny(int[] positions) {
     return Arrays.stream(positions).anyMatch(rules.getChangedColumns()::get);

@@ -1,5 +1,6 @@
 package dev.quorate.sql.executor;
 
+import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Slot;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,13 +14,15 @@ import java.util.stream.LongStream;
  *
  * @param ordinalitySlot the slot for the row number within each input row, or {@link Slot#NO_INDEX}
  * @param cachesByCallIndex for the calls whose rows are kept when the operator opens again
+ * @param discardedValues evaluated for their side effects after the last result of each input row
  */
 public record ProjectSet(
     Operator input,
     List<SetCall> calls,
     int[] slots,
     int ordinalitySlot,
-    Map<Integer, FrameCache> cachesByCallIndex)
+    Map<Integer, FrameCache> cachesByCallIndex,
+    List<Scalar> discardedValues)
     implements Operator {
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
@@ -49,6 +52,10 @@ public record ProjectSet(
           boolean hasValue = iterators[i].hasNext();
           frame[slots[i]] = hasValue ? iterators[i].next() : null;
           hasRow |= hasValue;
+        }
+        if (!hasRow) {
+          discardedValues.forEach(value -> value.evaluate(frame, context));
+          iterators[0] = null;
         }
         return hasRow;
       }

@@ -7,6 +7,7 @@ import dev.quorate.sql.executor.RecheckRows;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
+import dev.quorate.sql.expression.Constructs;
 import dev.quorate.sql.expression.Junction;
 import dev.quorate.sql.expression.Let;
 import dev.quorate.sql.expression.NullTest;
@@ -43,12 +44,20 @@ final class FullRecheckPlanner {
 
   private boolean isVolatile;
 
+  /** The slots that keep a subquery of a condition from being a join. */
+  private final BitSet unjoinableSlots;
+
   /** {@code requiredSlots} are those that are read after the recheck. */
   FullRecheckPlanner(
-      Planner planner, List<BoundTable> tables, LogicalNode rows, BitSet requiredSlots) {
+      Planner planner,
+      List<BoundTable> tables,
+      LogicalNode rows,
+      BitSet requiredSlots,
+      BitSet unjoinableSlots) {
     this.planner = planner;
     this.rowSlots = rows.getProducedSlots();
     this.requiredSlots = requiredSlots;
+    this.unjoinableSlots = unjoinableSlots;
     for (BoundTable table : tables) {
       scannedValueSlots.put(table, planner.slots.allocate(Types.BYTEA, "scanned row"));
       lockedSlots.or(Scalars.getSlots(table.getColumns()));
@@ -142,14 +151,15 @@ final class FullRecheckPlanner {
     }
     switch (node) {
       case LogicalNode.Filter filter ->
-          reversedSteps.add(repeatCondition(filter.condition(), node));
+          reversedSteps.add(repeatCondition(filter.condition(), unjoinableSlots));
       case LogicalNode.Join join when join.type() == FromItem.JoinType.LEFT -> {
         addNullExtension(join);
         addSteps(join.left());
         return;
       }
       case LogicalNode.Barrier barrier -> barrierSlots.or(barrier.getProducedSlots());
-      case LogicalNode.Join join -> reversedSteps.add(repeatCondition(join.condition(), node));
+      case LogicalNode.Join join ->
+          reversedSteps.add(repeatCondition(join.condition(), unjoinableSlots));
       case LogicalNode.Project project -> {
         for (int index = project.slots().size() - 1; index >= 0; index--) {
           Slot slot = project.slots().get(index);
@@ -216,31 +226,35 @@ final class FullRecheckPlanner {
     return new Let(slot, Simplifier.simplify(value), Constant.TRUE);
   }
 
-  /** As in PostgreSQL, only a conjunct of the unsimplified {@code condition} can be a semijoin. */
-  private Scalar repeatCondition(Scalar condition, LogicalNode node) {
+  /**
+   * As in PostgreSQL, only a conjunct of the unsimplified {@code condition} can be a join, and only
+   * if it reads none of {@code excludedSlots}.
+   */
+  private Scalar repeatCondition(Scalar condition, BitSet excludedSlots) {
     if (condition instanceof Junction junction && junction.isAnd()) {
       return Junction.and(
-          Scalars.mapAll(junction.operands(), operand -> repeatCondition(operand, node)));
+          Scalars.mapAll(junction.operands(), operand -> repeatCondition(operand, excludedSlots)));
     }
-    if (isAntiJoin(condition, node)) {
+    if (Scalars.getSlots(condition).intersects(excludedSlots)) {
+      return reevaluateCondition(condition);
+    }
+    if (isAntiJoin(condition)) {
       return Constant.TRUE;
     }
     return condition instanceof Subquery && mayChange(condition)
-        ? repeatSemiJoin((Subquery) Simplifier.simplify(condition))
+        ? repeatSemiJoin((Subquery) Simplifier.simplify(condition), excludedSlots)
         : reevaluateCondition(condition);
   }
 
   /**
    * NOT EXISTS is a join whose relations gave no row, so no version of the row has a match. One
-   * that reads more than the rows of {@code node} is a join in PostgreSQL only at times, and is
-   * tested again. So is one under a barrier, which may hide the new version.
+   * under a barrier, which may hide the new version, is tested again.
    */
-  private boolean isAntiJoin(Scalar condition, LogicalNode node) {
+  private boolean isAntiJoin(Scalar condition) {
     LogicalNode rows = Subquery.findAntiJoinInput(condition);
     return rows != null
         && !Scalars.getSlots(condition).intersects(barrierSlots)
-        && SlotSets.subtract(Scalars.getSlots(condition), node.getProducedSlots()).isEmpty()
-        && rows.getFreeSlots().isEmpty()
+        && !rows.getFreeSlots().intersects(rowSlots)
         && isEmptyInRecheck(rows);
   }
 
@@ -280,11 +294,11 @@ final class FullRecheckPlanner {
   }
 
   /**
-   * IN and EXISTS are joins, which keep the row that matched, so their keys must not have changed.
-   * A subquery that has no other use of the row does not run again; it may be open as a join
-   * member.
+   * IN and EXISTS are joins, which keep the row that matched, so their keys must not have changed,
+   * and their other conditions must hold for that row. A subquery that has no other use of the row
+   * does not run again; it may be open as a join member.
    */
-  private Scalar repeatSemiJoin(Subquery subquery) {
+  private Scalar repeatSemiJoin(Subquery subquery, BitSet excludedSlots) {
     LogicalNode rows = subquery.getNode();
     Scalar condition = subquery.getValue();
     if (subquery.getKind() == Subplan.Kind.EXISTS && rows instanceof LogicalNode.Filter filter) {
@@ -293,25 +307,70 @@ final class FullRecheckPlanner {
     }
     if (!subquery.mayBeSemiJoin()
         || rows.getFreeSlots().intersects(rowSlots)
-        || Scalars.isVolatile(condition)) {
+        || Scalars.isVolatile(condition)
+        || isUnionOfConstants(rows)
+        || (subquery.getKind() == Subplan.Kind.EXISTS && Subquery.hidesSideEffects(condition))) {
       return reevaluateCondition(subquery);
     }
     subquery.collectSlots(readSlots);
     List<Scalar> tests = new ArrayList<>();
-    boolean hasOnlyKeys = true;
-    for (Scalar conjunct : Simplifier.toConjuncts(condition)) {
-      Compare equality = LookupPlanner.orientEquality(conjunct, rows.getProducedSlots());
-      if (equality == null) {
-        hasOnlyKeys &= !mayChange(conjunct);
-      } else if (mayChange(equality.right())) {
+    List<Scalar> otherConjuncts = new ArrayList<>();
+    for (Scalar conjunct : Junction.getConjuncts(condition)) {
+      if (!mayChange(conjunct)) {
+        continue;
+      }
+      for (Scalar part : Simplifier.toConjuncts(conjunct)) {
+        Compare equality = LookupPlanner.orientEquality(part, rows.getProducedSlots());
+        if (equality == null) {
+          otherConjuncts.add(conjunct);
+          break;
+        }
         Slot scannedKey = planner.slots.allocateFor(equality.right());
         captures.add(new Let(scannedKey, equality.right(), Constant.TRUE));
         tests.add(equality.withChildren(List.of(scannedKey, equality.right())));
       }
     }
-    if (!hasOnlyKeys) {
-      tests.add(reevaluateCondition(subquery));
+    if (!otherConjuncts.isEmpty()) {
+      planner.recheckedSubqueryNodes.add(subquery.getNode());
+      captureMatch(rows, condition, Scalars.getSlots(otherConjuncts));
+      tests.add(
+          repeatCondition(
+              Junction.and(otherConjuncts),
+              SlotSets.unite(excludedSlots, rows.getProducedSlots())));
     }
     return Junction.and(tests);
+  }
+
+  /** PostgreSQL's recheck computes each of its rows again, so any of them can match. */
+  private static boolean isUnionOfConstants(LogicalNode node) {
+    return node instanceof LogicalNode.Append append
+        ? append.inputs().stream().allMatch(FullRecheckPlanner::isConstant)
+        : node instanceof LogicalNode.Project project && isUnionOfConstants(project.input());
+  }
+
+  private static boolean isConstant(LogicalNode node) {
+    return isUnionOfConstants(node)
+        || (node instanceof LogicalNode.Values values && values.rows().size() == 1)
+        || (node instanceof LogicalNode.Project project && isConstant(project.input()));
+  }
+
+  /** Loads {@code usedSlots} from the first of {@code rows} that the scanned versions matched. */
+  private void captureMatch(LogicalNode rows, Scalar condition, BitSet usedSlots) {
+    List<Slot> columns =
+        planner.slots.getSlots(SlotSets.intersect(usedSlots, rows.getProducedSlots()));
+    if (columns.isEmpty()) {
+      return;
+    }
+    Scalar row =
+        Constructs.createRow(columns.stream().map(Slot::name).toList(), List.copyOf(columns));
+    Slot match = planner.slots.allocateFor(row);
+    LogicalNode firstMatch = LogicalNode.createFirstRow(new LogicalNode.Filter(rows, condition));
+    captures.add(
+        new Let(
+            match, new Subquery(Subplan.Kind.SCALAR, row.type(), firstMatch, row), Constant.TRUE));
+    for (int index = 0; index < columns.size(); index++) {
+      captures.add(
+          new Let(columns.get(index), Constructs.createFieldAccess(match, index), Constant.TRUE));
+    }
   }
 }

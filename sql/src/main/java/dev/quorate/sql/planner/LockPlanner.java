@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
 import dev.quorate.sql.executor.Operator;
+import dev.quorate.sql.executor.PartitionScan;
 import dev.quorate.sql.executor.PointLookup;
 import dev.quorate.sql.executor.SkippingScan;
 import dev.quorate.sql.executor.TableReader;
@@ -46,6 +47,11 @@ final class LockPlanner {
       // The newest version of a locked row may have another sort key than the scanned one.
       return plan(node, request.withoutOrder()).withOrdered(false);
     }
+    if (request.conjuncts().stream().anyMatch(LockPlanner::hasCorrelatedSubquery)) {
+      // As in PostgreSQL, such a condition of an enclosing query sees only the newest versions.
+      return planner.planBelowFilter(
+          request, conjunct -> !hasCorrelatedSubquery(conjunct), rest -> plan(node, rest));
+    }
     List<BoundTable> tables = new ArrayList<>();
     LogicalNode rows = node;
     while (rows instanceof LogicalNode.Lock lock && !tables.contains(lock.lock().table())) {
@@ -57,7 +63,8 @@ final class LockPlanner {
             planner,
             tables,
             new LogicalNode.Filter(rows, Junction.and(request.conjuncts())),
-            request.requiredSlots());
+            request.requiredSlots(),
+            new BitSet());
     Plan locked =
         planLocks(
             node,
@@ -71,9 +78,11 @@ final class LockPlanner {
   }
 
   /** See {@link Planner#planRecheck}. */
-  LockRows.Recheck planRecheck(BoundTable table, Scalar condition, BitSet reloadedSlots) {
+  LockRows.Recheck planRecheck(
+      BoundTable table, Scalar condition, BitSet reloadedSlots, BitSet outerJoinedSlots) {
     LogicalNode rows = new LogicalNode.Filter(new LogicalNode.TableScan(table), condition);
-    FullRecheckPlanner full = new FullRecheckPlanner(planner, List.of(table), rows, reloadedSlots);
+    FullRecheckPlanner full =
+        new FullRecheckPlanner(planner, List.of(table), rows, reloadedSlots, outerJoinedSlots);
     return createRecheck(
         table,
         Simplifier.toConjuncts(condition),
@@ -81,6 +90,11 @@ final class LockPlanner {
         SlotSets.unite(reloadedSlots, full.getReadSlots()),
         full,
         full::compileRecheck);
+  }
+
+  private static boolean hasCorrelatedSubquery(Scalar conjunct) {
+    return Scalars.anyMatch(
+        conjunct, part -> part instanceof Subquery && !Scalars.getSlots(part).isEmpty());
   }
 
   private static boolean hasFixedColumns(Operator operator) {
@@ -132,10 +146,9 @@ final class LockPlanner {
             rowLock.isForModification());
     TableReader reader = table.createReader(request.requiredSlots());
     // With another condition, the key is not locked until the row is known to satisfy it.
-    if (Measured.unwrap(input.operator()) instanceof PointLookup lookup
-        && lookup.filter() == null
-        && lookup.lock() == null
-        && rowLock.waitPolicy() == Query.WaitPolicy.WAIT) {
+    if (rowLock.waitPolicy() == Query.WaitPolicy.WAIT
+        && input.isSingleRow()
+        && readsOnlyOneKey(input.operator())) {
       // The conditions only name the key, whose columns no update changes.
       LockRows.Lock keyLock =
           new LockRows.Lock(
@@ -145,7 +158,7 @@ final class LockPlanner {
               lock.waitPolicy(),
               table.getColumnMask(revealedSlots),
               lock.isForModification());
-      return input.extend(lookup.withLock(keyLock, reader), 1);
+      return input.extend(addKeyLock(input.operator(), keyLock, reader), 1);
     }
     return input.extend(
         new LockRows(
@@ -155,6 +168,29 @@ final class LockPlanner {
             createRecheck(table, conditions, fixedSlots, new BitSet(), full, () -> Constant.TRUE),
             skipping),
         1);
+  }
+
+  /** Returns whether {@code operator} is a lookup by key alone, in each partition that it reads. */
+  private static boolean readsOnlyOneKey(Operator operator) {
+    return switch (Measured.unwrap(operator)) {
+      case PointLookup lookup -> lookup.filter() == null && lookup.lock() == null;
+      case PartitionScan scan ->
+          scan.selector().bounds() != null
+              && !scan.inputs().isEmpty()
+              && scan.inputs().stream().allMatch(LockPlanner::readsOnlyOneKey);
+      default -> false;
+    };
+  }
+
+  private static Operator addKeyLock(Operator operator, LockRows.Lock lock, TableReader reader) {
+    if (Measured.unwrap(operator) instanceof PartitionScan scan) {
+      return new PartitionScan(
+          scan.selector(),
+          scan.inputs().stream().map(input -> addKeyLock(input, lock, reader)).toList(),
+          scan.inputIndexesByOid(),
+          scan.combiner());
+    }
+    return ((PointLookup) Measured.unwrap(operator)).withLock(lock, reader);
   }
 
   /**

@@ -99,13 +99,24 @@ public sealed interface LogicalNode {
       List<Slot> results)
       implements Unary {}
 
+  /** {@code discardedValues} are evaluated after the last result of each input row. */
   record ProjectSet(
       LogicalNode input,
       List<SetCall> calls,
       List<Slot> slots,
       @Nullable Slot ordinality,
-      boolean isFromItem)
-      implements Unary {}
+      boolean isFromItem,
+      List<Scalar> discardedValues)
+      implements Unary {
+    public ProjectSet(
+        LogicalNode input,
+        List<SetCall> calls,
+        List<Slot> slots,
+        @Nullable Slot ordinality,
+        boolean isFromItem) {
+      this(input, calls, slots, ordinality, isFromItem, List.of());
+    }
+  }
 
   record Sort(LogicalNode input, List<OrderKey> order) implements Unary {}
 
@@ -151,7 +162,10 @@ public sealed interface LogicalNode {
       case Join node -> scalars.add(node.condition);
       case Aggregate node -> node.calls.forEach(call -> scalars.addAll(call.getInputs()));
       case WindowAggregate node -> node.calls.forEach(call -> scalars.addAll(call.getInputs()));
-      case ProjectSet node -> node.calls.forEach(call -> scalars.addAll(call.arguments()));
+      case ProjectSet node -> {
+        node.calls.forEach(call -> scalars.addAll(call.arguments()));
+        scalars.addAll(node.discardedValues);
+      }
       case Repeat node -> scalars.add(node.count);
       case Limit node -> {
         Optional.ofNullable(node.count).ifPresent(scalars::add);

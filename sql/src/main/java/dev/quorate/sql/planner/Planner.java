@@ -118,10 +118,11 @@ public final class Planner {
 
   /**
    * Plans the test of a changed row against {@code condition}, which also loads it for {@code
-   * consumers}.
+   * consumers}. A subquery that reads {@code outerJoinedSlots} is no join, and runs again.
    */
-  public LockRows.Recheck planRecheck(BoundTable table, Scalar condition, List<Scalar> consumers) {
-    return lockPlanner.planRecheck(table, condition, Scalars.getSlots(consumers));
+  public LockRows.Recheck planRecheck(
+      BoundTable table, Scalar condition, List<Scalar> consumers, BitSet outerJoinedSlots) {
+    return lockPlanner.planRecheck(table, condition, Scalars.getSlots(consumers), outerJoinedSlots);
   }
 
   /** Returns an executable form of {@code scalar}; its type may be another of the same values. */
@@ -379,7 +380,8 @@ public final class Planner {
             calls,
             Slot.toIndexes(node.slots()),
             ordinalitySlot,
-            allocateCallCaches(node, request));
+            allocateCallCaches(node, request),
+            Scalars.mapAll(node.discardedValues(), compiler::compile));
     double fanOut = node.calls().stream().mapToDouble(Costs::estimateRowCount).max().orElseThrow();
     return input.extend(operator, fanOut).withOrdered(false);
   }

@@ -27,10 +27,11 @@ public final class Subquery implements Scalar {
   private final boolean hasSideEffects;
   private boolean hasRunCounter;
   private boolean mayBeSemiJoin;
-  private boolean readsOnlyDirectTables;
 
   /** Kept, because BETWEEN repeats a subquery, and nested ones would be visited exponentially. */
   private @Nullable Boolean isThreadSafe;
+
+  private @Nullable Boolean hasNestedSideEffects;
 
   /** {@code value} is what {@code kind} combines over the rows of {@code node}. */
   public Subquery(Subplan.Kind kind, DataType type, LogicalNode node, Scalar value) {
@@ -68,23 +69,36 @@ public final class Subquery implements Scalar {
         : null;
   }
 
-  /** Records that the outer columns are those of tables that the enclosing query itself names. */
-  public void markDirectTableReads() {
-    readsOnlyDirectTables = true;
-  }
-
   /**
    * Returns the FROM clause of a NOT EXISTS that PostgreSQL joins below its row locks, or else
-   * null. It may lock a derived table's rows first, and a nested subquery may hide a volatile call.
+   * null.
    */
   static @Nullable LogicalNode findAntiJoinInput(Scalar condition) {
-    if (!(condition instanceof Not(Subquery subquery)) || !subquery.readsOnlyDirectTables) {
+    if (!(condition instanceof Not(Subquery subquery))) {
       return null;
     }
     Scalar joinCondition = subquery.findJoinCondition();
-    return joinCondition != null && !isPartOf(joinCondition)
+    return joinCondition != null && !hidesSideEffects(joinCondition)
         ? subquery.node.getInputs().getFirst()
         : null;
+  }
+
+  /** Returns whether a subquery at any depth of {@code scalar} has side effects. */
+  static boolean hidesSideEffects(Scalar scalar) {
+    return Scalars.anyMatch(
+        scalar, part -> part instanceof Subquery subquery && subquery.hasNestedSideEffects());
+  }
+
+  private boolean hasNestedSideEffects() {
+    if (hasNestedSideEffects == null) {
+      hasNestedSideEffects = hasSideEffects || hidesSideEffects(value) || hidesSideEffects(node);
+    }
+    return hasNestedSideEffects;
+  }
+
+  private static boolean hidesSideEffects(LogicalNode node) {
+    return node.getExpressions().stream().anyMatch(Subquery::hidesSideEffects)
+        || node.getInputs().stream().anyMatch(Subquery::hidesSideEffects);
   }
 
   /** Returns a copy that runs once for each value of {@code runCounter}, whatever it calls. */

@@ -759,6 +759,9 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public long getVolatileValue(VolatileSource source, LongSupplier generator) {
+    if (source == VolatileSource.CLOCK) {
+      transaction.recordVolatileRead();
+    }
     return session.getVolatileValues().getNext(VolatileValues.getSource(source), generator);
   }
 

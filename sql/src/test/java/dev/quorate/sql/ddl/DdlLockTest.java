@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table locks of schema changes, which are those of PostgreSQL 15. */
 class DdlLockTest extends DatabaseTest {
@@ -120,7 +119,6 @@ class DdlLockTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("A statement that runs again keeps the table locks of its earlier attempt")
   void lockThatWaitedForARenameReleasesTheRenamedTable() {
     lockDuringRename();
     assertThat(session.getSqlState("BEGIN; LOCK previous NOWAIT")).isEqualTo("00000");
@@ -185,6 +183,17 @@ class DdlLockTest extends DatabaseTest {
       session.execute("ROLLBACK");
       sqlState.join();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE shipment SET note = set_config('lock_timeout', '1', true) WHERE id = 1",
+        "UPDATE shipment SET (note) = (SELECT set_config('lock_timeout', '1', true))",
+        "SELECT (SELECT set_config('lock_timeout', '1', true)) FROM shipment FOR UPDATE"
+      })
+  void subqueryOrAssignmentSetsTheLockTimeout(String query) {
+    queryObeysItsOwnLockTimeout(query);
   }
 
   @Test

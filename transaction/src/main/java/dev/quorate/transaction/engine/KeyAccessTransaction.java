@@ -281,7 +281,14 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   @Override
   public boolean tryLock(byte[] key, LockMode mode) {
     startLockingOperation();
-    return locks.tryAcquire(new Key(key), LockModes.of(mode));
+    boolean isLocked = locks.tryAcquire(new Key(key), LockModes.of(mode));
+    getStatements().attempt.hasVolatileRead |= !isLocked;
+    return isLocked;
+  }
+
+  @Override
+  public void recordVolatileRead() {
+    getStatements().attempt.hasVolatileRead = true;
   }
 
   @Override

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL. See journal/read-committed.md.
  */
 final class ReadCommittedTransaction extends ReadWriteTransaction {
+  /** Whether the access log that is being repeated has locked a row. */
+  private boolean hasRepeatedLock;
+
   ReadCommittedTransaction(Coordinator coordinator, long id, LockGroup lockGroup) {
     super(coordinator, id, Isolation.READ_COMMITTED, lockGroup);
   }
@@ -31,7 +34,9 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   @Override
   public boolean repeatAccesses(
       byte[] accessLog, @Nullable Predicate<LockContention> acceptsContention) {
+    hasRepeatedLock = false;
     if (!super.repeatAccesses(accessLog, acceptsContention)) {
+      statements.attempt.hasVolatileRead = false;
       // The execution that follows requests the locks that it needs again.
       locks.held.discardAttempt();
       return false;
@@ -55,12 +60,17 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     if (!Arrays.equals(snapshotValue, knownValue)) {
       return snapshotValue;
     }
+    // A log has its writes last, but an execution may have made some before this wait.
+    if (hasRepeatedLock && !tryLock(key, mode)) {
+      return knownValue == null ? RowEntry.UNKNOWN : null;
+    }
+    hasRepeatedLock = true;
     byte[] value = super.repeatLock(key, mode, revealedMask, knownValue, knownLsn);
     RowEntry entry = Objects.requireNonNull(findEntry(key), "a locked key has an entry");
     // An equal row that replaces a deleted one is another row.
     return knownValue != null
             && !writes.hasWritten(entry)
-            && LaterVersions.checkRemoval(statements.getSnapshot(), entry, value == null)
+            && LaterVersions.checkRemoval(statements.getSnapshot(), entry, knownValue, value)
         ? null
         : value;
   }
@@ -74,13 +84,9 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       return value;
     }
     Snapshot current = statements.getSnapshot();
-    if (LaterVersions.checkRemoval(current, entry, value == null)) {
+    if (LaterVersions.checkRemoval(current, entry, snapshotValue, value)) {
       locks.held.discardLastRequest();
       return null;
-    }
-    if (LaterVersions.mayBeWrittenBySpill(current, key) && !Arrays.equals(value, snapshotValue)) {
-      // The row may have moved, and another one taken its key.
-      current.markStale();
     }
     // KEY SHARE does not conflict with such updates, so there is nothing to recheck.
     return mode == LockMode.KEY_SHARE && LaterVersions.hasOnlyNonKeyUpdates(current, entry)
@@ -95,21 +101,11 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       LockMode mode,
       long revealedMask,
       Predicate<byte[]> mayLock) {
-    // The statement may have written another row, which moved to the key of this deleted one.
-    if (isWrittenByStatement(key)
-        && LaterVersions.isDeletedWithoutMove(statements.getSnapshot(), key)) {
+    Snapshot current = statements.getSnapshot();
+    // The key may be another row's by now, whose lock the statement must not wait for.
+    if (LaterVersions.checkDeletion(current, key)) {
       return null;
     }
-    return followAndLockRow(key, snapshotValue, mode, revealedMask, mayLock);
-  }
-
-  private @Nullable LockedRow followAndLockRow(
-      byte[] key,
-      byte[] snapshotValue,
-      LockMode mode,
-      long revealedMask,
-      Predicate<byte[]> mayLock) {
-    Snapshot current = statements.getSnapshot();
     Version removal = LaterVersions.followMoves(current, key);
     while (true) {
       byte[] currentKey = removal == null ? key : removal.getMovedKey();
@@ -171,8 +167,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   @Override
   public byte @Nullable [] findForUpdate(byte[] key, LockMode mode, long revealedMask) {
     byte[] value = get(key, ColumnMasks.NONE);
-    LockedRow row =
-        value == null ? null : followAndLockRow(key, value, mode, revealedMask, _ -> true);
+    LockedRow row = value == null ? null : lockRow(key, value, mode, revealedMask, _ -> true);
     return row != null && Arrays.equals(row.key(), key) ? row.value() : null;
   }
 
@@ -183,6 +178,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     if (value == null) {
       value = getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE);
       if (value != null) {
+        statements.attempt.hasVolatileRead = true;
         locks.held.discardLastRequest();
       }
     }
@@ -209,11 +205,38 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   public byte @Nullable [] findConflictingValue(byte[] key) {
     Snapshot current = statements.startOperation();
     RowEntry entry = findEntry(key);
+    byte[] value =
+        hasPendingWrite(key, entry)
+            ? null
+            : current.peekNewest(key, entry, RowEntry.UNKNOWN, ColumnMasks.NONE);
+    statements.attempt.hasVolatileRead |= value != null;
+    return value;
+  }
+
+  @Override
+  public byte @Nullable [] awaitConflictingValue(byte[] key) {
+    byte[] value = findConflictingValue(key);
+    if (value == null && hasPendingWrite(key, findEntry(key))) {
+      value = getForUpdate(key, LockMode.SHARE, ColumnMasks.NONE);
+      locks.held.discardLastRequest();
+    }
+    return value;
+  }
+
+  @Override
+  public boolean awaitWriter(byte[] key) {
+    if (!hasPendingWrite(key, findEntry(key)) || isWrittenByTransaction(key)) {
+      return false;
+    }
+    var _ = getForUpdate(key, LockMode.SHARE, ColumnMasks.NONE);
+    locks.held.discardLastRequest();
+    return true;
+  }
+
+  private boolean hasPendingWrite(byte[] key, @Nullable RowEntry entry) {
     // In this order, because a write is on disk before it leaves its entry.
     return (entry != null && entry.hasUncommittedWrite())
-            || coordinator.rows.hasSpilledWrite(key, control)
-        ? null
-        : current.peekNewest(key, entry, RowEntry.UNKNOWN, ColumnMasks.NONE);
+        || coordinator.rows.hasSpilledWrite(key, control);
   }
 
   @Override
@@ -229,6 +252,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   @Override
   public KeyCursor scanForConstraint(byte[] from, byte[] to) {
     Snapshot current = statements.startOperation();
+    statements.attempt.hasVolatileRead = true;
     Snapshot newest = current.openNewest();
     try {
       KeyCursor cursor = openCursor(newest, from, to, false, null, cursors);

@@ -407,6 +407,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public void releaseDiscardedTableLocks() {
+    schema.releaseDiscardedTableLocks();
+  }
+
+  @Override
   public void awaitTableWriters(long tableId) {
     locks.awaitTableWriters(tableId);
   }
@@ -500,7 +505,7 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
 
   @Override
   public int createSavepoint() {
-    Savepoint savepoint = new Savepoint(writes.size(), locks.held.getPosition());
+    Savepoint savepoint = new Savepoint(writes.size(), locks.held.markSavepoint());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
       savepoints.add(savepoint);
     }

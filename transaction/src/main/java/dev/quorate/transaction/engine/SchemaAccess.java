@@ -93,7 +93,7 @@ final class SchemaAccess {
       case ROW_ACCESS_EXCLUSIVE -> lockStrongly(snapshot, tableId, LockModes.ROW_ACCESS_EXCLUSIVE);
       case EXCLUSIVE -> {
         lockStrongly(snapshot, tableId, LockModes.EXCLUSIVE);
-        alteredTableIds.add(tableId);
+        markLocked(snapshot, tableId);
       }
     }
     return true;
@@ -201,7 +201,21 @@ final class SchemaAccess {
 
   private void lockStrongly(Snapshot snapshot, long tableId, int mode) {
     locks.lockTableStrongly(tableId, mode);
-    alteredTableIds.add(AlterationIds.getDefinitionId(tableId));
     snapshot.advance();
+    markLocked(snapshot, AlterationIds.getDefinitionId(tableId));
+  }
+
+  /** A stale attempt ends at its lock, and its rerun may find another table under the name. */
+  private void markLocked(Snapshot snapshot, long id) {
+    if (!snapshot.isStale()) {
+      alteredTableIds.add(id);
+    }
+  }
+
+  /** A mark vouches for its table's lock, which therefore stays. */
+  void releaseDiscardedTableLocks() {
+    locks.releaseDiscardedTableLocks(tableId ->
+        alteredTableIds.contains(tableId)
+            || alteredTableIds.contains(AlterationIds.getDefinitionId(tableId)));
   }
 }

@@ -22,6 +22,9 @@ final class StatementAttempt {
 
   State state = State.ENDED;
 
+  /** The number of writes before the attempt. */
+  int firstWriteIndex;
+
   /** The newest of {@link LockStamps#findOwnStamp} for the absent keys that the attempt locked. */
   long absentKeyStamp;
 
@@ -44,6 +47,12 @@ final class StatementAttempt {
   /** Whether the attempt's writes may stay out of the log while the transaction is small. */
   boolean defersLogging;
 
+  /**
+   * Whether the attempt has used something that a rerun on its snapshot may find changed: a later
+   * commit without a lock, another transaction's lock, or the clock.
+   */
+  boolean hasVolatileRead;
+
   /** Starts the next attempt, and returns the state that the previous one left. */
   State start() {
     State previous = state;
@@ -58,6 +67,7 @@ final class StatementAttempt {
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;
     defersLogging = false;
+    hasVolatileRead = false;
     return previous;
   }
 

@@ -70,6 +70,9 @@ final class StatementRunner {
 
   private @Nullable Object rerunInput;
 
+  /** Whether the statement has thrown {@link WouldBlockException#forUnrepeatableWait}. */
+  private boolean hasRequestedBlocking;
+
   private boolean isAdmitted;
 
   StatementRunner(
@@ -87,6 +90,10 @@ final class StatementRunner {
     logger = new WriteLogger(transaction);
     locks = transaction.locks;
     replies = transaction.replies;
+    if (isolation == Isolation.READ_COMMITTED) {
+      locks.releaseDiscardedLocksAtWaits(draws::markLocksReleased);
+      locks.setWaitGuard(this::requireRepeatableAttempt);
+    }
   }
 
   <T extends @Nullable Object> T runStatement(Supplier<T> body) {
@@ -94,6 +101,7 @@ final class StatementRunner {
       OpenCursors cursors = transaction.cursors;
       long firstCursor = cursors.getNextNumber();
       int statementStart = writes.size();
+      attempt.firstWriteIndex = statementStart;
       int lockCount = locks.held.getLockCount();
       try {
         startAttempt(attempt.start() == State.WAITING);
@@ -142,6 +150,19 @@ final class StatementRunner {
           throw e;
         }
       }
+    }
+  }
+
+  /**
+   * A non-blocking attempt is undone for a lock wait, and then runs again. That equals continuing
+   * unless it has made a volatile read, or a write, for which other transactions would wait.
+   */
+  private void requireRepeatableAttempt() {
+    if (!control.isBlocking()
+        && !hasRequestedBlocking
+        && (attempt.hasVolatileRead || writes.size() > attempt.firstWriteIndex)) {
+      hasRequestedBlocking = true;
+      throw WouldBlockException.forUnrepeatableWait();
     }
   }
 
@@ -244,6 +265,7 @@ final class StatementRunner {
     statementCount++;
     attempt.state = State.ENDED;
     rerunInput = null;
+    hasRequestedBlocking = false;
     rerunsWithoutNewLocks = 0;
     draws.clear();
     writes.expose();
@@ -343,6 +365,8 @@ final class StatementRunner {
   <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {
     control.countWork(1);
     checkNotStale();
+    // At READ COMMITTED, it takes a snapshot of its own.
+    attempt.hasVolatileRead = true;
     StatementFrame outer = getFrame();
     int firstIndex = writes.size();
     try {

@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The locks that one transaction has requested, in order, so that a savepoint or the end of a
- * statement can release some of them. Only the transaction's end releases a table or schema lock.
+ * statement can release some of them. A table or schema lock outlasts both.
  */
 public final class HeldLocks {
   /** A point in the order of requests. */
@@ -41,6 +42,9 @@ public final class HeldLocks {
   private final List<Upgrade> upgrades = new ArrayList<>();
 
   private Position statementStart = Position.START;
+
+  /** The lock count of the last savepoint since {@link #statementStart}, if there is one. */
+  private int savepointLockCount;
 
   /** Null until the transaction spills. */
   @Nullable SpilledLocks spilled;
@@ -172,6 +176,12 @@ public final class HeldLocks {
     return new Position(getLockCount(), upgradeOffsets.toPosition(upgrades.size()));
   }
 
+  /** Returns the position of a new savepoint, which can be in the middle of a statement. */
+  public Position markSavepoint() {
+    savepointLockCount = getLockCount();
+    return getPosition();
+  }
+
   /** Keeps the locks of a discarded attempt for the rerun, which may not request them again. */
   public void discardAttempt() {
     for (Upgrade upgrade :
@@ -196,21 +206,52 @@ public final class HeldLocks {
 
   /** Releases or weakens the row locks of the statement that its last attempt did not need. */
   public void endStatement() {
-    Map<Lock, Integer> needed = neededModes;
+    releaseDiscardedLocks(statementStart.lockCount());
     neededModes = null;
     lastEntry = null;
-    if (needed != null && !needed.isEmpty()) {
-      needed.forEach((entry, modes) -> {
-        if (modes != 0 && isRowLock(entry)) {
-          table.downgrade(entry, owner, modes);
+    statementStart = getPosition();
+    savepointLockCount = 0;
+  }
+
+  /**
+   * Is {@link #endStatement} in the middle of an attempt, and returns whether it may have released
+   * a lock. Those before a savepoint stay, since its position counts them.
+   */
+  boolean releaseDiscardedLocks() {
+    return releaseDiscardedLocks(Math.max(statementStart.lockCount(), savepointLockCount));
+  }
+
+  private boolean releaseDiscardedLocks(int firstPosition) {
+    Map<Lock, Integer> needed = neededModes;
+    if (needed == null || needed.isEmpty()) {
+      return false;
+    }
+    List<Lock> released = new ArrayList<>();
+    needed.forEach((entry, modes) -> {
+      if (modes != 0 && isRowLock(entry)) {
+        table.downgrade(entry, owner, modes);
+        released.add(entry);
+      }
+    });
+    releaseRowLocks(
+        Math.max(firstPosition, entryOffsets.getEnd()),
+        entry -> needed.getOrDefault(entry, -1) == 0,
+        released::add);
+    released.forEach(needed::remove);
+    return !released.isEmpty();
+  }
+
+  /** See {@link LockOwner#releaseDiscardedTableLocks}. */
+  void releaseDiscardedTableLocks(LongPredicate isKept, LongPredicate hasIntentLock) {
+    if (neededModes != null) {
+      neededModes.forEach((entry, modes) -> {
+        long tableId = ReservedKeys.findLockedTableId(entry.key.bytes);
+        if (tableId != 0 && !isKept.test(tableId)) {
+          table.downgrade(
+              entry, owner, hasIntentLock.test(tableId) ? modes | LockModes.INTENT_WRITE : modes);
         }
       });
-      releaseRowLocks(
-          Math.max(statementStart.lockCount(), entryOffsets.getEnd()),
-          entry -> needed.getOrDefault(entry, -1) == 0,
-          _ -> {});
     }
-    statementStart = getPosition();
   }
 
   /**
@@ -236,6 +277,7 @@ public final class HeldLocks {
       entryOffsets = entryOffsets.truncate(position.lockCount());
     }
     releaseRowLocks(position.lockCount(), _ -> true, releaseListener);
+    savepointLockCount = 0;
     statementStart = getPosition();
   }
 

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,10 @@ public final class LockOwner {
   private @Nullable CompletableFuture<Void> claim;
   private boolean hasAwaitedClaim;
   private long timeoutMillis;
+  private Runnable waitGuard = () -> {};
+
+  /** The argument of {@link #releaseDiscardedLocksAtWaits}, if it was called. */
+  private @Nullable Runnable releaseListener;
 
   /** The tables of {@link #lockTableStrongly}; null before its first call. */
   private @Nullable Set<Long> strongTableIds;
@@ -117,6 +122,19 @@ public final class LockOwner {
    */
   public void setBatchEndFinder(Function<byte[], byte @Nullable []> finder) {
     batchEndFinder = finder;
+  }
+
+  /**
+   * Makes each wait first release the row locks that the running attempt does not need, which could
+   * otherwise close a cycle. {@code listener} follows each such release.
+   */
+  public void releaseDiscardedLocksAtWaits(Runnable listener) {
+    releaseListener = listener;
+  }
+
+  /** Sets what runs before a request is queued, and can throw instead. */
+  public void setWaitGuard(Runnable guard) {
+    waitGuard = guard;
   }
 
   /** Declares that the transaction will commit without waiting for its client. */
@@ -293,6 +311,7 @@ public final class LockOwner {
         if (holder == null) {
           boolean waits = !granted && (mayWait || entry.alwaysWaits(mode));
           if (waits) {
+            waitGuard.run();
             entry.enqueue(createRequest(entry, heldModes, mode));
           }
           if (granted || waits) {
@@ -339,6 +358,9 @@ public final class LockOwner {
     Lock.Request queued = request;
     if (queued == null) {
       return;
+    }
+    if (releaseListener != null && held.releaseDiscardedLocks()) {
+      releaseListener.run();
     }
     if (contestedEntry != null) {
       // The rerun may not have asked for it, or lost it to a holder that blocks no other waiter.
@@ -430,6 +452,14 @@ public final class LockOwner {
     strongTableIds.add(tableId);
     table.openOwners.get().forEach(owner -> owner.moveIntentLock(tableId, getTableKey(tableId)));
     acquire(getTableKey(tableId), mode);
+  }
+
+  /**
+   * Releases the table locks that only discarded attempts of the statement took, except intent
+   * locks, which a rerun does not request again, and those of the tables that {@code isKept}.
+   */
+  public void releaseDiscardedTableLocks(LongPredicate isKept) {
+    held.releaseDiscardedTableLocks(isKept, this::hasWrittenTable);
   }
 
   /** Waits for the present holders of a table's intent lock, under a key that no other requests. */

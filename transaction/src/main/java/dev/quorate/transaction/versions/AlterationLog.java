@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The last commit of the term that altered each part of the catalog, in bounded memory. It is exact
+ * The last commit of the term that altered each of a set of objects, in bounded memory. It is exact
  * for recent commits, and gives an upper bound for older ones. One thread at a time adds to it.
  */
 final class AlterationLog {

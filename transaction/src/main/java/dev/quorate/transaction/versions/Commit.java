@@ -48,6 +48,9 @@ public final class Commit {
 
   public Set<Long> alteredTableIds = Set.of();
 
+  /** Null unless the transaction has moved a row, and once it is linked. */
+  MoveLog.@Nullable Moves moves;
+
   /** By table prefix, the keys that the commit has spilled. Its writes there have no versions. */
   public Map<Long, SpilledTable> spilledTables = Map.of();
 

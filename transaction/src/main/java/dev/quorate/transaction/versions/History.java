@@ -34,6 +34,8 @@ public final class History {
 
   final AlterationLog alterations = new AlterationLog();
 
+  final MoveLog moves = new MoveLog();
+
   /** By sequence number modulo the length, the last commits that are not pruned. */
   private final AtomicReferenceArray<@Nullable Commit> recentCommits =
       new AtomicReferenceArray<>(RECENT_COMMIT_COUNT);
@@ -200,6 +202,10 @@ public final class History {
     commit.sequence = previous.sequence + 1;
     if (!commit.alteredTableIds.isEmpty()) {
       alterations.addCommit(commit.sequence, commit.alteredTableIds);
+    }
+    if (commit.moves != null) {
+      moves.addCommit(commit.sequence, commit.moves);
+      commit.moves = null;
     }
     previous.next = commit;
     recentCommits.lazySet(getRecentIndex(commit.sequence), commit);

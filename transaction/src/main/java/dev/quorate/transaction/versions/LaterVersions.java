@@ -2,6 +2,7 @@ package dev.quorate.transaction.versions;
 
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.RowPredicate;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** What the commits after a snapshot's position have done to one row. */
@@ -28,15 +29,23 @@ public final class LaterVersions {
    * its key is in use again. If the row may have moved to a key that is no longer known, the
    * attempt becomes stale, so that its rerun finds the row there.
    */
-  public static boolean checkRemoval(Snapshot snapshot, RowEntry entry, boolean isKeyAbsent) {
+  public static boolean checkRemoval(
+      Snapshot snapshot, RowEntry entry, byte[] snapshotValue, byte @Nullable [] newestValue) {
     Version removal = findRemoval(snapshot, entry, null);
     snapshot.followsMoves |= removal != null && removal.isMove;
     if (removal == null
-        && isKeyAbsent
-        && !snapshot.history.isCompleteAfter(snapshot.getPosition())) {
+        && mayHaveLostMove(snapshot, entry.key, !Arrays.equals(snapshotValue, newestValue))) {
       snapshot.markStale();
     }
-    return removal != null || isKeyAbsent;
+    return removal != null || newestValue == null;
+  }
+
+  /** Returns false if the chain of {@code key} has every move of its row after the position. */
+  private static boolean mayHaveLostMove(Snapshot snapshot, Key key, boolean hasChanged) {
+    Commit position = snapshot.getPosition();
+    return (snapshot.history.isPrunedAfter(position)
+            || snapshot.rows.spilledCommits.findWriter(key.bytes, position.sequence) != 0)
+        && snapshot.history.moves.mayBeMovedAfter(position.sequence, key, hasChanged);
   }
 
   /**
@@ -69,6 +78,20 @@ public final class LaterVersions {
     return removal != null && !removal.isMove;
   }
 
+  /** Is {@link #isDeletedWithoutMove} for a statement whose reply shows the deletion. */
+  public static boolean checkDeletion(Snapshot snapshot, byte[] key) {
+    Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
+    if (removal == null || removal.isMove) {
+      return false;
+    }
+    if (mayHaveLostMove(snapshot, new Key(key), true)) {
+      // The deleted row may be one that took the key of a moved one.
+      snapshot.markStale();
+    }
+    snapshot.dependOn(removal.commit);
+    return true;
+  }
+
   /**
    * Returns the first committed deletion in {@code entry} after {@code move}, or else the position.
    */
@@ -88,13 +111,6 @@ public final class LaterVersions {
       }
     }
     return removal;
-  }
-
-  /**
-   * Returns whether a later spilled commit, which has no versions, may have written {@code key}.
-   */
-  public static boolean mayBeWrittenBySpill(Snapshot snapshot, byte[] key) {
-    return snapshot.rows.spilledCommits.findWriter(key, snapshot.getPosition().sequence) != 0;
   }
 
   /** Returns whether a commit after the position is known to have written {@code key}. */

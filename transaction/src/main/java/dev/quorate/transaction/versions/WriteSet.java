@@ -132,7 +132,12 @@ public final class WriteSet {
 
   /** Marks the last change, a deletion, as that of a row whose key changes. */
   public void markLastAsMove() {
-    ((Version) changes.getLast()).isMove = true;
+    Version deletion = (Version) changes.getLast();
+    deletion.isMove = true;
+    if (commit.moves == null) {
+      commit.moves = new MoveLog.Moves();
+    }
+    commit.moves.addKey(deletion.entry.key);
   }
 
   public void add(Change change) {

@@ -83,7 +83,14 @@ class SpillTest extends TransactionFixture {
     IntStream.range(0, ROW_COUNT).forEach(id -> put(loader, id, id));
     loader.commit().join();
     Transaction mover = begin();
-    IntStream.range(0, ROW_COUNT).forEach(id -> put(mover, id + 1, id));
+    for (int id = ROW_COUNT - 1; id >= 0; id--) {
+      int oldId = id;
+      mover.runStatement(() -> {
+        mover.deleteForMove(encodeKey(oldId));
+        mover.put(encodeKey(oldId + 1), encodeValue(oldId), ColumnMasks.ALL);
+        return null;
+      });
+    }
     Transaction writer = database.begin(Isolation.READ_COMMITTED);
     AtomicBoolean hasMoved = new AtomicBoolean();
     LockedRow row =

@@ -1,0 +1,124 @@
+package dev.quorate.sql.dml;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.sql.DatabaseTest;
+import dev.quorate.sql.LockWaitScenario;
+import dev.quorate.sql.TestDatabase;
+import dev.quorate.sql.TestSession;
+import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.error.SqlException;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.control.MemoryLimits;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A statement's result after a lock wait is PostgreSQL's, however it is executed. */
+class LockWaitVariantsTest extends DatabaseTest {
+  private static final int SPILL_BYTES = 40_000;
+
+  enum Variant {
+    EVENT_LOOP,
+    GENERIC_PLAN_ON_WORKER,
+    CUSTOM_PLAN,
+    PARALLEL_PLAN,
+    FUNCTION,
+    SPILLED_HOLDER
+  }
+
+  private final class SessionClient implements LockWaitScenario.Client {
+    private final TestSession client;
+
+    SessionClient(TestSession client) {
+      this.client = client;
+    }
+
+    @Override
+    public String run(String sql) {
+      try {
+        return client.query(sql).stream().sorted().collect(joining(" ")).replace('|', ',');
+      } catch (SqlException e) {
+        return e.getCode();
+      } catch (TransactionException e) {
+        return e.getReason().getSqlState();
+      }
+    }
+
+    @Override
+    public CompletableFuture<String> start(String sql) {
+      CompletableFuture<String> result = runInBackground(() -> run(sql));
+      waitUntil(() -> result.isDone() || database.countLockWaiters() > 0);
+      return result;
+    }
+
+    @Override
+    public String await(CompletableFuture<String> result) {
+      return result.join();
+    }
+  }
+
+  @Override
+  protected TestDatabase createDatabase(Path directory) {
+    return new TestDatabase(
+        directory,
+        ClusterVersion.NEWEST,
+        MemoryLimits.forHeap(Runtime.getRuntime().maxMemory()).withSpillBytes(SPILL_BYTES));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void resultIsPostgresqls(Variant variant) {
+    session.execute(LockWaitScenario.SCHEMA);
+    session.execute("CREATE TABLE filler (id int PRIMARY KEY)");
+    session.execute("INSERT INTO filler SELECT generate_series(1, 200)");
+    configureWaiter(variant);
+    List<String> differences = new ArrayList<>();
+    try (TestSession third = database.connect()) {
+      SessionClient holder = new SessionClient(session);
+      for (LockWaitScenario scenario : LockWaitScenario.readAll()) {
+        if (variant == Variant.SPILLED_HOLDER && needsRowVersions(scenario)) {
+          continue;
+        }
+        LockWaitScenario adapted =
+            switch (variant) {
+              case FUNCTION -> scenario.moveToFunction(holder);
+              case SPILLED_HOLDER ->
+                  scenario.withFirst(scenario.first() + "; UPDATE filler SET id = id");
+              default -> scenario;
+            };
+        String actual = adapted.run(holder, new SessionClient(other), new SessionClient(third));
+        if (!actual.equals(scenario.expected())) {
+          differences.add(scenario + " gave " + actual + "\n");
+        }
+      }
+    }
+    assertThat(differences).isEmpty();
+  }
+
+  /** A spilled commit leaves no versions, which show moves, lock modes and equal updates. */
+  private static boolean needsRowVersions(LockWaitScenario scenario) {
+    return scenario.first().contains("SET id")
+        || scenario.statement().contains("KEY SHARE")
+        || (scenario.statement().contains("nextval") && scenario.first().endsWith("kind = 1"));
+  }
+
+  private void configureWaiter(Variant variant) {
+    switch (variant) {
+      case GENERIC_PLAN_ON_WORKER -> {
+        other.execute("SET plan_cache_mode = force_generic_plan");
+        other.startStatementsBlocking();
+      }
+      case CUSTOM_PLAN -> other.execute("SET plan_cache_mode = force_custom_plan");
+      case PARALLEL_PLAN -> {
+        other.execute("SET parallel_setup_cost = 0");
+        other.startStatementsBlocking();
+      }
+      default -> {}
+    }
+  }
+}

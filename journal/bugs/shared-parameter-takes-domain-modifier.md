@@ -14,6 +14,6 @@ domain. The statement is then bound again with the base type for it, as in 8459e
 **Rejected.** PostgreSQL's 42P08 would break statements that work on 8459effd. The base type for every repeated parameter would read '30'
 as seconds in an upsert of a domain over `interval day`.
 
-**Cost.** Such a statement is planned twice. Where the other use is in a later clause, PostgreSQL gives it the rounded value.
+**Cost.** Such a statement is planned twice.
 
 **Test.** `DomainValueTest.sharedParameterIsRoundedOnlyForItsDomain`, `parameterThatIsAssignedTwiceToOneDomainHasThatDomain`.

@@ -102,7 +102,7 @@ final class StatementCompiler {
         binder = createBinder(resolver, declaredTypes);
         plan = plan(statement.getSyntaxTree(), resolver, binder, store);
       }
-      BitSet sharedParameters = binder.findSharedDomainParameters();
+      BitSet sharedParameters = binder.findSharedDomainParameters(statement.getSyntaxTree());
       if (!sharedParameters.isEmpty()) {
         binder = createBinder(resolver, declaredTypes);
         binder.inferBaseTypes(sharedParameters);

@@ -191,6 +191,28 @@ class DomainValueTest extends WireSessionTest {
     assertThat(queryValue("EXECUTE prepared('1.555')")).isEqualTo("1.56 1.555");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO price VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET value = $1 WHERE price.value <> $1 | C(INSERT 0 0)
+          INSERT INTO price VALUES (1, $1), (2, $1) ON CONFLICT (id) DO UPDATE SET id = 3 WHERE price.value <> $1 | C(INSERT 0 1)
+          INSERT INTO price VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET value = $1 WHERE price.value <> $1 | C(INSERT 0 0)
+          INSERT INTO price VALUES (2, $1) RETURNING $1 | D(1.01)
+          WITH added AS (INSERT INTO price VALUES (2, $1)) SELECT $1 | D(1.01)
+          MERGE INTO price USING (SELECT 1 AS key) source ON id = key WHEN MATCHED AND id = 9 THEN UPDATE SET value = $1 WHEN MATCHED AND value = $1 THEN DELETE | C(MERGE 1)
+          MERGE INTO price USING (SELECT 1 AS key) source ON id = key WHEN MATCHED AND value = $1 THEN UPDATE SET value = $1 | C(MERGE 0)
+          UPDATE price SET value = $1 WHERE value <> $1 | C(UPDATE 1)
+          """)
+  void parameterIsRoundedInClausesAfterItsAssignment(String sql, String expected)
+      throws IOException {
+    run(
+        "CREATE TABLE price (id int PRIMARY KEY, value amount); INSERT INTO price VALUES (1, 1.01)");
+    run("PREPARE prepared AS " + sql);
+    assertThat(client.query("EXECUTE prepared('1.005')")).contains(expected);
+  }
+
   @Test
   void parameterThatIsAssignedTwiceToOneDomainHasThatDomain() throws IOException {
     run("CREATE TABLE lease (notice term, duration term)");

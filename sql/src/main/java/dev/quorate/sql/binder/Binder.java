@@ -7,6 +7,7 @@ import dev.quorate.sql.ast.PolicyStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.SelectItem;
+import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.catalog.Column;
@@ -223,8 +224,8 @@ public final class Binder {
   }
 
   /** Returns the indexes of the parameters that need {@link #inferBaseTypes} in a new binder. */
-  public BitSet findSharedDomainParameters() {
-    return statement.domainParameters.findSharedIndexes();
+  public BitSet findSharedDomainParameters(Statement tree) {
+    return statement.domainParameters.findSharedIndexes(tree);
   }
 
   /** Infers base types instead of domains for the parameters at {@code indexes}. */

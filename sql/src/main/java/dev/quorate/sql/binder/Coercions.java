@@ -100,7 +100,7 @@ final class Coercions {
       if (context == CastContext.ASSIGNMENT
           && statement.referenceParameter(index).type().is(Types.UNKNOWN)
           && !baseType.equals(baseType.withoutTypmod())) {
-        parameters.assignedIndexes.set(index);
+        parameters.recordAssignment(index);
       }
       parameter = statement.inferParameter(index, domain);
     }

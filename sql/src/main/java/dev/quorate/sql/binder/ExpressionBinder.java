@@ -1,6 +1,7 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.Position;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
@@ -169,7 +170,10 @@ final class ExpressionBinder {
   private Scalar bindNode(Expr expr) {
     return switch (expr) {
       case Expr.Literal literal -> bindLiteral(literal);
-      case Expr.Parameter parameter -> scope.statement.bindParameter(parameter.number() - 1);
+      case Expr.Parameter(int number, Position position) -> {
+        scope.statement.domainParameters.recordReference(number - 1, position.offset());
+        yield scope.statement.bindParameter(number - 1);
+      }
       case Expr.ColumnRef reference -> resolveColumn(reference).value();
       case Expr.Star star -> bindWholeRow(star);
       case Expr.FieldSelect select -> bindFieldSelect(select);

@@ -165,7 +165,6 @@ final class StatementState {
 
   Scalar bindParameter(int index) {
     Parameter parameter = referenceParameter(index);
-    domainParameters.recordReference(index);
     // A literal has the unknown type each time that it is bound.
     hasParameterUnlikeLiteral |= inferredParameters.get(index);
     // A function call omits a void parameter, but no constant. A null constant of a domain would

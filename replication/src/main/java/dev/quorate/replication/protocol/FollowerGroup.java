@@ -127,9 +127,10 @@ final class FollowerGroup {
         bestLsn, getMajorityValue(ownAppliedLsn, stream -> commitLsn - stream.getApplyBacklog()));
   }
 
-  /** Returns the lowest of {@code maxLsn} and the applied LSNs of the current voters. */
+  /** Returns the lowest of {@code maxLsn} and the applied LSNs of the current voters that progress. */
   long getMinAppliedLsn(long maxLsn) {
     return voterStreams.stream()
+        .filter(stream -> !stream.hasStalledApplier())
         .map(FollowerStream::getStatus)
         .filter(follower -> follower.responsive() && follower.source() == Source.MEMORY)
         .mapToLong(FollowerStatus::appliedLsn)

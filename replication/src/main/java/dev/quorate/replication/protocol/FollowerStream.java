@@ -28,6 +28,8 @@ final class FollowerStream {
   /** What was held when this stream began. It applies until the follower's log is located. */
   private final long inheritedLsn;
 
+  private final StallTimer applyTimer = new StallTimer();
+
   private boolean voter;
 
   /** The LSN of the follower's promotion in this term, or 0. */
@@ -152,6 +154,10 @@ final class FollowerStream {
     return isResponsive() ? Math.max(0, heldLsn - appliedLsn) : 0;
   }
 
+  boolean hasStalledApplier() {
+    return applyTimer.getStallMillis(node.nowMillis) >= node.settings.stallTimeoutMillis();
+  }
+
   long getRound() {
     return round;
   }
@@ -192,6 +198,7 @@ final class FollowerStream {
         cursor.seek(durableLsn + 1);
       }
     }
+    applyTimer.update(node.nowMillis, getApplyBacklog() > 0, appliedLsn);
   }
 
   void onRejection(AppendRejection rejection) {

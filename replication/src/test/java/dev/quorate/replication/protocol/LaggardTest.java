@@ -151,6 +151,17 @@ class LaggardTest {
   }
 
   @Test
+  void hungApplierOfOneFollowerStopsDelayingBatchWork() {
+    scenario.getNode(5).setApplierStalled(true);
+    scenario.commitTransactions(1, 1);
+    scenario.getProcess(1).getReplica().addApplyCost(SMALL_LIMITS.maxInFlightBytes(), true);
+    scenario.runFor(200);
+    assertThat(getBackpressure()).isEqualTo(Backpressure.BATCH_WORK);
+    scenario.runFor(SMALL_LIMITS.stallTimeoutMillis());
+    assertThat(getBackpressure()).isEqualTo(Backpressure.NONE);
+  }
+
+  @Test
   void catchUpPrecedesBatchWorkWhenOnlyThreeReplicasAreCurrent() {
     scenario.getNode(4).kill();
     scenario.getNode(5).kill();

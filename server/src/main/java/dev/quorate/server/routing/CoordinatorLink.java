@@ -408,6 +408,10 @@ final class CoordinatorLink {
 
   private void recordSuccess(Call call, Reply reply) {
     commitsInSteps |= isCommittedInSteps(call.step);
+    if (reply.status() == Status.COMPLETE && call.step != null && call.step.request() == Step.COMMIT) {
+      // The backend of a pipeline settles its commit by itself.
+      crashes.reset();
+    }
     if (reply.status() == Status.PARTIAL && procedureCommits.recordReply(reply)) {
       commitsInSteps = true;
       hasCommittingProcedure = true;

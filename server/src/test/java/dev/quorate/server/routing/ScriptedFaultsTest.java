@@ -1,5 +1,6 @@
 package dev.quorate.server.routing;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
@@ -83,6 +84,25 @@ class ScriptedFaultsTest {
       session.query("ROLLBACK");
     }
     assertThat(session.query(READ)).startsWith("D(6)");
+  }
+
+  @Test
+  void settledCommitOfAPipelineCountsAsNoCrash() {
+    session.query("SET quorate.local_execution = off; BEGIN; " + INCREMENT);
+    for (String sql : List.of(INCREMENT, INCREMENT, "COMMIT")) {
+      session.addExecution(sql, List.of(), false);
+    }
+    CompletableFuture<Response> commit = session.sendSync();
+    runUntilRequestWaits(true);
+    crashCoordinator(true);
+    cluster.announceTerm();
+    assertThat(session.awaitLastReply(commit)).isEqualTo("C(COMMIT)");
+
+    CompletableFuture<Response> update = session.sendQuery(INCREMENT);
+    runUntilRequestWaits(false);
+    crashCoordinator(false);
+    cluster.announceTerm();
+    assertThat(session.awaitLastReply(update)).isEqualTo("C(UPDATE 1)");
   }
 
   @ParameterizedTest

@@ -171,6 +171,11 @@ final class CoordinatorLink {
         || (state == State.OPEN && !Objects.equals(route, routes.getRoute()));
   }
 
+  /** See {@link Routes#supportsExclusionCheck}. */
+  boolean checksExclusion() {
+    return routes.supportsExclusionCheck();
+  }
+
   boolean mayRepeatStatement() {
     return crashes.allowsRepetition();
   }
@@ -183,6 +188,13 @@ final class CoordinatorLink {
       commitsInSteps = isCommittedInSteps(last) && !routes.supportsCommitAnnouncements();
     }
     return attempt(new Call(Scope.RECORD, last, session.createCheckpoint()));
+  }
+
+  /** Rebuilds a transaction for which {@link #hasLostTransaction} holds, if that is possible. */
+  CompletableFuture<Reply> replayLostTransaction() {
+    return state == State.OPEN && record.isReplayable()
+        ? recover(new Call(Scope.RECORD, null, session.createCheckpoint()), Reply.createLost())
+        : completedFuture(Reply.createLost());
   }
 
   /** Opens the transaction, and binds it to its ID: a replay would need another. */

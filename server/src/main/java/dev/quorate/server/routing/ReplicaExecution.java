@@ -1,5 +1,8 @@
 package dev.quorate.server.routing;
 
+import dev.quorate.server.execution.ReplyDigest;
+import dev.quorate.sql.ast.UtilityStatement;
+import dev.quorate.sql.SqlStatement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.LocalBackend;
@@ -81,7 +84,7 @@ final class ReplicaExecution {
   CompletableFuture<Reply> submit(Request request) {
     if (request != Step.CONTINUE && request != Step.STOP) {
       if (link.hasLostTransaction()) {
-        return completedFuture(Reply.createLost());
+        return restoreTableLocks(request);
       }
       route = chooseRoute(request);
       session.clearPlanEffects();
@@ -102,6 +105,13 @@ final class ReplicaExecution {
     CompletableFuture<Reply> result = new CompletableFuture<>();
     serveCalls(calls, backend.submit(request), result);
     return result;
+  }
+
+  /** Submits {@code request} if a replay finds that no one has held a conflicting lock since. */
+  private CompletableFuture<Reply> restoreTableLocks(Request request) {
+    return link.replayLostTransaction()
+        .thenCompose(reply ->
+            reply.error() == null ? submit(request) : link.abort().thenApply(_ -> reply));
   }
 
   boolean isStandalone() {
@@ -138,6 +148,12 @@ final class ReplicaExecution {
           }
           return reply;
         });
+  }
+
+  /** Without the check of exclusion, a replay would hide that a writer has passed the lock. */
+  private boolean isTableLock(Request request) {
+    SqlStatement statement = request.findStatement();
+    return statement != null && statement.getSyntaxTree() instanceof UtilityStatement.LockTables && link.checksExclusion();
   }
 
   private CompletableFuture<Reply> forwardIfOpen(Request request) {
@@ -178,9 +194,18 @@ final class ReplicaExecution {
         link.isUnopened()
             && !effects.containsAny(LOCKING_EFFECTS)
             && !request.hasFlag(Request.Execute.COMMIT_FOLLOWS);
-    return link.send(ReplayStep.of(request, session))
+    ReplayStep step = ReplayStep.of(request, session);
+    return link.send(step)
         .thenCompose(reply -> {
-          link.getRecord().forbidReplay();
+          if (link.isUnopened() && link.getRecord().hasUnsentSteps()) {
+            // A replay has lost the table locks, and has not taken them again.
+            return link.abort().thenApply(_ -> reply);
+          }
+          if (isTableLock(request) && reply.detail() instanceof Reply.Recording) {
+            link.getRecord().addSent(step.withResult(ReplyDigest.of(reply), null, false));
+          } else {
+            link.getRecord().forbidReplay();
+          }
           return mayEndAtOnce
                   && reply.status() == Status.COMPLETE
                   && !reply.tag().equals(Reply.SUSPENDED_TAG)
@@ -240,11 +265,14 @@ final class ReplicaExecution {
               .thenApply(reply ->
                   ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
       // The coordinator confirms its term for this demand, and compares no schema version.
-      case ForwardedFunctionCalls.SequenceRead(long sequenceId) ->
-          link.allocateSequenceValues(
+      case ForwardedFunctionCalls.SequenceRead(long sequenceId) -> {
+ // This request would not take lost table locks again.
+ if (!link.isUnopened()) { link.getRecord().forbidReplay(); }
+ yield link.allocateSequenceValues(
                   new Request.AllocateSequenceValues(
                       SequenceDemand.createForState(sequenceId), 0, 0))
               .thenApply(ForwardedFunctionRequests::readSequenceResult);
+ }
     };
   }
 

@@ -182,6 +182,28 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     assertThat(session.query(sql)).isEqualTo("E(40001)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"SERIALIZABLE, 1", "SERIALIZABLE, 3", "READ COMMITTED, 3"})
+  void uncontendedTableLockIsTakenAgainAfterAFailover(String isolation, int nodeId) {
+    session = connect(nodeId);
+    String begin = "BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item; LOCK item IN SHARE MODE";
+    session.query(begin);
+    electSuccessor(true);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+
+    session.query(begin);
+    electSuccessor(true);
+    assertThat(session.query("TABLE item")).startsWith("D(1)");
+    ClientConnection writer = connect(FOLLOWER);
+    var pending = writer.sendQuery("DELETE FROM item");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(pending).isNotDone();
+    assertThat(session.query("DELETE FROM item")).isEqualTo("E(25006)");
+    session.query("ROLLBACK");
+    assertThat(writer.awaitLastReply(pending)).isEqualTo("C(DELETE 1)");
+    cluster.assertIdle();
+  }
+
   @Test
   void queryOfATableCanTakeTheId() {
     assertThat(session.query(BEGIN + "; SELECT txid_current() FROM item"))

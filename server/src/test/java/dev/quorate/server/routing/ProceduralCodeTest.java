@@ -1,5 +1,6 @@
 package dev.quorate.server.routing;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
@@ -48,6 +49,29 @@ class ProceduralCodeTest extends ScriptedClusterTest {
     failOver(true);
 
     assertThat(session.awaitLastReply(pending)).isEqualTo("E(08007)");
+    assertThat(queryInOtherSession(COUNT_ROWS)).startsWith("D(1)");
+  }
+
+  @Test
+  @ExpectedToFail("The only commit is announced like one of several, and is not settled by its ID")
+  void procedureThatSkipsItsCommitSurvivesAFailover() {
+    session.query(
+        """
+        CREATE PROCEDURE add_step(commits boolean) LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO step VALUES (1);
+          IF commits THEN COMMIT; END IF;
+        END $$
+        """);
+    ClientConnection holder = connect(1);
+    holder.query("BEGIN; LOCK step");
+    var pending = session.sendQuery("CALL add_step(false)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    holder.query("ROLLBACK");
+    cluster.connections.forEach(connection -> connection.requests.cut());
+    cluster.loop.runFor(REQUEST_MICROS);
+    failOver(true);
+
+    assertThat(session.awaitLastReply(pending)).isEqualTo("C(CALL)");
     assertThat(queryInOtherSession(COUNT_ROWS)).startsWith("D(1)");
   }
 

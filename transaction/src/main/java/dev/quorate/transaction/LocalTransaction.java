@@ -53,6 +53,9 @@ public interface LocalTransaction extends Transaction {
    */
   void startRecording(boolean mayBeLong);
 
+  /** Lets the running attempt, which only reads, send output. It then has no access log. */
+  void stopRecording();
+
   /** Returns the effects of the last statement, whether it succeeded or not. */
   StatementEffects getStatementEffects();
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -85,6 +86,12 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   /** That of the statement's catalog. A later call of a portal reads none. */
   private ClusterVersion clusterVersion = ClusterVersion.OLDEST_SERVED;
+
+  /** The full chunks of a query whose client has them already, or null if there are none. */
+  private ReplyDigest.@Nullable Builder answeredOutput;
+
+  /** The argument of {@link #allowLocalStreaming}, or null. */
+  private @Nullable SessionState localStreamSession;
 
   private boolean isPauseDue;
   private RowEffects rowEffects = RowEffects.NONE;
@@ -383,11 +390,39 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   }
 
   private void sendFullChunk() {
-    if (request.portalCall() == null && isChunkFull()) {
-      transaction.forbidRerun();
-      StatementMemory.reserveValue(READ_CHUNK_BYTES);
-      running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
+    if (request.portalCall() != null || !isChunkFull()) {
+      return;
     }
+    if (running.isAnswered() && statement.getKind() == StatementKind.READ) {
+      answeredOutput = answeredOutput == null ? new ReplyDigest.Builder() : answeredOutput;
+      answeredOutput.addChunk(takeOutput());
+      return;
+    }
+    if (localStreamSession != null && isPlainQuery(localStreamSession)) {
+      ((LocalTransaction) transaction).stopRecording();
+    }
+    transaction.forbidRerun();
+    StatementMemory.reserveValue(READ_CHUNK_BYTES);
+    running.sendIntermediate(Reply.Status.PARTIAL, takeOutput());
+  }
+
+  /** Lets a query of a {@link LocalTransaction} stream, if nothing in it needs the coordinator. */
+  void allowLocalStreaming(SessionState session) {
+    localStreamSession = session;
+  }
+
+  /** Before cluster version 5, a coordinator could not compare such output in a replay. */
+  private boolean isPlainQuery(SessionState session) {
+    return clusterVersion.isAtLeast(ClusterVersion.V5)
+        && statement.getKind() == StatementKind.READ
+        && request.rowLimit() == 0
+        && PlanEffects.of(Effect.READS_RELATIONS).containsAll(session.getPlanEffects())
+        && session.getVolatileValues().tryWaiveReplay();
+  }
+
+  /** Returns the digest of all output of this attempt at an answered step. Call it once. */
+  ReplyDigest digestOutput(Reply finalReply) {
+    return answeredOutput == null ? ReplyDigest.of(finalReply) : answeredOutput.build(finalReply);
   }
 
   private Reply createFinalReply(String tag) {

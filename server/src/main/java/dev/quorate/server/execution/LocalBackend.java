@@ -212,9 +212,12 @@ public final class LocalBackend implements Backend {
     services.workers().runOptionalTask(() -> services.database().cacheRow(key));
   }
 
-  /** Runs a statement of {@code local}, which this backend began, and records its accesses. */
+  /**
+   * Runs a statement of {@code local}, which this backend began, and records its accesses. With
+   * {@code mayStream}, a query can give an intermediate reply, which {@link #submit} answers.
+   */
   public CompletableFuture<Reply> executeLocally(
-      LocalTransaction local, Request.Execute request, long[] suppliedValues, boolean mayBeLong) {
+      LocalTransaction local, Request.Execute request, long[] suppliedValues, boolean mayBeLong, boolean mayStream) {
     interruptReason = null;
     lastReply =
         startStatement(
@@ -227,8 +230,9 @@ public final class LocalBackend implements Backend {
               engine.getCatalog(local);
               checkTemporaryStorage(local, request);
               local.startRecording(mayBeLong);
-              return new ExecuteAttempt(request, request.source().resolve(engine), local, statement)
-                  .run(engine, session, suppliedValues);
+              ExecuteAttempt attempt = new ExecuteAttempt(request, request.source().resolve(engine), local, statement);
+ if (mayStream) { attempt.allowLocalStreaming(session); }
+ return attempt.run(engine, session, suppliedValues);
             });
     return lastReply;
   }

@@ -17,14 +17,34 @@ public record ReplyDigest(String tag, byte[] output) {
   /** A column of a RowDescription has these bytes between its name and its type modifier. */
   private static final int TYPE_MODIFIER_OFFSET = 2 * (Integer.BYTES + Short.BYTES);
 
+  /** Gives the digest of a streamed reply, which equals that of its whole output. */
+  public static final class Builder {
+    private final MessageDigest hash = createHash();
+    private boolean isEmpty = true;
+
+    /** Adds whole messages. Together, the chunks must exceed {@link #MAX_UNHASHED_BYTES}. */
+    public void addChunk(byte[] output) {
+      hash.update(isEmpty ? clearTypeModifiers(output) : output);
+      isEmpty = false;
+    }
+
+    public ReplyDigest build(Reply finalReply) {
+      addChunk(finalReply.output());
+      return new ReplyDigest(finalReply.tag(), hash.digest());
+    }
+  }
+
   /** Omits type modifiers, so that the digest still matches after a column's limit is raised. */
   public static ReplyDigest of(Reply reply) {
     return new ReplyDigest(reply.tag(), digest(clearTypeModifiers(reply.output())));
   }
 
   public boolean matches(Reply reply) {
-    return tag.equals(reply.tag())
-        && Arrays.equals(output, digest(clearTypeModifiers(reply.output())));
+    return tag.equals(reply.tag()) && matches(of(reply));
+  }
+
+  boolean matches(ReplyDigest other) {
+    return tag.equals(other.tag) && Arrays.equals(output, other.output);
   }
 
   /** Returns {@code output} without the type modifiers of the RowDescription that may start it. */
@@ -42,11 +62,12 @@ public record ReplyDigest(String tag, byte[] output) {
   }
 
   private static byte[] digest(byte[] output) {
-    if (output.length <= MAX_UNHASHED_BYTES) {
-      return output;
-    }
+    return output.length <= MAX_UNHASHED_BYTES ? output : createHash().digest(output);
+  }
+
+  private static MessageDigest createHash() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(output);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

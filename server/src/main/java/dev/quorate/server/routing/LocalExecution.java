@@ -51,6 +51,8 @@ final class LocalExecution {
   /** The coordinator must run {@code step}, but a later statement may run here again. */
   record Forwarded(ReplayStep step) implements Result {}
 
+  private record Stream(ReplayStep step, ReplyDigest.Builder digest) {}
+
   /**
    * The replica usually needs one client round trip to apply the commit that caused a divergence.
    */
@@ -74,6 +76,9 @@ final class LocalExecution {
   private boolean isDiverged;
 
   private int rebuildCount;
+
+  /** Null unless a query has sent a part of its result. */
+  private @Nullable Stream stream;
 
   private @Nullable SqlStatement firstStatement;
 
@@ -146,6 +151,41 @@ final class LocalExecution {
         .thenApply(reply -> reply.error() == null ? new Answered(reply) : handOver(step));
   }
 
+  /** Returns whether a query waits for {@link #resumeStream}. */
+  boolean isStreaming() {
+    return stream != null;
+  }
+
+  /** Answers the query's last intermediate reply. */
+  CompletableFuture<Reply> resumeStream(Request request) {
+    return backend.submit(request).thenApply(this::recordChunk);
+  }
+
+  /** A later write has the coordinator repeat the query, and compare all that the client saw. */
+  private Reply recordChunk(Reply reply) {
+    Stream current = requireNonNull(stream, "stream");
+    if (reply.isIntermediate()) {
+      current.digest().addChunk(reply.output());
+      return reply;
+    }
+    stream = null;
+    ReplayStep step = current.step();
+    if (reply.detail() instanceof Reply.Recording(long[] values, LockSummary locks)) {
+      step = step.withValues(values, locks, false);
+    }
+    link.getRecord().addUnsent(step.withResult(current.digest().build(reply), null, false), false);
+    recordExecution(requireNonNull(step.request().findStatement()), transaction.getStatementEffects());
+    netCost--;
+    return reply;
+  }
+
+  private void recordExecution(SqlStatement statement, StatementEffects effects) {
+    firstStatement = firstStatement == null ? statement : firstStatement;
+    if (effects.accessLog() == null) {
+      netCost += 1 + effects.workCount() / RESCAN_ROWS_PER_EXECUTION;
+    }
+  }
+
   /**
    * Executes the transaction so far again, on a newer snapshot. If every reply is the same, the
    * client has seen only that snapshot, and its writes can go on being deferred.
@@ -182,7 +222,7 @@ final class LocalExecution {
         session.setStatementTimestamp(step.statementTimestamp());
         CompletableFuture<Boolean> isRepeated =
             link.abortIfDiskStalls(
-                    backend.executeLocally(transaction, execute, step.volatileValues(), false))
+                    backend.executeLocally(transaction, execute, step.volatileValues(), false, false))
                 .thenApply(reply -> isRepetitionOf(step, reply));
         if (!isRepeated.getNow(false)) {
           return isRepeated.thenCompose(is -> is ? repeatSteps(steps) : completedFuture(false));
@@ -209,14 +249,20 @@ final class LocalExecution {
             && !request.getSyntacticEffects().needsCoordinator()
             && !link.getRecord().hasWrites()
             && link.isUnopened();
+    // No replay matches a stream that has failed, and ROLLBACK TO would let a write follow it.
+    boolean mayStream = mayBeLong && !link.getRecord().hasSavepoints();
     // A local statement cannot call currval, and this leaves exactly the values that it draws.
     session.setSequenceValues(SequenceValues.EMPTY);
     session.clearPlanEffects();
     return link.abortIfDiskStalls(
-            backend.executeLocally(transaction, request, step.volatileValues(), mayBeLong))
+            backend.executeLocally(transaction, request, step.volatileValues(), mayBeLong, mayStream))
         .thenCompose(reply -> {
           SequenceValues drawnValues = session.getSequenceValues();
           session.setSequenceValues(checkpoint.sequenceValues());
+          if (reply.isIntermediate()) {
+            stream = new Stream(step, new ReplyDigest.Builder());
+            return completedFuture(new Answered(recordChunk(reply)));
+          }
           StatementEffects effects = transaction.getStatementEffects();
           boolean needsValues = effects.hasPlaceholders();
           if (reply.status() == Reply.Status.TEMPLATE_REJECTED) {
@@ -319,10 +365,7 @@ final class LocalExecution {
       SequenceValues drawnValues) {
     ReplayRecord record = link.getRecord();
     SqlStatement statement = requireNonNull(request.source().parsed());
-    firstStatement = firstStatement == null ? statement : firstStatement;
-    if (effects.accessLog() == null) {
-      netCost += 1 + effects.workCount() / RESCAN_ROWS_PER_EXECUTION;
-    }
+    recordExecution(statement, effects);
     if (step.writesRows() && isReadOfReader(statement, step, effects)) {
       netCost--;
       record.addUnsentRead(step);

@@ -36,6 +36,9 @@ final class ReadCommittedExecution {
   private final Routes routes;
   private final StepForwarder forwarder;
 
+  /** Whether a query on this node has sent a part of its result. */
+  private boolean isStreaming;
+
   ReadCommittedExecution(
       SessionState session,
       LocalBackend backend,
@@ -58,6 +61,9 @@ final class ReadCommittedExecution {
    * With {@code isPipelined}, later requests may travel with this one, which must leave at once.
    */
   CompletableFuture<Reply> submit(Request request, boolean isPipelined) {
+    if (isStreaming) {
+      return backend.submit(request).thenApply(this::followStream);
+    }
     ReplayStep step = ReplayStep.of(request, session);
     if (session.getSettings().getLocalExecutionMode() == LocalExecutionMode.OFF
         || routes.isReplicaLagging()
@@ -113,8 +119,11 @@ final class ReadCommittedExecution {
     boolean isCurrent = mode == LocalStatementMode.CURRENT;
     session.clearPlanEffects();
     return backend
-        .executeLocally(local, request, VolatileValues.NONE, isCurrent)
+        .executeLocally(local, request, VolatileValues.NONE, isCurrent, isCurrent)
         .thenCompose(reply -> {
+          if (reply.isIntermediate()) {
+            return completedFuture(followStream(reply));
+          }
           StatementEffects effects = local.getStatementEffects();
           byte[] uncachedKey = local.findUncachedKey();
           endLocalStatement();
@@ -168,6 +177,14 @@ final class ReadCommittedExecution {
     return reason == null
         ? forwarder.forwardOrDefer(step)
         : completedFuture(Reply.createFailure(Reply.Status.FAILED, reason));
+  }
+
+  private Reply followStream(Reply reply) {
+    isStreaming = reply.isIntermediate();
+    if (!isStreaming) {
+      endLocalStatement();
+    }
+    return reply;
   }
 
   private void endLocalStatement() {

@@ -188,6 +188,7 @@ public final class RoutedTransaction {
         yield completedFuture(failure);
       }
       case Reading(ReplicaExecution replica) -> submitToReplica(replica, request);
+      case Local(LocalExecution local) when local.isStreaming() -> local.resumeStream(request);
       case Local(LocalExecution local) ->
           mayRunLocally
               ? local.run(request).thenCompose(result -> handleLocalResult(local, result))

@@ -13,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction that is not declared READ ONLY, and has only read so far. */
 class ReadingTransactionTest extends ScriptedClusterTest {
+  private static final String STREAM = "SELECT balance, repeat('x', 1000) FROM account";
   private static final String SUM = "SELECT sum(balance) FROM account";
   private static final String UPDATE = "UPDATE account SET balance = 2 WHERE id = 1";
 
@@ -39,10 +40,61 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"SERIALIZABLE, D(1000)", "READ COMMITTED, D(1001)"})
+  void streamedReadKeepsItsSnapshotThroughAFailover(String isolation, String expectedRow) {
+    assertThat(session.query("BEGIN ISOLATION LEVEL " + isolation + "; " + STREAM)).endsWith("C(SELECT 1000)");
+    queryInOtherSession("UPDATE account SET balance = 2 WHERE id = 1");
+    failOver(true);
+
+    assertThat(session.query(SUM)).startsWith(expectedRow);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, C(COMMIT)", "1, E(40001)", "500, E(40001)", "1000, E(40001)"})
+  void writeAfterAStreamedReadValidatesEachChunk(int changedId, String expectedReply) {
+    session.query("BEGIN; " + STREAM);
+    queryInOtherSession("UPDATE account SET balance = 2 WHERE id = " + changedId);
+    failOver(true);
+
+    assertThat(session.query("UPDATE account SET balance = 0 WHERE id = 2; COMMIT")).isEqualTo(expectedReply);
+  }
+
+  /** Each query leaves its first chunk before the rows that would need the coordinator. */
+  @ParameterizedTest
+  @ValueSource(strings = {"random()", "nextval('account_id_seq')", "count_tables()", "(SELECT sum(random()) FROM generate_series(1, id))"})
+  void lateEffectDoesNotFailAStreamedRead(String expression) {
+    session.query("CREATE FUNCTION count_tables() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM pg_class; END'");
+
+    assertThat(session.query("BEGIN; SELECT repeat('x', 1000), CASE WHEN id > 900 THEN %s END FROM account".formatted(expression))).endsWith("C(SELECT 1000)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SERIALIZABLE", "READ COMMITTED"})
+  void streamedReadCanFailOrLoseItsClient(String isolation) {
+    String begin = "BEGIN ISOLATION LEVEL " + isolation + "; ";
+    String failingQuery = "SELECT repeat('x', 1000), 1 / (900 - id) FROM account";
+    assertThat(session.query(begin + failingQuery)).endsWith("E(22012)");
+    assertThat(session.query("ROLLBACK; " + begin + "SAVEPOINT s; " + failingQuery)).endsWith("E(22012)");
+    assertThat(session.query("ROLLBACK TO s; " + UPDATE + "; COMMIT")).isEqualTo("C(COMMIT)");
+
+    session.query(begin);
+    session.cancelAtNextOutput();
+    assertThat(session.query(STREAM)).endsWith("E(57014)");
+    assertThat(session.query("ROLLBACK; " + begin + STREAM)).endsWith("C(SELECT 1000)");
+    var _ = session.sendQuery(STREAM);
+    session.close();
+    cluster.loop.runFor(REQUEST_MICROS);
+    cluster.assertIdle();
+  }
+
   @Test
-  @ExpectedToFail("A result of over 256 KB moves the transaction to the coordinator")
-  void streamedReadKeepsItsSnapshotThroughAFailover() {
-    session.query("BEGIN; SELECT repeat('x', 1000) FROM account");
+  @ExpectedToFail("A catalog query moves the transaction to the coordinator")
+  void catalogQueryKeepsItsSnapshotThroughAFailover() {
+    session.query("BEGIN; SELECT count(*) FROM pg_class");
     failOver(true);
 
     assertThat(session.query(SUM)).startsWith("D(1000)");

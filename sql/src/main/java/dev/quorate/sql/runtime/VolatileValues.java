@@ -64,6 +64,15 @@ public final class VolatileValues {
     requiresReplay = false;
   }
 
+  /**
+   * Returns false if the attempt has used a value. Otherwise it no longer fails for what a replay
+   * would not repeat, since it is about to send output.
+   */
+  public boolean tryWaiveReplay() {
+    requiresReplay &= recordedLength > 0;
+    return !requiresReplay;
+  }
+
   /** Returns the values that the attempt has used, or null if it cannot be replayed. */
   public long @Nullable [] getRecording() {
     if (!isReplayable) {

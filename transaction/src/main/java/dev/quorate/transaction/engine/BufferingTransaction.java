@@ -116,6 +116,12 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   }
 
   @Override
+  public void stopRecording() {
+    isRecording = false;
+    isLogComplete = false;
+  }
+
+  @Override
   public StatementEffects getStatementEffects() {
     if (isLogComplete) {
       for (int index = statementStart; index < writes.size(); index++) {

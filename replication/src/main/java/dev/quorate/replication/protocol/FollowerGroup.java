@@ -127,7 +127,9 @@ final class FollowerGroup {
         bestLsn, getMajorityValue(ownAppliedLsn, stream -> commitLsn - stream.getApplyBacklog()));
   }
 
-  /** Returns the lowest of {@code maxLsn} and the applied LSNs of the current voters that progress. */
+  /**
+   * Returns the lowest of {@code maxLsn} and the applied LSNs of the current voters that progress.
+   */
   long getMinAppliedLsn(long maxLsn) {
     return voterStreams.stream()
         .filter(stream -> !stream.hasStalledApplier())

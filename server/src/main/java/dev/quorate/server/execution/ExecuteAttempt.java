@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -14,6 +13,7 @@ import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.dml.WriterExclusion;
 import dev.quorate.sql.effect.Effect;
+import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.parser.Identifiers;

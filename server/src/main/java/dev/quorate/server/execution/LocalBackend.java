@@ -217,7 +217,11 @@ public final class LocalBackend implements Backend {
    * {@code mayStream}, a query can give an intermediate reply, which {@link #submit} answers.
    */
   public CompletableFuture<Reply> executeLocally(
-      LocalTransaction local, Request.Execute request, long[] suppliedValues, boolean mayBeLong, boolean mayStream) {
+      LocalTransaction local,
+      Request.Execute request,
+      long[] suppliedValues,
+      boolean mayBeLong,
+      boolean mayStream) {
     interruptReason = null;
     lastReply =
         startStatement(
@@ -230,9 +234,12 @@ public final class LocalBackend implements Backend {
               engine.getCatalog(local);
               checkTemporaryStorage(local, request);
               local.startRecording(mayBeLong);
-              ExecuteAttempt attempt = new ExecuteAttempt(request, request.source().resolve(engine), local, statement);
- if (mayStream) { attempt.allowLocalStreaming(session); }
- return attempt.run(engine, session, suppliedValues);
+              ExecuteAttempt attempt =
+                  new ExecuteAttempt(request, request.source().resolve(engine), local, statement);
+              if (mayStream) {
+                attempt.allowLocalStreaming(session);
+              }
+              return attempt.run(engine, session, suppliedValues);
             });
     return lastReply;
   }

@@ -286,8 +286,10 @@ final class Replayer {
               if (savepoint != null) {
                 transaction.hideWritesSince(backend.savepoints.resolve(savepoint));
               }
-              ExecuteAttempt attempt = new ExecuteAttempt(execute, execute.source().resolve(engine), transaction, statement);
- Reply reply = attempt.run(engine, session, values);
+              ExecuteAttempt attempt =
+                  new ExecuteAttempt(
+                      execute, execute.source().resolve(engine), transaction, statement);
+              Reply reply = attempt.run(engine, session, values);
               if (VolatileValues.hasOrderedValue(values) && transaction.getRowLockDigest() != 0) {
                 throw NEEDS_NEW_VALUES;
               }
@@ -331,7 +333,8 @@ final class Replayer {
    * Throws if the client of an answered step could tell the execution that gave {@code reply} from
    * the earlier one, by its reply, by its settings or, through currval, by its number of draws.
    */
-  private void compareExecutions(ReplayStep step, ExecuteAttempt attempt, Reply reply, boolean isAnswered) {
+  private void compareExecutions(
+      ReplayStep step, ExecuteAttempt attempt, Reply reply, boolean isAnswered) {
     boolean hasSameEffects = false;
     if (reply.detail() instanceof Reply.Recording(long[] values, _)) {
       long[] earlierIds = listVisibleSequenceIds(step.volatileValues());
@@ -345,7 +348,9 @@ final class Replayer {
     } else {
       hasOtherSessionState = true;
     }
-    if (isAnswered && !(hasSameEffects && requireNonNull(step.expectedReply()).matches(attempt.digestOutput(reply)))) {
+    if (isAnswered
+        && !(hasSameEffects
+            && requireNonNull(step.expectedReply()).matches(attempt.digestOutput(reply)))) {
       throw Reply.MISMATCH_ERROR;
     }
     // The check of exclusion covers only the locks that the replay takes.

@@ -40,7 +40,7 @@ public record ReplyDigest(String tag, byte[] output) {
   }
 
   public boolean matches(Reply reply) {
-    return tag.equals(reply.tag()) && matches(of(reply));
+    return matches(of(reply));
   }
 
   boolean matches(ReplyDigest other) {

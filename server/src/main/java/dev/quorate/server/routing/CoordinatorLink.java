@@ -420,7 +420,9 @@ final class CoordinatorLink {
 
   private void recordSuccess(Call call, Reply reply) {
     commitsInSteps |= isCommittedInSteps(call.step);
-    if (reply.status() == Status.COMPLETE && call.step != null && call.step.request() == Step.COMMIT) {
+    if (reply.status() == Status.COMPLETE
+        && call.step != null
+        && call.step.request() == Step.COMMIT) {
       // The backend of a pipeline settles its commit by itself.
       crashes.reset();
     }

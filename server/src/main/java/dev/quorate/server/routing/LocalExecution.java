@@ -174,7 +174,8 @@ final class LocalExecution {
       step = step.withValues(values, locks, false);
     }
     link.getRecord().addUnsent(step.withResult(current.digest().build(reply), null, false), false);
-    recordExecution(requireNonNull(step.request().findStatement()), transaction.getStatementEffects());
+    recordExecution(
+        requireNonNull(step.request().findStatement()), transaction.getStatementEffects());
     netCost--;
     return reply;
   }
@@ -222,7 +223,8 @@ final class LocalExecution {
         session.setStatementTimestamp(step.statementTimestamp());
         CompletableFuture<Boolean> isRepeated =
             link.abortIfDiskStalls(
-                    backend.executeLocally(transaction, execute, step.volatileValues(), false, false))
+                    backend.executeLocally(
+                        transaction, execute, step.volatileValues(), false, false))
                 .thenApply(reply -> isRepetitionOf(step, reply));
         if (!isRepeated.getNow(false)) {
           return isRepeated.thenCompose(is -> is ? repeatSteps(steps) : completedFuture(false));
@@ -255,7 +257,8 @@ final class LocalExecution {
     session.setSequenceValues(SequenceValues.EMPTY);
     session.clearPlanEffects();
     return link.abortIfDiskStalls(
-            backend.executeLocally(transaction, request, step.volatileValues(), mayBeLong, mayStream))
+            backend.executeLocally(
+                transaction, request, step.volatileValues(), mayBeLong, mayStream))
         .thenCompose(reply -> {
           SequenceValues drawnValues = session.getSequenceValues();
           session.setSequenceValues(checkpoint.sequenceValues());

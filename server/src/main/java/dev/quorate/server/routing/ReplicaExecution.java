@@ -1,18 +1,18 @@
 package dev.quorate.server.routing;
 
-import dev.quorate.server.execution.ReplyDigest;
-import dev.quorate.sql.ast.UtilityStatement;
-import dev.quorate.sql.SqlStatement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.ReplayStep;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Reply.Status;
+import dev.quorate.server.execution.ReplyDigest;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.routing.RoutingPolicy.StatementRoute;
+import dev.quorate.sql.SqlStatement;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls;
@@ -110,8 +110,8 @@ final class ReplicaExecution {
   /** Submits {@code request} if a replay finds that no one has held a conflicting lock since. */
   private CompletableFuture<Reply> restoreTableLocks(Request request) {
     return link.replayLostTransaction()
-        .thenCompose(reply ->
-            reply.error() == null ? submit(request) : link.abort().thenApply(_ -> reply));
+        .thenCompose(
+            reply -> reply.error() == null ? submit(request) : link.abort().thenApply(_ -> reply));
   }
 
   boolean isStandalone() {
@@ -153,7 +153,9 @@ final class ReplicaExecution {
   /** Without the check of exclusion, a replay would hide that a writer has passed the lock. */
   private boolean isTableLock(Request request) {
     SqlStatement statement = request.findStatement();
-    return statement != null && statement.getSyntaxTree() instanceof UtilityStatement.LockTables && link.checksExclusion();
+    return statement != null
+        && statement.getSyntaxTree() instanceof UtilityStatement.LockTables
+        && link.checksExclusion();
   }
 
   private CompletableFuture<Reply> forwardIfOpen(Request request) {
@@ -266,13 +268,14 @@ final class ReplicaExecution {
                   ForwardedFunctionRequests.readFunctionResult(reply, session.getClientEncoding()));
       // The coordinator confirms its term for this demand, and compares no schema version.
       case ForwardedFunctionCalls.SequenceRead(long sequenceId) -> {
- // This request would not take lost table locks again.
- if (!link.isUnopened()) { link.getRecord().forbidReplay(); }
- yield link.allocateSequenceValues(
-                  new Request.AllocateSequenceValues(
-                      SequenceDemand.createForState(sequenceId), 0, 0))
-              .thenApply(ForwardedFunctionRequests::readSequenceResult);
- }
+        // This request would not take lost table locks again.
+        if (!link.isUnopened()) {
+          link.getRecord().forbidReplay();
+        }
+        yield link.allocateSequenceValues(
+                new Request.AllocateSequenceValues(SequenceDemand.createForState(sequenceId), 0, 0))
+            .thenApply(ForwardedFunctionRequests::readSequenceResult);
+      }
     };
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.server.routing;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** PL/pgSQL through a follower: commits, failovers, cancels, raised codes and cursors. */
 class ProceduralCodeTest extends ScriptedClusterTest {

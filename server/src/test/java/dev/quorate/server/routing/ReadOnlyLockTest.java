@@ -186,7 +186,8 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
   @CsvSource({"SERIALIZABLE, 1", "SERIALIZABLE, 3", "READ COMMITTED, 3"})
   void uncontendedTableLockIsTakenAgainAfterAFailover(String isolation, int nodeId) {
     session = connect(nodeId);
-    String begin = "BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item; LOCK item IN SHARE MODE";
+    String begin =
+        "BEGIN READ ONLY, ISOLATION LEVEL " + isolation + "; TABLE item; LOCK item IN SHARE MODE";
     session.query(begin);
     electSuccessor(true);
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");

@@ -43,7 +43,8 @@ class ReadingTransactionTest extends ScriptedClusterTest {
   @ParameterizedTest
   @CsvSource({"SERIALIZABLE, D(1000)", "READ COMMITTED, D(1001)"})
   void streamedReadKeepsItsSnapshotThroughAFailover(String isolation, String expectedRow) {
-    assertThat(session.query("BEGIN ISOLATION LEVEL " + isolation + "; " + STREAM)).endsWith("C(SELECT 1000)");
+    assertThat(session.query("BEGIN ISOLATION LEVEL " + isolation + "; " + STREAM))
+        .endsWith("C(SELECT 1000)");
     queryInOtherSession("UPDATE account SET balance = 2 WHERE id = 1");
     failOver(true);
 
@@ -59,16 +60,28 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     queryInOtherSession("UPDATE account SET balance = 2 WHERE id = " + changedId);
     failOver(true);
 
-    assertThat(session.query("UPDATE account SET balance = 0 WHERE id = 2; COMMIT")).isEqualTo(expectedReply);
+    assertThat(session.query("UPDATE account SET balance = 0 WHERE id = 2; COMMIT"))
+        .isEqualTo(expectedReply);
   }
 
   /** Each query leaves its first chunk before the rows that would need the coordinator. */
   @ParameterizedTest
-  @ValueSource(strings = {"random()", "nextval('account_id_seq')", "count_tables()", "(SELECT sum(random()) FROM generate_series(1, id))"})
+  @ValueSource(
+      strings = {
+        "random()",
+        "nextval('account_id_seq')",
+        "count_tables()",
+        "(SELECT sum(random()) FROM generate_series(1, id))"
+      })
   void lateEffectDoesNotFailAStreamedRead(String expression) {
-    session.query("CREATE FUNCTION count_tables() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM pg_class; END'");
+    session.query(
+        "CREATE FUNCTION count_tables() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM pg_class; END'");
 
-    assertThat(session.query("BEGIN; SELECT repeat('x', 1000), CASE WHEN id > 900 THEN %s END FROM account".formatted(expression))).endsWith("C(SELECT 1000)");
+    assertThat(
+            session.query(
+                "BEGIN; SELECT repeat('x', 1000), CASE WHEN id > 900 THEN %s END FROM account"
+                    .formatted(expression)))
+        .endsWith("C(SELECT 1000)");
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
   }
 
@@ -78,7 +91,8 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     String begin = "BEGIN ISOLATION LEVEL " + isolation + "; ";
     String failingQuery = "SELECT repeat('x', 1000), 1 / (900 - id) FROM account";
     assertThat(session.query(begin + failingQuery)).endsWith("E(22012)");
-    assertThat(session.query("ROLLBACK; " + begin + "SAVEPOINT s; " + failingQuery)).endsWith("E(22012)");
+    assertThat(session.query("ROLLBACK; " + begin + "SAVEPOINT s; " + failingQuery))
+        .endsWith("E(22012)");
     assertThat(session.query("ROLLBACK TO s; " + UPDATE + "; COMMIT")).isEqualTo("C(COMMIT)");
 
     session.query(begin);

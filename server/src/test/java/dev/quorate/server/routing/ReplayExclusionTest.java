@@ -211,7 +211,9 @@ class ReplayExclusionTest extends ScriptedClusterTest {
 
   @Test
   void replayThatOmitsARowWrittenAfterALockWaitFails() {
-    runAfterLockWait("UPDATE item SET total = 0 WHERE id = 1", "WITH reserved AS (UPDATE item SET total = 7 WHERE id + 0 = 1 AND total = 0) SELECT 1");
+    runAfterLockWait(
+        "UPDATE item SET total = 0 WHERE id = 1",
+        "WITH reserved AS (UPDATE item SET total = 7 WHERE id + 0 = 1 AND total = 0) SELECT 1");
     failOver(true);
     queryInOtherSession("UPDATE item SET total = 1 WHERE id = 1");
     assertThat(holder.query("COMMIT")).isEqualTo("E(40001)");

@@ -1,6 +1,5 @@
 package dev.quorate.server.routing;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.server.simulation.ClientConnection;
@@ -9,6 +8,7 @@ import dev.quorate.server.simulation.ModelState;
 import dev.quorate.server.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -56,7 +56,7 @@ final class StatementState {
   final Map<ColumnReads.Key, ColumnReads> readsByColumn = new HashMap<>();
 
   /** The subqueries and views in FROM whose tables an enclosing query locks. */
-  final Map<Query, List<Query.Locking>> inheritedLocking = new IdentityHashMap<>(1);
+  final IdentityHashMap<Query, List<Query.Locking>> inheritedLocking = new IdentityHashMap<>(1);
 
   /** The tables that a derived table has locked for all of its {@link #inheritedLocking}. */
   final Set<BoundTable> tablesLockedByInheritance =

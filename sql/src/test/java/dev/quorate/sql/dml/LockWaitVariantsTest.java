@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -98,6 +99,23 @@ class LockWaitVariantsTest extends DatabaseTest {
       }
     }
     assertThat(differences).isEmpty();
+  }
+
+  @Test
+  void statementThatCannotRunAgainContinuesAfterASpilledUpdate() {
+    session.execute(LockWaitScenario.SCHEMA);
+    session.execute("INSERT INTO stock (id, quantity) SELECT generate_series(1, 200), 0");
+    session.execute("BEGIN; UPDATE stock SET quantity = 10");
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            UPDATE stock SET quantity = quantity + 1 WHERE id = setval('counter', 1); COMMIT
+            """);
+    session.execute("COMMIT");
+
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("SELECT quantity FROM stock WHERE id = 1")).containsExactly("11");
   }
 
   /** A spilled commit leaves no versions, which show moves, lock modes and equal updates. */

@@ -16,7 +16,10 @@ and what a rollback closes: after ROLLBACK TO, the session asks again. CLOSE clo
 **Other attempts.** Running each FETCH where the cursor is would need no copy. It was not built, since each FETCH would take several round trips
 instead of none.
 
-**Cost.** The first FETCH transfers the whole cursor, and both nodes keep the rows until CLOSE. CLOSE, DECLARE and the first FETCH after ROLLBACK TO
+The first version refused a routine's CLOSE of a fetched cursor, which broke a function that closes its cursor before it opens it again. So the session
+also asks again after any other statement.
+
+**Cost.** That is one more request for a FETCH that follows one. The first FETCH transfers the whole cursor, and both nodes keep the rows until CLOSE. CLOSE, DECLARE and the first FETCH after ROLLBACK TO
 take one more request in a transaction that can have such cursors.
 
 **Test.** `RoutineCursorTest`, on six routes and two nodes.

@@ -17,6 +17,6 @@ routine too. The test has both.
 
 **Cost.** Such a query without a table now takes a worker thread while it waits for the call, and each call is a round trip to the
 coordinator. An independent tester (a model) measured 1.5 s on loopback for 2,000 calls of `nextval` in one query, against 0.05 s on
-8459effd (`stale_reader_draws_values_one_by_one.py`). Drawing the values in batches was not tried.
+8459effd (`stale_reader_draws_values_one_by_one.py`). That case is [fixed](stale-reader-draws-values-one-by-one.md).
 
 **Test.** `HiddenRoutineTest.staleReaderCommitsNoWrite`.

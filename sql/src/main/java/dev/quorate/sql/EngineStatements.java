@@ -240,6 +240,10 @@ final class EngineStatements implements NestedStatements {
       if (!statement.isSingleExpression() || context.getTransactionControl() != null) {
         return null;
       }
+      // A function such as to_regclass would read the catalog of the calling statement.
+      if (!context.isNonVolatileRoutine() && context.getTransaction().mayHaveNewerSchema()) {
+        return null;
+      }
       CompiledStatement compiled = engine.getPlan(statement, context);
       InlineExpression expression = compiled.inlineExpression();
       if (expression != null) {

@@ -599,6 +599,11 @@ public final class SqlEngine {
         context.getTransaction().invalidateAccessLog();
       }
     }
+    if (!context.isNested()
+        && context.getTransaction().isReadOnly()
+        && session.forwardsStatement(effects)) {
+      throw new NeedsCoordinatorException();
+    }
     if (effects.needsCoordinator()
         && context.getTransaction().isReadOnly()
         && !session.isReadOnly()

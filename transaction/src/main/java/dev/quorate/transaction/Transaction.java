@@ -36,6 +36,18 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
   default void invalidateAccessLog() {}
 
   /**
+   * Ends an attempt that has drawn placeholders instead of sequence values. It precedes an
+   * exception handler, whose error may come from one.
+   */
+  default void rejectPlaceholders() {}
+
+  /**
+   * Returns whether a nested statement might have a newer schema than the running one, which is
+   * possible only at READ COMMITTED.
+   */
+  boolean mayHaveNewerSchema();
+
+  /**
    * Returns how much of the size limit the transaction's locks and writes take, from 0 to about 1.
    * Unless it is small, those of all others count too, since they share one budget. It is 1 from
    * shortly before the transaction spills.

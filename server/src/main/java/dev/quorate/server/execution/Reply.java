@@ -10,6 +10,7 @@ import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,15 @@ public record Reply(
 
   public static Reply createComplete(Detail detail) {
     return new Reply(Status.COMPLETE, NO_OUTPUT, "", 0, detail, null);
+  }
+
+  public Reply appendOutput(byte[] messages) {
+    if (messages.length == 0) {
+      return this;
+    }
+    byte[] joined = Arrays.copyOf(output, output.length + messages.length);
+    System.arraycopy(messages, 0, joined, output.length, messages.length);
+    return withOutput(joined);
   }
 
   public Reply withOutput(byte[] newOutput) {

@@ -519,7 +519,7 @@ final class CoordinatorLink {
         .thenCompose(_ -> routes.awaitDelay(RETRY_DELAY_MILLIS))
         .thenCompose(_ -> {
           // The replay repeats its steps, but not the queries that have run on this node's replica.
-          if (record.hasUnsentSteps()) {
+          if (!session.canForwardCalls()) {
             session.undoTo(0);
           }
           session.restore(call.checkpoint);

@@ -70,6 +70,9 @@ final class ReplicaExecution {
   /** The route of the last statement, which the requests that continue it follow. */
   private StatementRoute route = StatementRoute.REPLICA;
 
+  /** Whether the last statement has moved; see {@link ForwardedFunctionCalls#forwardsStatement}. */
+  private boolean forwardsDraws;
+
   /** Takes over the transaction of {@code backend}, which must be read-only. */
   ReplicaExecution(Mode mode, SessionState session, LocalBackend backend, CoordinatorLink link) {
     this.mode = mode;
@@ -87,6 +90,15 @@ final class ReplicaExecution {
         return restoreTableLocks(request);
       }
       route = chooseRoute(request);
+      forwardsDraws = false;
+      if (calls != null) {
+        calls.setMayForwardStatement(
+            mode == Mode.STALE
+                && !session.isReadOnly()
+                && link.isUnopened()
+                && request instanceof Request.Execute execute
+                && execute.portalCall() == null);
+      }
       session.clearPlanEffects();
       session.setCoordinatorTransactionId(link.getTransactionId());
     }
@@ -97,14 +109,37 @@ final class ReplicaExecution {
       return rollBackToSavepoint(Math.max(handle, 0));
     }
     if (route == StatementRoute.COORDINATOR) {
-      return forward(request, request.getSyntacticEffects());
+      return forwardsDraws ? forwardDraws(request) : forward(request, request.getSyntacticEffects());
     }
     if (calls == null) {
       return backend.submit(request);
     }
     CompletableFuture<Reply> result = new CompletableFuture<>();
     serveCalls(calls, backend.submit(request), result);
-    return result;
+    return result.thenCompose(reply -> {
+      if (mode != Mode.STALE || !reply.needsCoordinator()) {
+        return completedFuture(reply);
+      }
+      if (!calls.forwardsStatement(session.getPlanEffects())) {
+        return completedFuture(Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR));
+      }
+      route = StatementRoute.COORDINATOR;
+      forwardsDraws = true;
+      return forwardDraws(request);
+    });
+  }
+
+  /**
+   * The coordinator may have a later definition, such as a domain's check, that writes. Its
+   * transaction lacks the reads, and held nothing before this statement.
+   */
+  private CompletableFuture<Reply> forwardDraws(Request request) {
+    return forward(request, PlanEffects.of(Effect.CHANGES_SEQUENCE))
+        .thenCompose(reply ->
+            link.getTransactionId() == 0
+                ? completedFuture(reply)
+                : link.rollback()
+                    .thenApply(_ -> Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR)));
   }
 
   /** Submits {@code request} if a replay finds that no one has held a conflicting lock since. */
@@ -239,8 +274,6 @@ final class ReplicaExecution {
                     calls,
                     makeCall(call).thenCompose(value -> resumeStatement(calls, value)),
                     result);
-              } else if (mode == Mode.STALE && reply.needsCoordinator()) {
-                result.complete(Reply.createFailure(Status.FAILED, Reply.MISMATCH_ERROR));
               } else {
                 result.complete(reply);
               }

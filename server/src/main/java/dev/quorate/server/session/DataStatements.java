@@ -382,9 +382,11 @@ final class DataStatements {
   private CompletableFuture<Reply> commitWithReply(Reply statementReply) {
     return session
         .block
-        .commit()
-        .thenApply(
-            reply -> reply.error() == null ? statementReply : reply.withOutput(Reply.NO_OUTPUT));
+        .commit(true)
+        .thenApply(reply ->
+            reply.error() == null
+                ? statementReply.appendOutput(reply.output())
+                : reply.withOutput(Reply.NO_OUTPUT));
   }
 
   /** Serves the intermediate replies that start with {@code reply}, and returns the final one. */

@@ -31,8 +31,8 @@ final class Portal {
   /** Whether it is the copy of a routine's cursor; see {@link RoutineCursorPortals}. */
   boolean isRoutineCursor;
 
-  /** Whether a rollback to a savepoint may have closed that cursor. */
-  boolean mayBeRolledBack;
+  /** Whether a routine or a rollback to a savepoint may have closed that cursor. */
+  boolean mayBeClosed;
 
   /** Whether it is a WITH HOLD cursor. */
   boolean isHoldable;

@@ -173,7 +173,14 @@ final class Portals {
   void closeSince(long mark) {
     // A routine's cursor can be older than its copy.
     closeIf(portal -> portal.number >= mark && !portal.isRoutineCursor);
-    namedPortals.values().forEach(portal -> portal.mayBeRolledBack |= portal.number >= mark);
+    invalidateRoutineCursors();
+  }
+
+  /** Makes the next use of each copy of a routine's cursor check that the cursor is still open. */
+  void invalidateRoutineCursors() {
+    if (!namedPortals.isEmpty()) {
+      namedPortals.values().forEach(portal -> portal.mayBeClosed = portal.isRoutineCursor);
+    }
   }
 
   /** Closes all but the WITH HOLD cursors that were committed. No statement may be running. */

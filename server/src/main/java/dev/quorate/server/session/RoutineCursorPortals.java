@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the cursors of routines portals of their session. Such a portal is a copy of the rows and
  * the position. The cursor stays open where its routine ran, which alone decides whether its name
- * is in use and whether a rollback closes it.
+ * is in use and whether a routine or a rollback has closed it.
  */
 final class RoutineCursorPortals {
   private final Session session;
@@ -29,7 +29,7 @@ final class RoutineCursorPortals {
   private boolean needsLookup(String name) {
     Portal portal = session.portals.find(name);
     return portal != null
-        ? portal.mayBeRolledBack
+        ? portal.mayBeClosed
         : !name.isEmpty() && session.transaction.mayHaveRoutineCursors();
   }
 
@@ -72,7 +72,7 @@ final class RoutineCursorPortals {
           CursorFunctions.Description description = CursorFunctions.Description.parse(row);
           Portal earlier = session.portals.find(name);
           if (earlier != null && description != null && description.isCopied()) {
-            earlier.mayBeRolledBack = false;
+            earlier.mayBeClosed = false;
             return completedFuture(null);
           }
           return session

@@ -339,6 +339,7 @@ final class StatementDispatcher {
                   session.block.startStatement(options.isInScript());
                 }
                 session.block.recordWrites(statement);
+                session.portals.invalidateRoutineCursors();
                 return dataStatements.execute(portal, options);
               });
       case TRANSACTION_CONTROL -> {

@@ -278,6 +278,11 @@ final class TransactionBlock {
 
   /** Ends the transaction; the reply tells whether it committed. */
   CompletableFuture<Reply> commit() {
+    return commit(false);
+  }
+
+  /** With {@code holdsNotices}, the caller writes the output of a successful reply. */
+  CompletableFuture<Reply> commit(boolean holdsNotices) {
     // From here on, an error ends the transaction instead of leaving it failed.
     state = State.IMPLICIT;
     return portals
@@ -287,7 +292,8 @@ final class TransactionBlock {
           // The notices of deferred triggers. After 40001, the transaction may run again.
           if (reply.output().length > 0
               && (reply.error() == null
-                  || reply.error().getState() != SqlState.SERIALIZATION_FAILURE)) {
+                  ? !holdsNotices
+                  : reply.error().getState() != SqlState.SERIALIZATION_FAILURE)) {
             output.writeMessages(reply.output());
           }
           handleUnknownOutcome(reply);

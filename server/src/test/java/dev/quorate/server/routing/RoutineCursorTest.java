@@ -53,6 +53,13 @@ class RoutineCursorTest extends ScriptedClusterTest {
         ROLLBACK TO step; SELECT open_numbers(30, 0); FETCH numbers; ROLLBACK TO step
         DECLARE numbers CURSOR FOR SELECT 7; FETCH numbers => D(7) C(FETCH 1)
         """),
+    ROUTINE_CLOSES_A_FETCHED_CURSOR(
+        """
+        SELECT open_numbers(10, 0); FETCH numbers
+        SELECT close_numbers(), open_numbers(20, 0); FETCH numbers => D(20) C(FETCH 1)
+        SELECT 1; FETCH numbers => D(21) C(FETCH 1)
+        SELECT close_numbers(); FETCH numbers => E(34000)
+        """),
     DECLARE_FINDS_THE_NAME_IN_USE(
         """
         SELECT open_numbers(10, 0)
@@ -141,6 +148,8 @@ class RoutineCursorTest extends ScriptedClusterTest {
           OPEN numbers SCROLL FOR SELECT generate_series(start, start + 4);
           MOVE FORWARD skipped_count FROM numbers;
         END $$;
+        CREATE FUNCTION close_numbers() RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE numbers refcursor := 'numbers'; BEGIN CLOSE numbers; END $$;
         SET quorate.local_execution = always
         """);
     return session;

@@ -202,6 +202,78 @@ class RoutineStatementTest extends ScriptedClusterTest {
         .endsWith(",1) C(SELECT 900)");
   }
 
+  @CartesianTest
+  void expressionAfterALockSeesTheTableOfItsHolder(
+      @CartesianTest.Values(strings = {"READ WRITE", "READ ONLY"}) String mode) {
+    openSession(FOLLOWER);
+    run(
+        """
+        CREATE FUNCTION is_migrated() RETURNS boolean LANGUAGE plpgsql AS $$
+        BEGIN PERFORM pg_advisory_xact_lock(1); RETURN to_regclass('task') IS NOT NULL; END $$
+        """);
+    run("BEGIN ISOLATION LEVEL READ COMMITTED " + mode + "; SELECT 1");
+    ClientConnection holder = connect(2);
+    holder.query("BEGIN; SELECT pg_advisory_xact_lock(1); CREATE TABLE task ()");
+
+    var call = session.sendQuery("SELECT is_migrated()");
+    cluster.loop.runFor(REQUEST_MICROS);
+    holder.query("COMMIT");
+
+    assertThat(session.awaitLastReply(call)).startsWith("D(t)");
+  }
+
+  @Test
+  void handlerSeesNoErrorOfAPlaceholder() {
+    openSession(FOLLOWER);
+    run(
+        """
+        CREATE SEQUENCE counter;
+        CREATE FUNCTION draw_number() RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN RETURN nextval('counter'); EXCEPTION WHEN others THEN RETURN sign(nextval('counter')); END $$
+        """);
+
+    for (int number = 1; number <= 4; number++) {
+      assertThat(session.query("BEGIN; SELECT draw_number()")).startsWith("D(" + number + ")");
+      run("COMMIT");
+    }
+  }
+
+  @Test
+  void staleReaderDrawsSequenceValuesInFewRoundTrips() {
+    openSession(FOLLOWER);
+    run("CREATE SEQUENCE counter");
+    TransactionRoute.STALE.begin(session, connect(2));
+
+    var draw = session.sendQuery("SELECT count(nextval('counter')) FROM generate_series(1, 2000)");
+    // A simulated round trip takes about 300 microseconds.
+    cluster.loop.runFor(REQUEST_MICROS);
+    boolean isDoneInTime = draw.isDone();
+
+    assertThat(session.awaitLastReply(draw)).startsWith("D(2000)");
+    assertThat(isDoneInTime).as("answered within %d microseconds", REQUEST_MICROS).isTrue();
+    assertThat(session.query("SELECT currval('counter'), version FROM job")).startsWith("D(2000,0)");
+    run("COMMIT");
+    cluster.assertIdle();
+  }
+
+  @Test
+  void staleReaderCommitsNoWriteOfALaterDefinition() {
+    openSession(FOLLOWER);
+    run(
+        """
+        CREATE SEQUENCE counter; CREATE DOMAIN ticket AS bigint;
+        CREATE FUNCTION delete_jobs() RETURNS boolean LANGUAGE sql AS 'DELETE FROM job; SELECT true'
+        """);
+    TransactionRoute.STALE.begin(session, connect(2));
+    queryInOtherSession("ALTER DOMAIN ticket ADD CHECK (delete_jobs())");
+
+    session.query("SELECT nextval('counter')::ticket");
+    session.query("COMMIT");
+
+    assertThat(session.query("TABLE job")).startsWith("D(1,1)");
+    cluster.assertIdle();
+  }
+
   private void run(String sql) {
     assertThat(session.query(sql)).as(sql).doesNotContain("E(");
   }

@@ -26,21 +26,6 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("The query is suspended for a round trip at each call")
-  void staleReaderDrawsSequenceValuesInFewRoundTrips() {
-    runInSession("CREATE SEQUENCE counter");
-    runInSession("BEGIN; TABLE account");
-    queryInOtherSession("UPDATE account SET version = 1");
-    runInSession("SELECT pg_sleep(0)");
-    var draw = session.sendQuery("SELECT count(nextval('counter')) FROM generate_series(1, 2000)");
-    // A simulated round trip takes about 300 microseconds.
-    cluster.loop.runFor(REQUEST_MICROS);
-    boolean isDoneInTime = draw.isDone();
-    assertThat(session.awaitLastReply(draw)).startsWith("D(2000)");
-    assertThat(isDoneInTime).as("answered within %d microseconds", REQUEST_MICROS).isTrue();
-  }
-
-  @Test
   @ExpectedToFail("Policies are read from the catalog of the transaction's snapshot")
   void changedPolicyAppliesToTheNextStatement() {
     runInSession(

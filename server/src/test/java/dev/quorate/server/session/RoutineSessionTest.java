@@ -36,6 +36,44 @@ class RoutineSessionTest extends WireSessionTest {
   }
 
   @Test
+  void deferredTriggerFollowsEarlierNotices() throws IOException {
+    createDeferredTrigger();
+
+    assertThat(
+            client.query(
+                "DO $$ BEGIN RAISE WARNING USING ERRCODE = '01001'; INSERT INTO item VALUES (2); END $$"))
+        .containsSubsequence("N(01001", "N(01002", "C(DO)");
+  }
+
+  @Test
+  void deferredTriggerHasTheNamesOfItsCommit() throws IOException {
+    createDeferredTrigger();
+
+    client.query(
+        """
+        BEGIN; INSERT INTO item VALUES (3); ALTER TRIGGER shows ON item RENAME TO logs;
+        ALTER TABLE item RENAME TO part; ALTER TABLE part SET SCHEMA archive; COMMIT
+        """);
+
+    assertThat(client.query("SHOW test.names")).contains("D(logs archive part)");
+  }
+
+  private void createDeferredTrigger() throws IOException {
+    client.query(
+        """
+        CREATE FUNCTION show_names() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          RAISE WARNING USING ERRCODE = '01002';
+          PERFORM set_config('test.names', concat_ws(' ', TG_NAME, TG_TABLE_SCHEMA, TG_TABLE_NAME), false);
+          RETURN NULL;
+        END $$;
+        CREATE CONSTRAINT TRIGGER shows AFTER INSERT ON item DEFERRABLE INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION show_names();
+        CREATE SCHEMA archive
+        """);
+  }
+
+  @Test
   void listenInAProcedureStartsAtItsCommit() throws IOException {
     try (WireClient sender = connect()) {
       sender.query("SELECT pg_advisory_lock(1)");

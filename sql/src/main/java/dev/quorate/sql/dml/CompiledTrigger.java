@@ -3,6 +3,7 @@ package dev.quorate.sql.dml;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -97,6 +98,22 @@ final class CompiledTrigger {
                     || trigger.updateColumns().stream().anyMatch(isTarget)))
         .map(trigger -> new CompiledTrigger(context, relation, trigger, event))
         .toList();
+  }
+
+  /** Returns this trigger with the names that {@code context} has, or null if it was dropped. */
+  @Nullable CompiledTrigger findCurrent(ExecutionContext context) {
+    Catalog catalog = context.getCatalog();
+    Trigger currentTrigger = catalog.find(Trigger.class, trigger.oid());
+    if (currentTrigger == null) {
+      return null;
+    }
+    // Pending events forbid a change of the columns.
+    Relation currentRelation = catalog.get(Relation.class, relation.oid());
+    return currentTrigger.name().equals(trigger.name())
+            && currentRelation.name().equals(relation.name())
+            && catalog.get(Schema.class, currentRelation.schemaOid()).name().equals(schemaName)
+        ? this
+        : new CompiledTrigger(context, currentRelation, currentTrigger, event);
   }
 
   /** Tests {@code session_replication_role} and WHEN. */

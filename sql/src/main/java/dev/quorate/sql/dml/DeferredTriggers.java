@@ -7,7 +7,9 @@ import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -67,10 +69,14 @@ public final class DeferredTriggers implements SessionState.Resource {
           previous.stream().filter(isDue.negate()).collect(Collectors.toCollection(ArrayList::new));
       session.addUndoAction(() -> deferred.events = previous);
       context.runInNewFrame(current -> {
+        Map<CompiledTrigger, CompiledTrigger> currentTriggers = new HashMap<>();
         for (RowTriggers.RowEvent event : due) {
+          CompiledTrigger trigger =
+              currentTriggers.computeIfAbsent(event.trigger(), old -> old.findCurrent(current));
           // The event of a trigger that has been dropped since is void.
-          if (current.getCatalog().find(Trigger.class, event.trigger().trigger.oid()) != null) {
-            event.fire(current);
+          if (trigger != null) {
+            new RowTriggers.RowEvent(trigger, event.oldRow(), event.newRow(), event.state())
+                .fire(current);
           }
         }
       });

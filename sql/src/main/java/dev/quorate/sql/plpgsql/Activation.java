@@ -184,6 +184,7 @@ final class Activation {
   void rollBackTo(Savepoint savepoint) {
     Transaction transaction = context.getTransaction();
     if (control == null) {
+      transaction.rejectPlaceholders();
       transaction.undoWritesSince(savepoint.position());
     } else {
       control.rollBackToSavepoint(savepoint.position());

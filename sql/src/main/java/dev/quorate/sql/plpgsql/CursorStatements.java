@@ -172,6 +172,10 @@ final class CursorStatements {
     RowTarget target = isFetch ? parseFetchTarget(compiler, movement) : null;
     return Action.of(activation -> {
       RoutineCursor cursor = acquireCursor(activation, variable);
+      if (cursor.isCopied()) {
+        // Only the client's copy has the position.
+        throw RoutineCursors.createMissingError((String) activation.values[variable.slot()]);
+      }
       activation.rowCount = cursor.move(movement.direction(), movement.evaluateCount(activation));
       if (target != null) {
         target.assignRow(activation, cursor.getRowType(), cursor.getRowOrNulls());

@@ -93,8 +93,7 @@ final class RoutineCursors implements SessionState.Resource {
   /** Returns a cursor that the running statement is about to move or close. */
   RoutineCursor acquire(String name, ExecutionContext context) {
     Entry entry = entriesByName.get(name);
-    // Once the client has a copy, only that has the position.
-    if (entry == null || entry.cursor().isCopied()) {
+    if (entry == null) {
       // The coordinator may have it, and a handler would hide the error of a local execution.
       context.forbidReplay();
       throw createMissingError(name);

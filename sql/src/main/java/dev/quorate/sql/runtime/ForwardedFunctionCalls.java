@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.function.Signature;
@@ -32,6 +33,10 @@ public final class ForwardedFunctionCalls {
     }
   }
 
+  private static final PlanEffects DRAWING_EFFECTS =
+      PlanEffects.of(Effect.CHANGES_SEQUENCE, Effect.CALLS_VOLATILE_FUNCTION);
+
+  private volatile boolean mayForwardStatement;
   private volatile @Nullable Call pendingCall;
   private volatile @Nullable Result result;
 
@@ -45,6 +50,21 @@ public final class ForwardedFunctionCalls {
       pendingCall = null;
     }
     return Objects.requireNonNull(result, "result");
+  }
+
+  /** Precedes each statement. */
+  public void setMayForwardStatement(boolean mayForwardStatement) {
+    this.mayForwardStatement = mayForwardStatement;
+  }
+
+  /**
+   * Returns whether the coordinator is to run all of a statement whose plan has {@code effects},
+   * instead of each call: it draws from sequences, and uses no table or routine.
+   */
+  public boolean forwardsStatement(PlanEffects effects) {
+    return mayForwardStatement
+        && effects.contains(Effect.CHANGES_SEQUENCE)
+        && DRAWING_EFFECTS.containsAll(effects);
   }
 
   public @Nullable Call getPendingCall() {

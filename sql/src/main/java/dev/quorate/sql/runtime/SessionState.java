@@ -325,6 +325,11 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     return forwardedFunctionCalls != null;
   }
 
+  /** See {@link ForwardedFunctionCalls#forwardsStatement}. */
+  public boolean forwardsStatement(PlanEffects effects) {
+    return forwardedFunctionCalls != null && forwardedFunctionCalls.forwardsStatement(effects);
+  }
+
   ForwardedFunctionCalls.Result forwardCall(ForwardedFunctionCalls.Call call) {
     StatementHost host = Objects.requireNonNull(statementHost, "statementHost");
     try {

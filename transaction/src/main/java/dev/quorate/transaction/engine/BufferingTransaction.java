@@ -304,6 +304,13 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   public void reserveMemory(long sizeBytes) {}
 
   @Override
+  public void rejectPlaceholders() {
+    if (!demands.isEmpty()) {
+      throw refuseWrite();
+    }
+  }
+
+  @Override
   public void invalidateAccessLog() {
     isLogComplete = false;
   }

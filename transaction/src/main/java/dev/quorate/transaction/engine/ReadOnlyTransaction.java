@@ -52,6 +52,9 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   /** The {@link System#nanoTime} from which a nested statement needs a new read index. */
   private long readIndexExpiryNanos;
 
+  /** Whether the statement has sent output or called the coordinator since its last read index. */
+  private boolean hasRevealedProgress;
+
   /** Each snapshot is taken when a new future of {@code readBarrier} has completed. */
   ReadOnlyTransaction(
       Database database, Isolation isolation, Supplier<CompletableFuture<?>> readBarrier) {
@@ -97,6 +100,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
           "this node cannot confirm that its data is current: it has no quorum, or is catching up");
     }
     readIndexExpiryNanos = System.nanoTime() + READ_INDEX_REUSE_NANOS;
+    hasRevealedProgress = false;
   }
 
   final void takeAppliedSnapshot() {
@@ -132,8 +136,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   @Override
   public void forbidRerun() {
     control.requireBlocking();
-    // The statement is about to send output, or to wait for a lock on the coordinator.
-    readIndexExpiryNanos = System.nanoTime();
+    hasRevealedProgress = true;
   }
 
   @Override
@@ -195,7 +198,7 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
     if (isolation == Isolation.SERIALIZABLE) {
       return statement.get();
     }
-    if (System.nanoTime() - readIndexExpiryNanos >= 0) {
+    if (hasRevealedProgress || System.nanoTime() - readIndexExpiryNanos >= 0) {
       // A wait would end a non-blocking attempt, and the next one would start it again.
       control.requireBlocking();
       awaitReadIndex(readBarrier.get());
@@ -264,6 +267,12 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
   @Override
   public long getSchemaVersion() {
     return getSnapshot().schemaVersion();
+  }
+
+  @Override
+  public boolean mayHaveNewerSchema() {
+    return isolation == Isolation.READ_COMMITTED
+        && (hasRevealedProgress || database.getAppliedSchemaVersion() != getSchemaVersion());
   }
 
   @Override

@@ -322,6 +322,14 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
+  public boolean mayHaveNewerSchema() {
+    return statements.isReadCommitted()
+        && !schema.isChanged()
+        && coordinator.history.getLast().schemaVersion
+            != statements.getSnapshot().getPosition().schemaVersion;
+  }
+
+  @Override
   public long getLaterSchemaVersion() {
     if (!statements.getMovingSnapshot().hasObsoletePrivileges() || schema.isChanged()) {
       return getSchemaVersion();

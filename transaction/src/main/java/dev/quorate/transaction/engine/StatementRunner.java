@@ -384,6 +384,10 @@ final class StatementRunner {
     }
   }
 
+  boolean isReadCommitted() {
+    return isolation == Isolation.READ_COMMITTED;
+  }
+
   /** Runs {@code reader} at the newest commit. Its reads are not validated. */
   <T> T runAtNewestCommit(Supplier<T> reader) {
     Snapshot newest =

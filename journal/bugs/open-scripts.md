@@ -17,5 +17,4 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 | `version_3_stores_unreadable_definitions.py` | `DefinitionCompatibility` compares only names and overloads | `Version3KnownIssuesTest` |
 | `upgrade_omits_monitoring_roles.py` | Only a new cluster's catalog has the predefined roles | `DataFormatIT.upgradeAddsTheMonitoringRoles` |
 | `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
-| `stale_reader_draws_values_one_by_one.py` | Each call on a kept snapshot is a round trip | `TransactionKnownIssuesTest.staleReaderDrawsSequenceValuesInFewRoundTrips` |
 | `wrapper_reports_40001_for_domain_input.py` | The check runs in the type's input, of which the plan has no effect | None yet |

@@ -162,10 +162,11 @@ public final class CursorFunctions implements Extension {
   /** {@code arguments} has a cursor's name, and the indexes of a row and a column. */
   private static @Nullable Object getValue(
       ExecutionContext context, Object[] arguments, DataType type) {
-    if (arguments[0] instanceof String name
+    RoutineCursor cursor =
+        arguments[0] instanceof String name ? RoutineCursors.get(context).find(name) : null;
+    if (cursor != null
         && arguments[1] instanceof Long rowIndex
         && arguments[2] instanceof Long columnIndex
-        && RoutineCursors.get(context).find(name) instanceof RoutineCursor cursor
         && rowIndex >= 0
         && rowIndex < cursor.getRows().getRowCount()
         && columnIndex >= 0

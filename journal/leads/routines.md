@@ -19,7 +19,7 @@ Each was run on a follower of a real three-node cluster and on PostgreSQL 15, un
 | `DISABLE TRIGGER` succeeds with pending events | Fixed earlier | 55006, as in PostgreSQL |
 | With pending events, `RENAME COLUMN` gets 55006 and `CREATE INDEX` succeeds | Open | PostgreSQL does the opposite; `RoutineKnownIssuesTest` |
 | A materialized view without data answers `LIMIT 0` | Open | `RoutineKnownIssuesTest` |
-| `textsend` ignores `client_encoding` | Open | `RoutineKnownIssuesTest` |
+| `textsend` ignores `client_encoding` | [Fixed](../bugs/send-function-ignores-client-encoding.md) | `SessionValueTest` |
 | `inet_server_port()` gets 0A000 | Confirmed; it is unsupported | 0A000 |
 | 55006 for DDL in a trigger on a table that a foreign key reaches | Not run; docs/routines.md lists it | |
 | `nextval` after a concurrent `RESTART`; whole-table `UPDATE` in a function; prepared literals after a function's DDL; the wrapper's view of a function's effects; 40P01 of a table and a publication; a trigger created during a cascade | Not run | |

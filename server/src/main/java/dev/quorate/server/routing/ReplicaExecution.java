@@ -109,7 +109,9 @@ final class ReplicaExecution {
       return rollBackToSavepoint(Math.max(handle, 0));
     }
     if (route == StatementRoute.COORDINATOR) {
-      return forwardsDraws ? forwardDraws(request) : forward(request, request.getSyntacticEffects());
+      return forwardsDraws
+          ? forwardDraws(request)
+          : forward(request, request.getSyntacticEffects());
     }
     if (calls == null) {
       return backend.submit(request);

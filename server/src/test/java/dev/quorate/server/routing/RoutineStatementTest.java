@@ -251,7 +251,8 @@ class RoutineStatementTest extends ScriptedClusterTest {
 
     assertThat(session.awaitLastReply(draw)).startsWith("D(2000)");
     assertThat(isDoneInTime).as("answered within %d microseconds", REQUEST_MICROS).isTrue();
-    assertThat(session.query("SELECT currval('counter'), version FROM job")).startsWith("D(2000,0)");
+    assertThat(session.query("SELECT currval('counter'), version FROM job"))
+        .startsWith("D(2000,0)");
     run("COMMIT");
     cluster.assertIdle();
   }

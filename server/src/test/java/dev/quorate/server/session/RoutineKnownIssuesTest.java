@@ -59,7 +59,8 @@ class RoutineKnownIssuesTest extends WireSessionTest {
         BEGIN IF id = 900 THEN RETURN add_item(); END IF; RETURN 0; END $$
         """);
 
-    assertThat(client.query("SELECT repeat('x', 1000), get_price(id) FROM generate_series(1, 900) id"))
+    assertThat(
+            client.query("SELECT repeat('x', 1000), get_price(id) FROM generate_series(1, 900) id"))
         .contains("C(SELECT 900)");
   }
 
@@ -112,12 +113,5 @@ class RoutineKnownIssuesTest extends WireSessionTest {
 
     assertThat(client.query("INSERT INTO item VALUES (2); ALTER TABLE item RENAME id TO code"))
         .doesNotContain("E(");
-  }
-
-  @Test
-  @ExpectedToFail("It always encodes UTF-8")
-  void textsendUsesTheClientEncoding() throws IOException {
-    assertThat(client.query("SET client_encoding = latin1; SELECT length(textsend(chr(233)))"))
-        .contains("D(1)");
   }
 }

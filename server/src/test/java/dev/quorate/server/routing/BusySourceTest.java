@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 class BusySourceTest extends ScriptedClusterTest {
   private static final String INSERT = "INSERT INTO source DEFAULT VALUES";
 
-  private static final List<String> BUILDS =
+  static final List<String> BUILDS =
       List.of(
           "REFRESH MATERIALIZED VIEW summary",
           "REFRESH MATERIALIZED VIEW CONCURRENTLY summary",

@@ -6,6 +6,7 @@ import dev.quorate.sql.binder.RowSecurity;
 import dev.quorate.sql.binder.WriteTarget;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.Column;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Relation;
@@ -36,8 +37,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM STDIN. */
@@ -155,11 +160,7 @@ public final class CopyFromPlan implements StatementPlan {
   public CommandResult execute(ExecutionContext context, ResultSink sink) {
     context.requireWritable("COPY FROM");
     context.requireBlocking();
-    // A lock that is first taken after a schema change would need a rerun, which COPY cannot do.
-    context
-        .getCatalog()
-        .listSubtree(table)
-        .forEach(member -> context.getTransaction().lockTable(member.oid(), TableLockMode.WRITE));
+    lockRelations(context);
     triggers.fireBefore(context);
     Destination destination = new Destination(context);
     context.getTransaction().forbidRerun();
@@ -167,6 +168,25 @@ public final class CopyFromPlan implements StatementPlan {
         ProgressRegistry.startTask(context, "COPY FROM", table.oid(), 0)) {
       return copyInput(context, sink, destination, progress);
     }
+  }
+
+  /** A lock that is first taken after a schema change would need a rerun, which COPY cannot do. */
+  private void lockRelations(ExecutionContext context) {
+    Set<Integer> oids = new LinkedHashSet<>();
+    for (Table member : context.getCatalog().listSubtree(table)) {
+      oids.add(member.oid());
+      for (Constraint constraint : member.constraints()) {
+        // A subscription checks no foreign key.
+        if (constraint instanceof Constraint.ForeignKey key
+            && !context.getSecurity().isReplicatedStatement()) {
+          oids.add(key.referencedTableOid());
+        }
+      }
+    }
+    if (Arrays.stream(defaults).anyMatch(Objects::nonNull)) {
+      context.getCatalog().getOwnedSequences(table.oid()).forEach(owned -> oids.add(owned.oid()));
+    }
+    oids.forEach(oid -> context.getTransaction().lockTable(oid, TableLockMode.WRITE));
   }
 
   private CommandResult copyInput(

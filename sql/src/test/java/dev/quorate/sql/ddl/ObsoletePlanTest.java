@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another transaction changes the schema between a statement's planning and its last row. */
 class ObsoletePlanTest extends DatabaseTest {
@@ -243,6 +244,34 @@ class ObsoletePlanTest extends DatabaseTest {
 
     assertThat(session.getSqlState("ALTER TABLE item ALTER id TYPE text, ADD number serial"))
         .isEqualTo("00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depot_id int REFERENCES depot", "depot_id int, id serial"})
+  void copyOutlastsAnUnrelatedSchemaChange(String columns) {
+    assertCopyOutlastsAnUnrelatedSchemaChange(columns);
+  }
+
+  @Test
+  @ExpectedToFail("COPY locks ahead only its foreign keys' parents and its table's own sequences")
+  void copyThatUsesAnotherSequenceOutlastsAnUnrelatedSchemaChange() {
+    session.execute("CREATE SEQUENCE counter");
+    assertCopyOutlastsAnUnrelatedSchemaChange("depot_id int, id int DEFAULT nextval('counter')");
+  }
+
+  private void assertCopyOutlastsAnUnrelatedSchemaChange(String columns) {
+    session.execute("CREATE TABLE depot (id int PRIMARY KEY); INSERT INTO depot VALUES (1)");
+    session.execute(
+        "CREATE TABLE parcel (note text DEFAULT pg_advisory_xact_lock(1)::text, " + columns + ")");
+    session.execute("SELECT pg_advisory_lock(1)");
+    CompletableFuture<String> tag =
+        runInBackground(
+            () -> other.copyIn("COPY parcel (depot_id) FROM STDIN", new byte[] {'1', '\n'}).tag);
+    waitUntilBlocked(tag);
+    session.execute("CREATE TABLE unrelated ()");
+    session.execute("SELECT pg_advisory_unlock(1)");
+
+    assertThat(tag.join()).isEqualTo("COPY 1");
   }
 
   @Test

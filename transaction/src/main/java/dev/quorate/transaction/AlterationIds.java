@@ -14,4 +14,16 @@ public final class AlterationIds {
   public static long getDefinitionId(long tableId) {
     return 2 * PRIVILEGES + tableId;
   }
+
+  /**
+   * Returns the ID that makes a schema change fail the commit of each open writer of {@code
+   * tableId}, at every isolation level.
+   */
+  public static long getOpenWritersId(long tableId) {
+    return 3 * PRIVILEGES + tableId;
+  }
+
+  public static boolean isOpenWritersId(long id) {
+    return id / PRIVILEGES == 3;
+  }
 }

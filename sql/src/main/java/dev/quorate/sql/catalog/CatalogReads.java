@@ -171,6 +171,9 @@ public final class CatalogReads {
           || oldObject instanceof CompositeType
           || oldObject instanceof RoutineDefinition) {
         transaction.markAltered(oid);
+      } else if (newObject instanceof UpgradeState
+          && before.getClusterVersion() != after.getClusterVersion()) {
+        after.listDatabaseCatalogs().forEach(catalog -> markObsoleteResults(transaction, catalog));
       } else if (newObject instanceof TimeZoneData data) {
         // A local transaction may have computed their entries or rows with the previous data.
         TimeZoneData previous = before.getTimeZoneData();
@@ -188,6 +191,26 @@ public final class CatalogReads {
         before
             .list(CatalogObject.class)
             .forEach(member -> markIfRenamed(transaction, before, after, member.oid()));
+      }
+    }
+  }
+
+  /**
+   * The repair waits for the coordinator's open writers, but not for a local transaction. A row
+   * with the earlier version's key in a constraint is invisible to the check of a later writer.
+   */
+  private static void markObsoleteResults(Transaction transaction, Catalog raised) {
+    UpgradeState state = raised.getUpgradeState();
+    for (Table table : raised.list(Table.class)) {
+      List<Index> indexes =
+          table.indexes().stream()
+              .filter(index -> state.getIndexState(index) == IndexState.UNVERIFIED)
+              .toList();
+      if (!indexes.isEmpty() || state.needsRepair(table.oid())) {
+        transaction.markAltered(AlterationIds.getDefinitionId(table.oid()));
+      }
+      if (indexes.stream().anyMatch(index -> index.isUnique() || index.isExclusion())) {
+        transaction.markAltered(AlterationIds.getOpenWritersId(table.oid()));
       }
     }
   }

@@ -71,7 +71,7 @@ final class ExclusionCheck {
    * Throws 23P01 if {@code row}, whose entry exists if {@code isIndexed}, conflicts with another.
    */
   void checkRow(ExecutionContext context, Object[] row, boolean isIndexed) {
-    Conflict conflict = lockAndFindConflict(context, row, isIndexed);
+    Conflict conflict = lockAndFindConflict(context, row, true, isIndexed);
     if (conflict != null) {
       throw createViolation(context, "conflicting key value violates", row, conflict);
     }
@@ -110,12 +110,12 @@ final class ExclusionCheck {
   /** Returns the key of a row that conflicts with the proposed {@code row}, or null. */
   byte @Nullable [] findConflictingKey(ExecutionContext context, Object[] row) {
     Conflict conflict =
-        writer.coversRow(context, row) ? lockAndFindConflict(context, row, false) : null;
+        writer.coversRow(context, row) ? lockAndFindConflict(context, row, false, false) : null;
     return conflict == null ? null : conflict.rowKey();
   }
 
   private @Nullable Conflict lockAndFindConflict(
-      ExecutionContext context, Object[] row, boolean isIndexed) {
+      ExecutionContext context, Object[] row, boolean isStored, boolean isIndexed) {
     Object[] values = writer.computeValues(context, row);
     if (!canConflict(values)) {
       return null;
@@ -126,8 +126,48 @@ final class ExclusionCheck {
         codec.encode(values, equalityCount), LockMode.UPDATE, ColumnMasks.NONE);
     transaction.refreshSerializableSnapshot();
     // The frame sees the rows that the statement has written, which its own scans must not.
-    return transaction.<@Nullable Conflict>runNestedStatement(
-        () -> findConflict(context, values, isIndexed, true));
+    return transaction.<@Nullable Conflict>runNestedStatement(() ->
+        writer.getUntrusted() == null
+            ? findConflict(context, values, isIndexed, true)
+            : scanTable(context, values, isStored));
+  }
+
+  /** Is {@link #findConflict} for an index whose entries may be stale, or may overlap. */
+  private @Nullable Conflict scanTable(
+      ExecutionContext context, Object[] values, boolean isStored) {
+    Transaction transaction = context.getTransaction();
+    byte[] ownKey = codec.encode(values);
+    byte[] prefix = codec.encode(values, equalityCount);
+    boolean exists = !isStored;
+    Conflict conflict = null;
+    try (KeyCursor rows = transaction.scanForConstraint(layout.getStartKey(), layout.getEndKey())) {
+      while (!(exists && conflict != null) && rows.next()) {
+        context.chargeWork(1);
+        Object[] other = layout.getRowCodec().decode(rows.getValue());
+        IndexWriter.Entry entry =
+            writer.computeStoredEntry(
+                context, other, TableLayout.toLocator(rows.getKey()), _ -> {});
+        if (entry == null || Arrays.mismatch(prefix, entry.key()) != prefix.length) {
+          continue;
+        }
+        if (!exists && Arrays.mismatch(ownKey, entry.key()) == ownKey.length) {
+          exists = true;
+          continue;
+        }
+        Object[] otherValues = writer.computeValues(context, other);
+        if (conflict == null
+            && canConflict(otherValues)
+            && conflicts(context, values, otherValues)
+            && transaction.lockIfPresent(rows.getKey(), LockMode.KEY_SHARE) != null) {
+          conflict = new Conflict(rows.getKey(), other);
+        }
+      }
+    }
+    if (exists && conflict != null) {
+      return conflict;
+    }
+    transaction.recordConstraintScan(prefix, KeyCodec.getSuccessor(prefix));
+    return null;
   }
 
   private boolean canConflict(Object[] values) {

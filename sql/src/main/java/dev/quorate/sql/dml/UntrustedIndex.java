@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Writers of this release give every row that they change a correct entry. So the rows without
  * one only become fewer during a term, and any snapshot of the term has all of them. One scan in
- * each term finds them for all writers.
+ * each term finds them for all writers. The raise of the cluster version fails the commits of the
+ * table's open writers, whose entries are those of the earlier version.
  */
 final class UntrustedIndex {
   private final IndexWriter writer;

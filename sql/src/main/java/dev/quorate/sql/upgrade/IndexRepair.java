@@ -6,6 +6,7 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.TableLayout;
 import dev.quorate.transaction.ColumnMasks;
@@ -70,12 +71,35 @@ final class IndexRepair {
       verifier.visitRows(this::addEntryIfMissing);
     }
     if (errorCount > 0) {
-      return "%d rows violate it: %s Correct the rows, then run REINDEX INDEX"
-          .formatted(errorCount, String.join(" ", errorMessages));
+      return describeErrors();
     }
     return snapshotCodecs.writer().isImmutable()
         ? null
         : "it uses a function that is no longer immutable. Replace the index";
+  }
+
+  /** Is {@link #run} for the conflicts of an exclusion constraint whose entries are repaired. */
+  @Nullable String findConflicts() {
+    IndexWriter writer = snapshotCodecs.writer();
+    verifier.visitRows((locator, value) -> {
+      Object[] row = snapshotCodecs.layout().getRowCodec().decode(value);
+      try {
+        if (!writer.computeStoredEntries(snapshot, row, locator, _ -> {}).isEmpty()) {
+          writer.checkBuiltExclusion(snapshot, row);
+        }
+      } catch (SqlException e) {
+        if (e.getState() != SqlState.EXCLUSION_VIOLATION) {
+          throw e;
+        }
+        recordError(e);
+      }
+    });
+    return errorCount > 0 ? describeErrors() : null;
+  }
+
+  private String describeErrors() {
+    return "%d rows violate it: %s Correct the rows, then run REINDEX INDEX"
+        .formatted(errorCount, String.join(" ", errorMessages));
   }
 
   private void deleteEntryIfStale(byte[] key, byte[] locator) {

@@ -201,9 +201,7 @@ public final class Migration {
 
   private void repairIndex(Index index, ClusterVersion version) {
     transactions.awaitTableWriters(index.tableOid());
-    String defect =
-        readIndex(
-            index, (snapshot, current) -> new IndexRepair(transactions, snapshot, current).run());
+    String defect = repairEntries(index);
     recordRepair(
         version,
         editor -> {
@@ -218,6 +216,20 @@ public final class Migration {
           }
         });
     transactions.getUnindexedRowScans().getScans(version).remove(index.storageId());
+  }
+
+  /** Returns why {@code index} is defective, or null. */
+  private @Nullable String repairEntries(Index index) {
+    String defect =
+        readIndex(
+            index, (snapshot, current) -> new IndexRepair(transactions, snapshot, current).run());
+    if (defect != null || !index.isExclusion()) {
+      return defect;
+    }
+    transactions.awaitCommits();
+    return readIndex(
+        index,
+        (snapshot, current) -> new IndexRepair(transactions, snapshot, current).findConflicts());
   }
 
   /** A repair that began at {@code version} must be repeated if that has been raised since. */

@@ -7,6 +7,7 @@ import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.storage.rows.DiskPolicy;
 import dev.quorate.storage.rows.RowStore;
+import dev.quorate.transaction.AlterationIds;
 import dev.quorate.transaction.CoordinatedTransaction;
 import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.LocalTransaction;
@@ -37,6 +38,7 @@ import dev.quorate.transaction.versions.RowTable;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.View;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +68,11 @@ public final class Coordinator implements AutoCloseable {
   final History history;
   final Sequences sequences;
   final FencedIds fencedIds = new FencedIds();
+
+  /** See {@link AlterationIds#getOpenWritersId}. Only the raise of the cluster version adds any. */
+  @GuardedBy("commitMutex")
+  private final Set<Long> obsoleteWriterIds = new HashSet<>();
+
   final LockStamps lockStamps;
   final LostLocks lostLocks;
   final RowStore store;
@@ -473,9 +480,34 @@ public final class Coordinator implements AutoCloseable {
         throw TransactionException.createTermEnded();
       }
       validate(snapshot);
+      if (!obsoleteWriterIds.isEmpty() && obsoleteWriterIds.contains(commit.transactionId)) {
+        throw new TransactionException(
+            TransactionException.Reason.SERIALIZATION_FAILURE,
+            "could not serialize access: an upgrade changed an index that this transaction has"
+                + " written");
+      }
       append(commit, changesSchema, payload, sizeBytes);
+      if (changesSchema) {
+        recordObsoleteWriters(commit);
+      }
     }
     log.flushEvents();
+  }
+
+  /** It follows the append, so that any later writer is planned for the new schema. */
+  @GuardedBy("commitMutex")
+  private void recordObsoleteWriters(Commit commit) {
+    if (commit.alteredTableIds.stream().noneMatch(AlterationIds::isOpenWritersId)) {
+      return;
+    }
+    for (var open : transactions.entrySet()) {
+      if (open.getValue()
+          .locks
+          .hasWrittenAnyTable(
+              id -> commit.alteredTableIds.contains(AlterationIds.getOpenWritersId(id)))) {
+        obsoleteWriterIds.add(open.getKey());
+      }
+    }
   }
 
   /** Commits changes that no transaction reads or locks. */

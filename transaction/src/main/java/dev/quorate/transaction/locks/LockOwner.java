@@ -535,6 +535,11 @@ public final class LockOwner {
     }
   }
 
+  /** Any thread may call it. */
+  public synchronized boolean hasWrittenAnyTable(LongPredicate isTable) {
+    return Arrays.stream(writtenTableIds, 0, writtenTableCount).anyMatch(isTable);
+  }
+
   public boolean holdsIntentLock() {
     return writtenTableCount > 0;
   }

@@ -3,6 +3,7 @@ package dev.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.upgrade.CatalogRecords;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +22,13 @@ class Version5ResultsTest {
       CREATE FUNCTION get_kind(numeric) RETURNS text IMMUTABLE RETURN 'base';
       CREATE FUNCTION wrap(amount) RETURNS text IMMUTABLE LANGUAGE sql
         AS 'SELECT public.get_kind(NULLIF($1, 1))';
+      CREATE FUNCTION get_label(amount) RETURNS text STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN public.get_kind(NULLIF($1, 1)); END';
+      CREATE FUNCTION wrap_stable(amount) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT public.get_label($1)';
+      CREATE FUNCTION get_price(int) RETURNS amount IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+      CREATE FUNCTION wrap_result(int) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT public.get_kind(NULLIF(public.get_price($1), 0))';
       CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
       CREATE FUNCTION fold_variable(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
         AS 'DECLARE copy text := $1; BEGIN RETURN lower(copy); END';
@@ -61,6 +69,8 @@ class Version5ResultsTest {
           fold(title COLLATE "C")       | éa     | Éa
           fold_ascii(title)             | éa     | Éa
           CASE id WHEN 1 THEN wrap(price) END | domain | base
+          CASE id WHEN 1 THEN wrap_stable(price) END | domain | base
+          CASE id WHEN 1 THEN wrap_result(id) END | domain | base
           (sizes = '{1.54}')::text      | true   | false
           fold(title)                   | éa     | éa
           fold(code COLLATE "default")  | éa     | éa
@@ -88,6 +98,41 @@ class Version5ResultsTest {
     assertThat(usesIndex(lookup)).isTrue();
     assertThat(session.query(lookup + " AND id + 0 = 1")).containsExactly("1");
     assertThat(session.query(valueQuery)).containsExactly(newResult + "|" + newResult + "|0.3300");
+  }
+
+  @Test
+  void exclusionConstraintHoldsBeforeAndAfterItsRepair() {
+    session.execute(
+        """
+        CREATE EXTENSION btree_gist;
+        CREATE TABLE booking (
+          code text COLLATE "C", days int4range, EXCLUDE USING gist (fold(code) WITH =, days WITH &&));
+        INSERT INTO booking VALUES ('ÉA', '[1,5)')
+        """);
+    database.raiseClusterVersion();
+    String conflictingInsert = "INSERT INTO booking VALUES ('Éa', '[4,6)')";
+    assertThat(session.getSqlState(conflictingInsert)).isEqualTo("23P01");
+    session.execute(
+        "INSERT INTO booking VALUES ('éa', '[1,5)'), ('Éa', '[6,7)'); UPDATE booking SET days = days * '[2,9)'");
+    database.migrate();
+    assertThat(session.getSqlState(conflictingInsert)).isEqualTo("23P01");
+    assertThat(CatalogRecords.findProblems(database, "booking")).isEmpty();
+  }
+
+  @Test
+  void exclusionConstraintThatRowsNowViolateIsReportedAndEnforced() {
+    session.execute(
+        """
+        CREATE EXTENSION btree_gist;
+        CREATE TABLE booking (
+          code text COLLATE "C", days int4range, EXCLUDE USING gist (
+            (fold(code) = 'éa' OR code = 'x') WITH =, days WITH &&));
+        INSERT INTO booking VALUES ('ÉA', '[1,9)'), ('b', '[2,3)')
+        """);
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(CatalogRecords.findProblems(database, "booking")).asString().contains("conflicts");
+    assertThat(session.getSqlState("INSERT INTO booking VALUES ('b', '[5,6)')")).isEqualTo("23P01");
   }
 
   @Test

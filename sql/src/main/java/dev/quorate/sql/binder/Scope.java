@@ -72,7 +72,8 @@ public final class Scope {
 
   /**
    * Returns whether an operand keeps a domain where PostgreSQL gives it the base type. It does in
-   * definitions before cluster version 5, because stored keys and values depend on the result.
+   * definitions and routines before cluster version 5, because stored keys and values depend on the
+   * result.
    */
   boolean keepsOperandDomain() {
     if (resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
@@ -86,7 +87,7 @@ public final class Scope {
         || statement.definesView
         || resolver.isForStoredText()
         || statement.literals.isInStoredText()
-        || (statement.variables != null && statement.variables.isDefinition());
+        || statement.variables != null;
   }
 
   Scope withoutSources() {

@@ -6,7 +6,6 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
-import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.VariableResolver;
@@ -67,10 +66,6 @@ final class Compiler {
 
   Collation getCollation() {
     return routine.collation();
-  }
-
-  boolean isRoutineImmutable() {
-    return routine.definition().attributes().volatility() == Volatility.IMMUTABLE;
   }
 
   private boolean isTrigger() {

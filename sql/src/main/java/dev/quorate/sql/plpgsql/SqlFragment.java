@@ -103,11 +103,6 @@ final class SqlFragment {
     }
 
     @Override
-    public boolean isDefinition() {
-      return isDefinition;
-    }
-
-    @Override
     public boolean isVariable(List<String> names, boolean isStar) {
       Integer index = indexesByNames.get(names);
       return index != null
@@ -138,7 +133,6 @@ final class SqlFragment {
   private final String text;
   private final int prefixLength;
   private final VariableResolver.ConflictRule conflictRule;
-  private final boolean isDefinition;
 
   /** Null if the text is refused, which is an error only when execution reaches it. */
   private final @Nullable ParsedStatement parsed;
@@ -160,7 +154,6 @@ final class SqlFragment {
     this.text = prefix + text;
     prefixLength = prefix.length();
     conflictRule = compiler.conflictRule;
-    isDefinition = compiler.isRoutineImmutable();
     parsed = parseUnlessRefused(compiler.checksSyntax);
     if (parsed != null && seesVariables(parsed.statement())) {
       findReferences(parsed, compiler.namespace);

@@ -2,7 +2,6 @@ package dev.quorate.sql.routine;
 
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.RoutineDefinition;
-import dev.quorate.sql.function.Volatility;
 import dev.quorate.sql.runtime.ResolvedRoutine;
 import dev.quorate.sql.runtime.VariableResolver;
 import dev.quorate.sql.type.DataType;
@@ -28,14 +27,11 @@ public final class SqlParameters implements VariableResolver {
   private final List<FieldSource> fieldSources = new ArrayList<>();
   private final Map<List<String>, Integer> indexesByName = new HashMap<>();
   private final String routineName;
-  private final boolean isDefinition;
   private final RoutineDefinition.Body body;
 
   public SqlParameters(ResolvedRoutine routine) {
     routineName = routine.definition().name();
     body = routine.definition().body();
-    isDefinition =
-        body.isStandard() || routine.definition().attributes().volatility() == Volatility.IMMUTABLE;
     List<RoutineDefinition.Parameter> declared = routine.definition().parameters();
     inputPositions =
         IntStream.range(0, declared.size())
@@ -53,11 +49,6 @@ public final class SqlParameters implements VariableResolver {
         fieldSources.add(new FieldSource(index, fieldIndex));
       }
     }
-  }
-
-  @Override
-  public boolean isDefinition() {
-    return isDefinition;
   }
 
   public List<DataType> getTypes() {

@@ -14,9 +14,6 @@ public interface VariableResolver {
 
   ConflictRule getConflictRule();
 
-  /** Returns whether the body is SQL-standard, or IMMUTABLE so that an index can store results. */
-  boolean isDefinition();
-
   /** Returns the resolver of the statement's other names, given that of the routine's caller. */
   default NameResolver adaptResolver(NameResolver resolver) {
     return resolver;

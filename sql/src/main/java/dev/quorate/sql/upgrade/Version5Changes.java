@@ -123,18 +123,21 @@ public final class Version5Changes {
       return false;
     }
     List<RoutineDefinition> routines = RoutineCalls.findReachable(catalog, expression);
+    boolean hasNullIf =
+        routines.stream().anyMatch(routine -> getSource(routine).contains("nullif"));
     return trace.hasOperandWithoutDomain()
-        || routines.stream().anyMatch(this::mayDropDomain)
+        || routines.stream().anyMatch(routine -> mayDropDomain(routine, hasNullIf))
         || ((trace.hasCollatedCall()
                 || (routines.size() > 1 && routines.stream().anyMatch(this::mayPassCollation)))
             && routines.stream()
                 .anyMatch(routine -> COLLATED_OPERATION.matcher(getSource(routine)).find()));
   }
 
-  private boolean mayDropDomain(RoutineDefinition routine) {
-    boolean hasNullIf = getSource(routine).contains("nullif");
+  /** {@code hasNullIf} covers the callers of {@code routine}, which get its result. */
+  private boolean mayDropDomain(RoutineDefinition routine, boolean hasNullIf) {
     Predicate<DataType> isDropped = type -> type.isDomain() && (hasNullIf || type.isArray());
     return hasParameter(routine, isDropped)
+        || RoutineTypes.getResultType(catalog, routine).contains(isDropped)
         || catalog.list(DomainType.class).stream()
             .filter(domain -> getSource(routine).contains(domain.name().toLowerCase(Locale.ROOT)))
             .map(domain -> Objects.requireNonNull(catalog.findType(domain.oid())))

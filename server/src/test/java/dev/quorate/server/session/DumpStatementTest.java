@@ -50,6 +50,47 @@ class DumpStatementTest extends WireSessionTest {
   }
 
   @Test
+  void bodyPrecedesTheGrantsOfAViewsOwner() throws IOException {
+    String dump =
+        """
+        SET check_function_bodies = off;
+        CREATE ROLE reports;
+        CREATE TABLE shipment (id int);
+        CREATE VIEW open_shipment AS SELECT id FROM shipment;
+        ALTER VIEW open_shipment OWNER TO reports;
+        CREATE FUNCTION count_open() RETURNS bigint RETURN (SELECT count(*) FROM open_shipment);
+        CREATE FUNCTION clear_open() RETURNS void BEGIN ATOMIC DELETE FROM open_shipment; END
+        """;
+    assertThat(client.query(dump)).doesNotContain("E(");
+    assertThat(client.query("SELECT count_open()")).contains("E(42501)");
+    assertThat(client.query("SELECT clear_open()")).contains("E(42501)");
+    client.query("GRANT SELECT ON shipment TO reports");
+    assertThat(client.query("SELECT count_open()")).contains("D(0)");
+  }
+
+  @Test
+  void castInFunctionSyntaxFollowsItsType() throws IOException {
+    String definitions =
+        """
+        CREATE TYPE state AS ENUM ('open', 'done');
+        CREATE TYPE address AS (state text);
+        CREATE TABLE job (label text, place address, state state DEFAULT state('open'));
+        CREATE VIEW report AS SELECT q.state, state(place) AS region
+          FROM job, LATERAL (SELECT state(label) GROUP BY state(label)) q;
+        CREATE FUNCTION get_last() RETURNS state RETURN state('done');
+        INSERT INTO job VALUES ('done', ROW('Ohio'))
+        """;
+    assertThat(client.query(definitions)).doesNotContain("E(");
+    assertThat(client.query("SELECT get_last(); DROP FUNCTION get_last")).contains("D(done)");
+    assertThat(client.query("ALTER TYPE state RENAME TO phase; TABLE report"))
+        .contains("D(done,Ohio)");
+    assertThat(
+            client.query(
+                "SET search_path = ''; SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef"))
+        .contains("D('open'::public.phase)");
+  }
+
+  @Test
   void replicaIdentityPrecedesTheIndexesOfPartitions() throws IOException {
     String dump =
         """

@@ -204,8 +204,9 @@ public final class Binder {
   }
 
   /**
-   * Binds writes without the unique indexes that ON CONFLICT infers and the triggers of views,
-   * which a dump creates after the routines. Such a plan must not run.
+   * Binds writes without the unique indexes that ON CONFLICT infers and the triggers of views, and
+   * views without their owners' privileges. A dump has those after the routines. Such a plan must
+   * not run.
    */
   public void ignoreWriteMechanisms() {
     statement.ignoresWriteMechanisms = true;
@@ -517,6 +518,11 @@ public final class Binder {
   /** Returns the user-defined routine that {@code call} was bound to, if any. */
   public @Nullable RoutineDefinition findRoutine(Expr.FunctionCall call) {
     return statement.calls.findRoutine(call);
+  }
+
+  /** Returns whether {@code call} was bound as a cast to a user's type. */
+  public boolean isCast(Expr.FunctionCall call) {
+    return statement.calls.isCast(call);
   }
 
   /** Binds the default of a routine's parameter of {@code type}. */

@@ -406,12 +406,21 @@ final class FunctionBinder {
             ? arguments.getFirst().type().findField(name)
             : -1;
     if (fieldIndex >= 0) {
+      recordSpecialForm(call, false);
       return Constructs.createFieldAccess(arguments.getFirst(), fieldIndex);
     }
     DataType type = scope.resolver.findType(call.name());
-    return type == null || type.isComposite()
-        ? null
-        : coercions.tryCoerce(arguments.getFirst(), type, CastContext.EXPLICIT);
+    if (type == null || type.isComposite()) {
+      return null;
+    }
+    recordSpecialForm(call, scope.resolver.getCatalog().findTypeDefinition(type) != null);
+    return coercions.tryCoerce(arguments.getFirst(), type, CastContext.EXPLICIT);
+  }
+
+  private void recordSpecialForm(Expr.FunctionCall call, boolean isCast) {
+    if (!scope.resolver.isForStoredText()) {
+      statement.calls.recordSpecialForm(call, isCast);
+    }
   }
 
   private ResolvedFunction resolveFunction(Expr.FunctionCall call, List<Scalar> arguments) {

@@ -5,6 +5,7 @@ import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.SchemaObject;
@@ -45,7 +46,7 @@ public final class NameTranslator {
   /** Translates the types of {@code tree}, and constants such as {@code 'name'::regclass}. */
   public <T> T translate(T tree) {
     return Trees.rewrite(
-        tree,
+        FunctionStyleCasts.convertCalls(tree, this::isCast),
         node ->
             switch (node) {
               case TypeName type -> translateType(type);
@@ -64,13 +65,34 @@ public final class NameTranslator {
    */
   public static Set<Integer> findNamedOids(Object tree, ExecutionContext context) {
     NameTranslator translator = new NameTranslator(context, context);
-    Trees.findAll(tree, TypeName.class).forEach(translator::translateType);
+    Trees.findAll(FunctionStyleCasts.convertCalls(tree, translator::isCast), TypeName.class)
+        .forEach(translator::translateType);
     Trees.findAll(tree, Expr.Cast.class).forEach(translator::translateConstant);
     for (Expr.FunctionCall call : Trees.findAll(tree, Expr.FunctionCall.class)) {
       translator.namedOids.add(RoutineDefinition.findStoredOid(call.name()));
     }
     translator.namedOids.remove(0);
     return translator.namedOids;
+  }
+
+  /**
+   * Returns whether {@code call} can only be a cast to a user's type. A routine's body, and text of
+   * earlier releases, has casts in that syntax, which can also select a field.
+   */
+  private boolean isCast(Expr.FunctionCall call) {
+    String name = call.name().name();
+    return call.arguments().size() == 1
+        && RoutineDefinition.findStoredOid(call.name()) == 0
+        && source.getEnvironment().functions().findOverloads(name).isEmpty()
+        && sourceNames.findRoutines(call.name()).isEmpty()
+        && sourceNames.findType(call.name()) instanceof DataType type
+        && !type.isComposite()
+        && source.getCatalog().findTypeDefinition(type) != null
+        && (call.name().schema() != null
+            || call.arguments().getFirst() instanceof Expr.Literal
+            || source.getCatalog().list(Relation.class).stream()
+                .flatMap(relation -> relation.columns().stream())
+                .noneMatch(column -> column.name().equals(name)));
   }
 
   /** A stored name holds in every catalog, so only a session needs another. */

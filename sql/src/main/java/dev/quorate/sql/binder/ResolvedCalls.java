@@ -28,6 +28,25 @@ final class ResolvedCalls {
 
   private final Set<Integer> builtInOffsets = new HashSet<>();
 
+  /** A call that is absent, since it was not bound, is a cast if its name is in the next set. */
+  private final Map<Integer, Boolean> isCastByOffset = new HashMap<>();
+
+  private final Set<QualifiedName> castNames = new HashSet<>();
+
+  /** Records a call that has the name of a field, or with {@code isCast} that of a user's type. */
+  void recordSpecialForm(Expr.FunctionCall call, boolean isCast) {
+    isCastByOffset.put(call.position().offset(), isCast);
+    if (isCast) {
+      castNames.add(call.name());
+    }
+  }
+
+  boolean isCast(Expr.FunctionCall call) {
+    return castNames.contains(call.name())
+        && call.arguments().size() == 1
+        && isCastByOffset.getOrDefault(call.position().offset(), true);
+  }
+
   /** {@code chosen} is null if a built-in function was the better overload. */
   void recordCall(
       Expr.FunctionCall call,
@@ -70,6 +89,13 @@ final class ResolvedCalls {
    * arguments get casts, by which a dump selects the same overload.
    */
   <T> T qualifyCalls(T tree, Function<DataType, TypeName> typeNames) {
+    T qualified = qualifyRoutines(tree, typeNames);
+    return castNames.isEmpty()
+        ? qualified
+        : FunctionStyleCasts.convertCalls(qualified, this::isCast);
+  }
+
+  private <T> T qualifyRoutines(T tree, Function<DataType, TypeName> typeNames) {
     if (resolutionsByOffset.isEmpty()) {
       return tree;
     }

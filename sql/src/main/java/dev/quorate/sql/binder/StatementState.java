@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.NameResolver;
+import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Constant;
@@ -221,5 +222,10 @@ final class StatementState {
       types.add(type.is(Types.UNKNOWN) ? Types.TEXT : type);
     }
     return types;
+  }
+
+  /** Returns the resolver for the query of {@code view}, which {@code caller} has resolved. */
+  NameResolver createViewResolver(NameResolver caller, ViewDefinition view) {
+    return ignoresWriteMechanisms ? caller.forViewAsSuperuser(view) : caller.forView(view);
   }
 }

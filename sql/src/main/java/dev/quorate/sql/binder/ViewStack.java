@@ -46,7 +46,7 @@ final class ViewStack {
     levels.add(top);
     while (levels.getLast().relation() instanceof ViewDefinition view && !takesWrite.test(view)) {
       StoredSelect query = StoredSelect.parse(view, statement);
-      NameResolver resolver = levels.getLast().resolver().forView(view);
+      NameResolver resolver = statement.createViewResolver(levels.getLast().resolver(), view);
       Relation below = query.isSimple() ? resolver.resolveRelation(query.getFrom().name()) : null;
       if (!(below instanceof ViewDefinition
           || (below instanceof Table table && !table.isMaterializedView()))) {

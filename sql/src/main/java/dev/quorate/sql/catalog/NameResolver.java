@@ -108,6 +108,11 @@ public final class NameResolver {
         view, view.isSecurityInvoker() ? invoker : catalog.get(Role.class, view.acl().ownerOid()));
   }
 
+  /** Is {@link #forView} for a binding that never runs, which needs no privilege. */
+  public NameResolver forViewAsSuperuser(ViewDefinition view) {
+    return forQuery(view, catalog.get(Role.class, Catalog.BOOTSTRAP_ROLE_OID));
+  }
+
   /** Returns the resolver for the {@code condition} of a policy that applies to this one's role. */
   public NameResolver forPolicy(ViewDefinition condition) {
     return forQuery(condition, role);
@@ -410,7 +415,7 @@ public final class NameResolver {
     catalog.requireOwnName(name);
     if (name.schema() == null || name.schema().equals("pg_catalog")) {
       DataType builtIn = Types.findByName(name.name());
-      if (builtIn != null) {
+      if (builtIn != null && !isHiddenByEnum(builtIn, name)) {
         return builtIn;
       }
     }
@@ -421,6 +426,13 @@ public final class NameResolver {
     }
     DataType type = definition == null ? null : catalog.findType(definition.oid());
     return type != null && isArray ? type.getArrayType() : type;
+  }
+
+  /** Until the raise has qualified its name, an enum precedes a type that version 3 lacks. */
+  private boolean isHiddenByEnum(DataType builtIn, QualifiedName name) {
+    return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)
+        && builtIn.needsVersion4()
+        && findTypeDefinition(name) instanceof EnumType;
   }
 
   public DataType resolveType(TypeName typeName) {

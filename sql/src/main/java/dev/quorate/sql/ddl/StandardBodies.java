@@ -364,6 +364,8 @@ final class StandardBodies {
     IdentityHashMap<QualifiedName, @Nullable String> schemasByName = new IdentityHashMap<>();
     for (Object node : Trees.findAll(statement, Object.class)) {
       switch (node) {
+        case Expr.FunctionCall call when binder.isCast(call) ->
+            schemasByName.put(call.name(), findTypeSchema(call.name(), resolver));
         case Expr.FunctionCall call -> {
           RoutineDefinition routine = binder.findRoutine(call);
           schemasByName.put(

@@ -142,6 +142,7 @@ class ClusterVersionTest {
           .containsAll(
               Resources.readWords(CatalogUpgrade.class, "version-3-relations.txt").stream()
                   .filter(entry -> !entry.startsWith("159"))
+                  .map(entry -> entry.substring(0, entry.lastIndexOf(':')))
                   .toList());
     }
   }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens the data directory, the backup and the log archive that {@code scripts/create-fixture}
@@ -123,7 +122,6 @@ class DataFormatIT {
   }
 
   @Test
-  @ExpectedToFail("Only a new cluster's catalog has the predefined roles")
   void upgradeAddsTheMonitoringRoles() throws Exception {
     extractFixture(Path.of("src/test/resources/fixtures/data-c8213dc3.tar.gz"));
     try (LocalCluster cluster = AdminCommands.createBuilder(directory).nodeCount(1).start()) {

@@ -261,7 +261,8 @@ final class FromBinder {
   Result bindView(ViewDefinition view, String name, List<Query.Locking> locking) {
     statement.planSize.addText(view.query());
     Query definition = Parser.parseQuery(view.query());
-    Scope viewScope = Scope.createRoot(statement, scope.resolver.forView(view));
+    Scope viewScope =
+        Scope.createRoot(statement, statement.createViewResolver(scope.resolver, view));
     viewScope.level.tree = definition;
     inheritLocking(definition, locking);
     BoundQuery query =

@@ -428,7 +428,7 @@ public final class ViewDeparser {
             new FromItem.Subquery(query, false, new FromItem.Alias(view.name(), viewNames)));
   }
 
-  private static Query selectColumns(List<String> columnNames, FromItem from) {
+  static Query selectColumns(List<String> columnNames, FromItem from) {
     List<SelectItem> items =
         columnNames.stream()
             .map(name -> new SelectItem(new Expr.ColumnRef(List.of(name), Position.NONE), null))

@@ -47,6 +47,15 @@ public final class Catalog {
   /** The search path of stored expressions. They qualify every name that is outside it. */
   public static final List<String> STORED_SEARCH_PATH = List.of("public");
 
+  public static final List<Role> PREDEFINED_ROLES =
+      List.of(
+          Role.createGroup(
+              MONITOR_ROLE_OID, "pg_monitor", READ_ALL_SETTINGS_ROLE_OID, READ_ALL_STATS_ROLE_OID),
+          Role.createGroup(READ_ALL_SETTINGS_ROLE_OID, "pg_read_all_settings"),
+          Role.createGroup(READ_ALL_STATS_ROLE_OID, "pg_read_all_stats"),
+          Role.createGroup(READ_ALL_DATA_ROLE_OID, "pg_read_all_data"),
+          Role.createGroup(WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data"));
+
   private static final Acl INITIAL_SCHEMA_ACL =
       Acl.ownedBy(BOOTSTRAP_ROLE_OID).grant(Acl.PUBLIC, Set.of(Privilege.USAGE));
 
@@ -99,15 +108,6 @@ public final class Catalog {
                 null,
                 List.of(),
                 List.of()),
-            Role.createGroup(
-                MONITOR_ROLE_OID,
-                "pg_monitor",
-                READ_ALL_SETTINGS_ROLE_OID,
-                READ_ALL_STATS_ROLE_OID),
-            Role.createGroup(READ_ALL_SETTINGS_ROLE_OID, "pg_read_all_settings"),
-            Role.createGroup(READ_ALL_STATS_ROLE_OID, "pg_read_all_stats"),
-            Role.createGroup(READ_ALL_DATA_ROLE_OID, "pg_read_all_data"),
-            Role.createGroup(WRITE_ALL_DATA_ROLE_OID, "pg_write_all_data"),
             new DatabaseDefinition(
                 DatabaseDefinition.DEFAULT_OID,
                 DatabaseDefinition.DEFAULT_NAME,
@@ -117,6 +117,9 @@ public final class Catalog {
             new Schema(PUBLIC_SCHEMA_OID, "public", INITIAL_SCHEMA_ACL),
             new Schema(INFORMATION_SCHEMA_OID, "information_schema", INITIAL_SCHEMA_ACL))) {
       catalog = catalog.withObject(object.oid(), object);
+    }
+    for (Role role : PREDEFINED_ROLES) {
+      catalog = catalog.withObject(role.oid(), role);
     }
     return catalog;
   }

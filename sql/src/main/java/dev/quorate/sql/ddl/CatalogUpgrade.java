@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogEditor;
 import dev.quorate.sql.catalog.CatalogStore;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -46,6 +47,13 @@ public final class CatalogUpgrade {
     if (!oldVersion.isAtLeast(ClusterVersion.V4) && version.isAtLeast(ClusterVersion.V4)) {
       ViewMigration.run(context, before);
       DatabaseDdl.createStandardDatabases(context);
+    }
+    if (!oldVersion.isAtLeast(ClusterVersion.V5) && version.isAtLeast(ClusterVersion.V5)) {
+      DefinitionRepair.run(context, oldVersion);
+      // A catalog has the predefined roles of the release that first stored it.
+      Catalog.PREDEFINED_ROLES.stream()
+          .filter(role -> context.getCatalog().findRole(role.name()) == null)
+          .forEach(context.editor::put);
     }
     context.editor.publish();
     store.prepareCommit(context.transaction);

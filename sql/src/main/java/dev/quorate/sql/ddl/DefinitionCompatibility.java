@@ -1,12 +1,17 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.FromItem;
+import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.Resources;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class DefinitionCompatibility {
-  /** The system relations of version 3, each as OID:NAME. */
-  private static final Set<String> SYSTEM_RELATIONS =
-      Resources.readWords(DefinitionCompatibility.class, "version-3-relations.txt");
+  /** The system relations of version 3, by OID:NAME. Later columns follow their own. */
+  private static final Map<String, Integer> COLUMN_COUNTS_BY_RELATION =
+      Resources.readWords(DefinitionCompatibility.class, "version-3-relations.txt").stream()
+          .map(entry -> entry.split(":", -1))
+          .collect(
+              Collectors.toMap(
+                  fields -> fields[0] + ":" + fields[1], fields -> Integer.valueOf(fields[2])));
 
   private DefinitionCompatibility() {}
 
@@ -37,7 +46,32 @@ final class DefinitionCompatibility {
       if (relation instanceof ViewDefinition view) {
         checkReferences(view, catalog);
       }
+      for (String text : StoredExpressions.findAddedTexts(relation, old)) {
+        Object tree =
+            relation instanceof ViewDefinition view && text.equals(view.query())
+                ? Parser.parseQuery(text)
+                : Parser.parseExpression(text);
+        Trees.findAll(tree, Object.class).forEach(node -> checkSyntax(node, catalog));
+      }
       checkBinding(context, relation, old);
+    }
+  }
+
+  private static void checkSyntax(Object node, Catalog catalog) {
+    if (node instanceof FromItem.Functions item
+        && !item.columnTypes().isEmpty()
+        && !(item.calls().getFirst() instanceof Expr.FunctionCall call
+            && call.name().name().matches("jsonb?_to_record(set)?"))) {
+      catalog.requireClusterVersion(ClusterVersion.V4, "this column definition list");
+    }
+    if (node instanceof Expr.FunctionCall call && call.name().name().matches("convert_(to|from)")) {
+      Expr argument = call.arguments().getLast();
+      if ((argument instanceof Expr.Cast cast ? cast.operand() : argument)
+              instanceof Expr.Literal encoding
+          && encoding.kind() == Expr.LiteralKind.STRING
+          && !encoding.text().matches("(?i)utf-?8")) {
+        catalog.requireClusterVersion(ClusterVersion.V4, "the encoding " + encoding.text());
+      }
     }
   }
 
@@ -60,9 +94,19 @@ final class DefinitionCompatibility {
   private static void checkReferences(ViewDefinition view, Catalog catalog) {
     for (ViewDefinition.Reference reference : view.references()) {
       Relation used = catalog.get(Relation.class, reference.oid());
-      if (used.oid() < Catalog.FIRST_USER_OID
-          && !SYSTEM_RELATIONS.contains(used.oid() + ":" + used.name())) {
+      if (used.oid() >= Catalog.FIRST_USER_OID) {
+        continue;
+      }
+      Integer columnCount = COLUMN_COUNTS_BY_RELATION.get(used.oid() + ":" + used.name());
+      if (columnCount == null) {
         catalog.requireClusterVersion(ClusterVersion.V4, "a view of " + used.name());
+      } else {
+        reference.usedColumns().stream()
+            .filter(position -> position >= columnCount)
+            .forEach(position ->
+                catalog.requireClusterVersion(
+                    ClusterVersion.V4,
+                    "a view of " + used.name() + "." + used.columns().get(position).name()));
       }
     }
   }

@@ -344,7 +344,8 @@ public final class ExecutionContext implements QueryContext {
 
   @Override
   public boolean usesVersion3Results() {
-    return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V4);
+    return !catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)
+        || !bindingVersion.isAtLeast(ClusterVersion.V4);
   }
 
   public ClusterVersion getBindingVersion() {

@@ -16,5 +16,7 @@ statement to the coordinator would make it fail in a failover.
 
 **Cost.** Such a function moves to a worker after 1 ms, and then waits for a quorum round about once a millisecond. Without a quorum it fails, as a
 new statement does.
+100,000 calls of a function with one query by key took 0.22 to 0.95 s in six runs on a follower, with three nodes on four shared cores.
+At SERIALIZABLE, which takes no snapshots, they took 0.09 to 0.15 s.
 
 **Test.** `RoutineStatementTest.queryAfterALockHasTheSnapshotOfItsLevel`.

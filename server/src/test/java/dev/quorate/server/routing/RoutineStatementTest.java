@@ -176,6 +176,36 @@ class RoutineStatementTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LOCK job IN ROW EXCLUSIVE MODE",
+        "LOCK job IN ACCESS SHARE MODE",
+        "PERFORM FROM job FOR SHARE"
+      })
+  void readerHoldsTheLockAndTheSettingOfItsFunction(String lock) {
+    openSession(FOLLOWER);
+    run(
+        """
+        CREATE FUNCTION lock_jobs() RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN %s; RETURN (SELECT version FROM job WHERE id = 1); END $$;
+        CREATE FUNCTION set_name() RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN SET test.name = 'kept'; RETURN (SELECT version FROM job WHERE id = 1); END $$
+        """
+            .formatted(lock));
+    // The first execution compiles the functions.
+    for (int count = 0; count < 2; count++) {
+      run("BEGIN; SELECT lock_jobs()");
+      var locking = connect(2).sendQuery("BEGIN; LOCK job; COMMIT");
+      cluster.loop.runFor(REQUEST_MICROS);
+      assertThat(locking).isNotDone();
+      run("COMMIT; SET test.name = ''");
+      cluster.loop.runUntil("the lock is granted", locking::isDone);
+      run("BEGIN; SELECT set_name(); COMMIT");
+      assertThat(session.query("SHOW test.name")).startsWith("D(kept)");
+    }
+  }
+
   @Test
   void writerIsValidatedAgainstTheReadsOfItsVolatileFunction() {
     openSession(FOLLOWER);

@@ -87,6 +87,35 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail("The row is rechecked against the constant that it matched")
+  void joinWithAUnionOfConstantsMatchesAgainAfterALockWait() {
+    session.execute("CREATE TABLE item AS SELECT 1 AS code");
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET code = 2");
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            UPDATE item SET code = 9 FROM (SELECT 1 AS n UNION ALL SELECT 2) c WHERE n = code;
+            COMMIT
+            """);
+    session.execute("COMMIT");
+    sqlState.join();
+
+    assertThat(session.query("TABLE item")).containsExactly("9");
+  }
+
+  @Test
+  @ExpectedToFail("The unused output makes the subquery run for each row")
+  void unusedOutputDoesNotCorrelateItsSubquery() {
+    session.execute("CREATE SEQUENCE counter");
+
+    assertThat(
+            session.query(
+                "SELECT (SELECT n FROM (SELECT nextval('counter') AS n, id) s) FROM generate_series(1, 2) id"))
+        .containsExactly("1", "1");
+  }
+
+  @Test
   void setReturningFunctionCausesAnExtraVolatileCall() {
     session.execute("CREATE SEQUENCE counter");
     session.execute("SELECT nextval('counter'), generate_series(1, 2)");

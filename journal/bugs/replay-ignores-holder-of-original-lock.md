@@ -9,8 +9,7 @@ Status: fixed
 **Cause.** The check of exclusion covers the locks that the replay takes. The record did not say which the first run had taken.
 
 **Fix.** From cluster version 5 on, a statement that the coordinator runs or validates records a digest of the stored rows that it locked. A
-replay with another digest gets 40001. A serializable statement of local execution has none: it can lock other rows in any replay, with or
-without a failover.
+replay with another digest gets 40001. [A later fix](replay-digest-omits-locks.md) added the other kinds of lock, and local execution.
 
 A READ COMMITTED statement that has rechecked a changed row records the hashes of its rows instead. Those that it rechecked and did not write are optional, and
 the replay must lock all others and no further one. The first version gave it a digest, and an independent tester (a model) found that any such

@@ -38,10 +38,19 @@ public interface CoordinatedTransaction extends Transaction {
   boolean hasAbsentKeyRace();
 
   /**
-   * Returns a digest of the committed rows from which the running attempt has excluded other
-   * writers, or 0 if there are none. It is part of the forwarding format.
+   * Returns a digest of the committed rows that the running attempt has locked, or 0 if there are
+   * none. It is part of the forwarding format.
    */
   long getRowLockDigest();
+
+  /**
+   * Returns the same for the absent keys that it has locked, as to insert them. It is 0 after a
+   * READ COMMITTED conflict, without which an execution can lock other keys.
+   */
+  long getAbsentKeyDigest();
+
+  /** Returns whether the running attempt has locked a committed row in a mode above KEY SHARE. */
+  boolean excludesWriters();
 
   /**
    * Returns whether the running READ COMMITTED attempt has locked a row that changed after its

@@ -56,6 +56,9 @@ public interface LocalTransaction extends Transaction {
   /** Lets the running attempt, which only reads, send output. It then has no access log. */
   void stopRecording();
 
+  /** Returns what {@link CoordinatedTransaction#getRowLockDigest} would for the last statement. */
+  long getRowLockDigest();
+
   /** Returns the effects of the last statement, whether it succeeded or not. */
   StatementEffects getStatementEffects();
 

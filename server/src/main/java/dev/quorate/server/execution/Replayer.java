@@ -290,7 +290,7 @@ final class Replayer {
                   new ExecuteAttempt(
                       execute, execute.source().resolve(engine), transaction, statement);
               Reply reply = attempt.run(engine, session, values);
-              if (VolatileValues.hasOrderedValue(values) && transaction.getRowLockDigest() != 0) {
+              if (VolatileValues.hasOrderedValue(values) && transaction.excludesWriters()) {
                 throw NEEDS_NEW_VALUES;
               }
               // A first execution may have been stopped, which would fail a read of the catalog.
@@ -336,6 +336,7 @@ final class Replayer {
   private void compareExecutions(
       ReplayStep step, ExecuteAttempt attempt, Reply reply, boolean isAnswered) {
     boolean hasSameEffects = false;
+    boolean hasSameValues = false;
     if (reply.detail() instanceof Reply.Recording(long[] values, _)) {
       long[] earlierIds = listVisibleSequenceIds(step.volatileValues());
       long[] ids = listVisibleSequenceIds(values);
@@ -344,6 +345,8 @@ final class Replayer {
               == VolatileValues.findUtilityDigest(step.volatileValues());
       hasSameEffects = hasSameUtilities && ids.length == earlierIds.length;
       hasOtherSessionState = !hasSameUtilities || !Arrays.equals(ids, earlierIds);
+      // New values, also those of an earlier step, give new keys.
+      hasSameValues = !hasNewValues && Arrays.equals(values, step.volatileValues());
       hasLostInsertionRace |= isAnswered && hasLostAbsentKey(step);
     } else {
       hasOtherSessionState = true;
@@ -354,7 +357,11 @@ final class Replayer {
       throw Reply.MISMATCH_ERROR;
     }
     // The check of exclusion covers only the locks that the replay takes.
-    if (replay.grantedSteps() != null && isAnswered && step.locks().hasOtherRowsThan(transaction)) {
+    Request.GrantedSteps granted = replay.grantedSteps();
+    if (granted != null
+        && stepIndex < granted.stepCount()
+        && (step.locks().hasOtherRowsThan(transaction)
+            || (hasSameValues && step.locks().hasOtherAbsentKeysThan(transaction)))) {
       throw Reply.LOST_LOCK_ERROR;
     }
   }

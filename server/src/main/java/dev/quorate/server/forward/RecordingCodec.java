@@ -32,6 +32,8 @@ final class RecordingCodec {
   private static final long REQUIRED_ROW_TAG = Long.MIN_VALUE + 6;
   private static final long OPTIONAL_ROW_TAG = Long.MIN_VALUE + 7;
 
+  private static final long ABSENT_KEY_DIGEST_TAG = Long.MIN_VALUE + 8;
+
   private RecordingCodec() {}
 
   static void write(ByteBuf output, long[] values, LockSummary locks) {
@@ -41,6 +43,7 @@ final class RecordingCodec {
     writeField(output, ABSENT_KEY_STAMP_TAG, locks.absentKeyStamp());
     writeField(output, ABSENT_KEY_LSN_TAG, locks.absentKeyLsn());
     writeField(output, ROW_LOCK_DIGEST_TAG, locks.rowLockDigest());
+    writeField(output, ABSENT_KEY_DIGEST_TAG, locks.absentKeyDigest());
     RowLockSet rows = locks.rowLockSet();
     if (rows != null) {
       rows.requiredHashes().forEach(hash -> output.writeLong(REQUIRED_ROW_TAG).writeLong(hash));
@@ -57,6 +60,7 @@ final class RecordingCodec {
             findField(pairs, ABSENT_KEY_STAMP_TAG),
             findField(pairs, ABSENT_KEY_LSN_TAG),
             findField(pairs, ROW_LOCK_DIGEST_TAG),
+            findField(pairs, ABSENT_KEY_DIGEST_TAG),
             findRowLockSet(pairs));
     long savepoint = findField(pairs, SAVEPOINT_TAG);
     boolean keepsSnapshot = findField(pairs, KEPT_SNAPSHOT_TAG) != 0;
@@ -100,7 +104,7 @@ final class RecordingCodec {
   private static long[] removeFields(long[] pairs) {
     int length = 0;
     for (int index = 0; index < pairs.length; index += 2) {
-      if (pairs[index] > OPTIONAL_ROW_TAG) {
+      if (pairs[index] > ABSENT_KEY_DIGEST_TAG) {
         pairs[length++] = pairs[index];
         pairs[length++] = pairs[index + 1];
       }

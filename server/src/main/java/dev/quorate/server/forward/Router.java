@@ -141,6 +141,11 @@ public final class Router implements Routes {
   }
 
   @Override
+  public boolean supportsLockDigests() {
+    return node.getClusterVersion().isAtLeast(ClusterVersion.V5);
+  }
+
+  @Override
   public boolean supportsCommitAnnouncements() {
     return node.getClusterVersion().isAtLeast(ClusterVersion.V5);
   }

@@ -42,6 +42,9 @@ public interface Routes {
   /** Returns whether every member understands {@link Request.GrantedSteps}. */
   boolean supportsExclusionCheck();
 
+  /** Returns whether every member reads the digest of a step's row locks. */
+  boolean supportsLockDigests();
+
   /** Returns whether every member repeats a commit request that gets an intermediate reply. */
   boolean supportsCommitAnnouncements();
 

@@ -176,6 +176,10 @@ final class CoordinatorLink {
     return routes.supportsExclusionCheck();
   }
 
+  boolean supportsLockDigests() {
+    return routes.supportsLockDigests();
+  }
+
   boolean mayRepeatStatement() {
     return crashes.allowsRepetition();
   }

@@ -280,7 +280,7 @@ final class LocalExecution {
                 effects.writesRows()
                     || session.getPlanEffects().contains(Effect.WRITES_UNCOUNTED_ROWS);
             ReplayStep executed =
-                addValues(step, values, locks, effects)
+                addValues(step, values, addRowLockDigest(locks, effects, reply), effects)
                     .withResult(ReplyDigest.of(reply), effects.accessLog(), writesRows);
             if (link.getRecord().hasRoomFor(executed)) {
               return completedFuture(
@@ -428,6 +428,18 @@ final class LocalExecution {
   private static boolean mayDeferLocks(PlanEffects effects) {
     return !effects.contains(Effect.LOCKS_READ_ROWS)
         && !effects.contains(Effect.REVEALS_INSERT_CONFLICT);
+  }
+
+  /**
+   * Lets a replay after a failover compare the rows that the coordinator locks for the statement. A
+   * write by key that returns no row, which is most of any load, sends no digest.
+   */
+  private LockSummary addRowLockDigest(LockSummary locks, StatementEffects effects, Reply reply) {
+    boolean isPlainWrite =
+        effects.writesRows() && effects.accessLog() != null && reply.countRows() == 0;
+    return isPlainWrite || transaction.getRowLockDigest() == 0 || !link.supportsLockDigests()
+        ? locks
+        : locks.withRowLockDigest(transaction.getRowLockDigest());
   }
 
   private ReplayStep addValues(

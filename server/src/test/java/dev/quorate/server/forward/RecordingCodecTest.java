@@ -18,7 +18,7 @@ class RecordingCodecTest {
 
   @Test
   void writesFieldsAsPairs() {
-    RecordingCodec.write(buffer, new long[] {7, 70}, new LockSummary(true, 5, 6, 0, null));
+    RecordingCodec.write(buffer, new long[] {7, 70}, new LockSummary(true, 5, 6, 0, 0, null));
     assertThat(ForwardingCodec.readLongs(buffer))
         .containsExactly(7, 70, TAG, 1, TAG + 1, 5, TAG + 2, 6);
   }
@@ -29,13 +29,14 @@ class RecordingCodecTest {
         buffer, new long[] {TAG, 1, 7, TAG + 1, -1, 8, TAG + 2, 6, TAG + 3, -3, TAG + 4, 1});
     RecordingCodec.Fields fields = RecordingCodec.read(buffer);
     assertThat(fields.recording().volatileValues()).containsExactly(7, TAG + 1, -1, 8);
-    assertThat(fields.recording().locks()).isEqualTo(new LockSummary(true, 0, 6, 0, null));
+    assertThat(fields.recording().locks()).isEqualTo(new LockSummary(true, 0, 6, 0, 0, null));
     assertThat(fields.portalSnapshot()).isEqualTo(new ReplayStep.PortalSnapshot(-2, true));
   }
 
   @Test
   void keepsARowLockSetWithHashesOfAnySign() {
-    LockSummary locks = new LockSummary(false, 0, 0, 0, new RowLockSet(Set.of(0, -1), Set.of(7)));
+    LockSummary locks =
+        new LockSummary(false, 0, 0, 0, 9, new RowLockSet(Set.of(0, -1), Set.of(7)));
     RecordingCodec.write(buffer, new long[] {7, 70}, locks);
     RecordingCodec.Fields fields = RecordingCodec.read(buffer);
     assertThat(fields.recording().volatileValues()).containsExactly(7, 70);

@@ -100,6 +100,43 @@ class ReplayExclusionTest extends ScriptedClusterTest {
     assertThat(holder.query("COMMIT")).isEqualTo("E(40001)");
   }
 
+  /** Without a rival, the same statement must be replayed. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT 1 FROM item WHERE id = %s FOR UPDATE        | DELETE FROM item WHERE id = 1
+          true  | SELECT 1 FROM item WHERE id = %s FOR KEY SHARE     | DELETE FROM item WHERE id = 1
+          true  | UPDATE item SET total = 7 WHERE id = %s RETURNING 1 | DELETE FROM item WHERE id = 1
+          true  | DELETE FROM item WHERE id = %s RETURNING 1         | DELETE FROM item WHERE id = 1
+          true  | INSERT INTO item VALUES (%s, 0) ON CONFLICT (id) DO UPDATE SET total = 7 RETURNING 1 | DELETE FROM item WHERE id = 1
+          false | INSERT INTO ticket VALUES (%s)                     | DELETE FROM item WHERE id = 1
+          false | INSERT INTO item SELECT max(id) + 1, 0 FROM item   | INSERT INTO item VALUES (3, 0)
+          """)
+  void replayMustTakeEveryKindOfLockOnTheSameKey(boolean locksAtOnce, String sql, String rivalSql) {
+    holder.query("CREATE TABLE ticket (item_id int REFERENCES item)");
+    for (String mode : List.of("READ COMMITTED,auto", "SERIALIZABLE,off", "SERIALIZABLE,always")) {
+      if (!locksAtOnce && mode.endsWith("always")) {
+        continue;
+      }
+      for (boolean hasRival : new boolean[] {false, true}) {
+        holder.query(
+            "DELETE FROM ticket; DELETE FROM item; INSERT INTO item VALUES (1, 0), (2, 0)");
+        holder.query("SET quorate.local_execution = " + mode.split(",", 2)[1]);
+        holder.query("BEGIN ISOLATION LEVEL " + mode.split(",", 2)[0]);
+        holder.query(sql.replace("%s", "(SELECT min(id) FROM item)"));
+        failOver(true);
+        queryInOtherSession(hasRival ? rivalSql : "SELECT 1");
+
+        assertThat(holder.query("INSERT INTO event VALUES (1); COMMIT"))
+            .as("%s, hasRival = %s", mode, hasRival)
+            .isEqualTo(hasRival ? "E(40001)" : "C(COMMIT)");
+        holder.query("ROLLBACK");
+      }
+    }
+  }
+
   private void runAfterLockWait(String otherSql, String sql) {
     ClientConnection other = connect(2);
     other.query("SET quorate.local_execution = off");

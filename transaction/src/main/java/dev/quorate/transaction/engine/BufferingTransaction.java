@@ -2,6 +2,7 @@ package dev.quorate.transaction.engine;
 
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.Isolation;
+import dev.quorate.transaction.Key;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LocalStatementMode;
 import dev.quorate.transaction.LocalTransaction;
@@ -61,6 +62,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
   private boolean readsRows;
   private boolean locksKeys;
   private boolean locksStoredRow;
+  private long rowLockDigest;
   private boolean needsId;
   private long writtenBytes;
   private List<SequenceDemand> demands = List.of();
@@ -83,6 +85,7 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     readsRows = false;
     locksKeys = false;
     locksStoredRow = false;
+    rowLockDigest = 0;
     needsId = false;
     writtenBytes = 0;
     demands = List.of();
@@ -113,6 +116,11 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     isLogComplete = !isBlocking();
     readsRows = isBlocking();
     log.start(getSnapshot());
+  }
+
+  @Override
+  public long getRowLockDigest() {
+    return rowLockDigest;
   }
 
   @Override
@@ -463,6 +471,9 @@ final class BufferingTransaction extends ReadOnlyTransaction implements LocalTra
     readsRows = true;
     locksKeys = true;
     locksStoredRow |= writeIndex < 0 && value != null && mode != LockMode.KEY_SHARE;
+    if (writeIndex < 0 && value != null) {
+      rowLockDigest += StatementAttempt.digestKey(new Key(key));
+    }
     if (writeIndex < statementStart) {
       log.addLock(key, mode, revealedMask, value, writeIndex >= 0);
     } else {

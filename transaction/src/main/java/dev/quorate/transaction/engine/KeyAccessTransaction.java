@@ -227,14 +227,16 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
       getStatements().draws.markLockTaken(entry.key);
     }
-    if (mode != LockMode.KEY_SHARE && value != null) {
-      getStatements().attempt.recordStoredRow(entry.key);
+    if (value != null) {
+      getStatements().attempt.recordStoredRow(entry.key, mode);
       if (isolation == Isolation.READ_COMMITTED) {
         getStatements().attempt.logRowLock(entry, current.isOvertaken(entry));
       }
     }
     if (mode != LockMode.KEY_SHARE && value == null) {
       getStatements().attempt.recordAbsentKey(entry.key, coordinator.lockStamps);
+      getStatements().attempt.hasVacatedKey |=
+          isolation == Isolation.READ_COMMITTED && current.isOvertaken(entry);
     }
     if (mode == LockMode.KEY_SHARE && isolation == Isolation.SERIALIZABLE) {
       // The only mode that lets other transactions update the row.
@@ -246,6 +248,17 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
   /** Implements {@code CoordinatedTransaction.getRowLockDigest}. */
   public final long getRowLockDigest() {
     return getStatements().attempt.rowLockDigest;
+  }
+
+  /** Implements {@code CoordinatedTransaction.getAbsentKeyDigest}. */
+  public final long getAbsentKeyDigest() {
+    StatementAttempt attempt = getStatements().attempt;
+    return attempt.hasVacatedKey || hasRecheckedRow() ? 0 : attempt.absentKeyDigest;
+  }
+
+  /** Implements {@code CoordinatedTransaction.excludesWriters}. */
+  public final boolean excludesWriters() {
+    return getStatements().attempt.excludesWriters;
   }
 
   /** Implements {@code CoordinatedTransaction.hasRecheckedRow}. */

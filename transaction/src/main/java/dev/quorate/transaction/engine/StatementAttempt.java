@@ -1,6 +1,7 @@
 package dev.quorate.transaction.engine;
 
 import dev.quorate.transaction.Key;
+import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.versions.RowEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,15 @@ final class StatementAttempt {
   /** See {@link KeyAccessTransaction#getRowLockDigest}. */
   long rowLockDigest;
 
+  /** See {@link KeyAccessTransaction#getAbsentKeyDigest}. */
+  long absentKeyDigest;
+
+  /** Whether the row of an absent key was deleted after a READ COMMITTED attempt's snapshot. */
+  boolean hasVacatedKey;
+
+  /** See {@link KeyAccessTransaction#excludesWriters}. */
+  boolean excludesWriters;
+
   /** Null until the transaction locks a stored row at READ COMMITTED. */
   @Nullable RowLockLog rowLocks;
 
@@ -60,6 +70,9 @@ final class StatementAttempt {
     absentKeyStamp = 0;
     locksAbsentKey = false;
     rowLockDigest = 0;
+    absentKeyDigest = 0;
+    hasVacatedKey = false;
+    excludesWriters = false;
     if (rowLocks != null) {
       rowLocks.clear();
     }
@@ -71,9 +84,15 @@ final class StatementAttempt {
     return previous;
   }
 
-  /** Follows the lock of {@code key}, which has a committed value. Plans differ in their order. */
-  void recordStoredRow(Key key) {
-    rowLockDigest += (1L << Integer.SIZE) + Integer.toUnsignedLong(key.hashCode());
+  /** Follows the lock of {@code key}, which has a committed value. */
+  void recordStoredRow(Key key, LockMode mode) {
+    excludesWriters |= mode != LockMode.KEY_SHARE;
+    rowLockDigest += digestKey(key);
+  }
+
+  /** Returns one term of a digest of locks, which is a sum since plans differ in their order. */
+  static long digestKey(Key key) {
+    return (1L << Integer.SIZE) + Integer.toUnsignedLong(key.hashCode());
   }
 
   /** Follows {@link #recordStoredRow} at READ COMMITTED. */
@@ -86,6 +105,7 @@ final class StatementAttempt {
   void recordAbsentKey(Key key, LockStamps stamps) {
     absentKeyStamp = Math.max(absentKeyStamp, stamps.findOwnStamp(key));
     locksAbsentKey = true;
+    absentKeyDigest += digestKey(key);
     hasAbsentKeyRace |= watchedLsn != 0 && stamps.hasHolderAfter(key, watchedLsn);
   }
 }

@@ -400,8 +400,11 @@ final class FunctionBinder {
         return null;
       }
     }
+    // A standard body gives pg_catalog to each call that was written without a schema.
     int fieldIndex =
-        call.name().schema() == null
+        (call.name().schema() == null
+                    || (scope.resolver.isForStandardBody()
+                        && call.name().schema().equals("pg_catalog")))
                 && statement.context.getBindingVersion().isAtLeast(ClusterVersion.V4)
             ? arguments.getFirst().type().findField(name)
             : -1;

@@ -282,10 +282,10 @@ final class DependencyRows {
         .map(call -> RoutineDefinition.findStoredOid(call.name()))
         .filter(oid -> oid != 0)
         .distinct()
-        .forEach(oid -> addDependency(classOid, objectOid, NORMAL, SystemOids.PG_PROC, oid));
+        .forEach(oid -> addCallDependency(classOid, objectOid, oid));
     for (Expr.Cast cast : Trees.findAll(tree, Expr.Cast.class)) {
       SchemaObject type =
-          Types.hasBuiltInName(cast.type().name().name())
+          cast.type().name().schema() == null && Types.hasBuiltInName(cast.type().name().name())
               ? null
               : storedNames.findTypeDefinition(cast.type().name());
       if (type != null) {
@@ -297,6 +297,15 @@ final class DependencyRows {
       } else if (cast.operand() instanceof Expr.Literal && type == null) {
         addAliasDependencies(classOid, objectOid, cast);
       }
+    }
+  }
+
+  /** pg_dump ignores a range's constructor, so only its type can order a domain after it. */
+  private void addCallDependency(int classOid, int objectOid, int routineOid) {
+    addDependency(classOid, objectOid, NORMAL, SystemOids.PG_PROC, routineOid);
+    RoutineDefinition routine = context.getCatalog().find(RoutineDefinition.class, routineOid);
+    if (routine != null && routine.isRangeConstructor()) {
+      addDependency(classOid, objectOid, NORMAL, PG_TYPE, routine.resultTypeOid());
     }
   }
 

@@ -136,6 +136,19 @@ class Version5ResultsTest {
   }
 
   @Test
+  void checkThatItsOwnerCannotEvaluateStaysValid() {
+    session.execute(
+        """
+        CREATE ROLE clerk;
+        ALTER TABLE item ADD CONSTRAINT folded CHECK (fold(code) <> ''), OWNER TO clerk;
+        REVOKE EXECUTE ON FUNCTION fold FROM PUBLIC
+        """);
+    database.raiseClusterVersion();
+    assertThat(database.migrate()).isEmpty();
+    assertThat(CatalogRecords.findProblems(database, "item")).isEmpty();
+  }
+
+  @Test
   void callsWithTwoCollationsDiffer() {
     session.execute(
         """

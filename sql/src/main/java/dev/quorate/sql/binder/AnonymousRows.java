@@ -33,15 +33,19 @@ public final class AnonymousRows {
             .collect(Collectors.toSet());
     return Trees.rewrite(
         names.getQuery(),
-        node ->
-            node instanceof FromItem.Relation item
-                    && names.findRelation(item) instanceof Source source
-                    && usedRows.contains(source.relationColumns())
-                ? new FromItem.Subquery(
-                    ViewDeparser.selectColumns(
-                        source.columns().stream().map(BoundColumn::name).toList(), item),
-                    false,
-                    new FromItem.Alias(item.getReferenceName(), List.of()))
-                : node);
+        node -> {
+          if (!(node instanceof FromItem.Relation item)) {
+            return node;
+          }
+          Source source = names.findRelation(item);
+          if (source == null || !usedRows.contains(source.relationColumns())) {
+            return node;
+          }
+          List<String> columnNames = source.columns().stream().map(BoundColumn::name).toList();
+          return new FromItem.Subquery(
+              ViewDeparser.selectColumns(columnNames, item),
+              false,
+              new FromItem.Alias(item.getReferenceName(), List.of()));
+        });
   }
 }

@@ -81,11 +81,14 @@ public final class NameTranslator {
    */
   private boolean isCast(Expr.FunctionCall call) {
     String name = call.name().name();
-    return call.arguments().size() == 1
-        && RoutineDefinition.findStoredOid(call.name()) == 0
-        && source.getEnvironment().functions().findOverloads(name).isEmpty()
-        && sourceNames.findRoutines(call.name()).isEmpty()
-        && sourceNames.findType(call.name()) instanceof DataType type
+    if (call.arguments().size() != 1
+        || RoutineDefinition.findStoredOid(call.name()) != 0
+        || !source.getEnvironment().functions().findOverloads(name).isEmpty()
+        || !sourceNames.findRoutines(call.name()).isEmpty()) {
+      return false;
+    }
+    DataType type = sourceNames.findType(call.name());
+    return type != null
         && !type.isComposite()
         && source.getCatalog().findTypeDefinition(type) != null
         && (call.name().schema() != null

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.ast.TypeName;
@@ -14,18 +15,24 @@ import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.TriggerConditions;
+import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.function.FunctionOids;
+import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Rewrites the definitions of cluster version 3 that version 4 has broken. It is part of the raise
  * to version 5, since clusters have reached version 4 without it.
  */
 final class DefinitionRepair {
+  private static final String REGPROC = "regproc";
+
   private final ExecutionContext context;
   private final boolean isFromVersion3;
 
@@ -39,7 +46,8 @@ final class DefinitionRepair {
         context.getCatalog().list(EnumType.class).stream()
             .filter(type -> type.schemaOid() == Catalog.PUBLIC_SCHEMA_OID)
             .map(EnumType::name)
-            .filter(name -> Types.findByName(name) instanceof DataType type && type.needsVersion4())
+            .filter(
+                name -> Stream.ofNullable(Types.findByName(name)).anyMatch(DataType::needsVersion4))
             .toList();
   }
 
@@ -67,7 +75,10 @@ final class DefinitionRepair {
 
   private Relation repairRelation(Relation relation) {
     Relation repaired =
-        StoredExpressions.mayNameAny(relation, hiddenEnumNames) ? qualifyEnums(relation) : relation;
+        StoredExpressions.mayNameAny(relation, hiddenEnumNames)
+                || StoredExpressions.mayNameAny(relation, List.of(REGPROC))
+            ? qualifyNames(relation)
+            : relation;
     // From version 4 on, a valid text can mean the built-in type.
     Relation fallback = isFromVersion3 ? repaired : relation;
     if ((repaired.equals(fallback) && !(relation instanceof ViewDefinition)) || isValid(fallback)) {
@@ -88,29 +99,52 @@ final class DefinitionRepair {
     return DefinitionCheck.findError(relation, context) == null;
   }
 
-  private Relation qualifyEnums(Relation relation) {
+  private Relation qualifyNames(Relation relation) {
     return switch (relation) {
-      case Table table -> StoredExpressions.rewriteAll(table, this::qualifyTypes);
+      case Table table -> StoredExpressions.rewriteAll(table, this::qualifyTree);
       case ViewDefinition view ->
-          view.withQuery(SqlPrinter.print(qualifyTypes(Parser.parseQuery(view.query()))))
+          view.withQuery(SqlPrinter.print(qualifyTree(Parser.parseQuery(view.query()))))
               .withColumns(
-                  StoredExpressions.rewriteAll(TriggerConditions.toTable(view), this::qualifyTypes)
+                  StoredExpressions.rewriteAll(TriggerConditions.toTable(view), this::qualifyTree)
                       .columns());
       default -> relation;
     };
   }
 
-  private <T> T qualifyTypes(T tree) {
+  private <T> T qualifyTree(T tree) {
     return Trees.rewrite(
         tree,
         node ->
-            node instanceof TypeName type
-                    && type.name().schema() == null
-                    && hiddenEnumNames.contains(type.name().name())
-                ? new TypeName(
-                    QualifiedName.of("public", type.name().name()),
-                    type.modifiers(),
-                    type.isArray())
-                : node);
+            switch (node) {
+              case TypeName type
+                  when type.name().schema() == null
+                      && hiddenEnumNames.contains(type.name().name()) ->
+                  new TypeName(
+                      QualifiedName.of("public", type.name().name()),
+                      type.modifiers(),
+                      type.isArray());
+              case Expr.Cast cast when cast.type().name().name().equals(REGPROC) ->
+                  selectEarlierOverload(cast);
+              default -> node;
+            });
+  }
+
+  /** A {@code regproc} constant is ambiguous once its function has gained an overload. */
+  private Expr selectEarlierOverload(Expr.Cast cast) {
+    if (!(cast.operand() instanceof Expr.Literal name) || cast.type().isArray()) {
+      return cast;
+    }
+    FunctionRegistry functions = context.getEnvironment().functions();
+    List<FunctionDefinition> earlier = functions.getVersion3Subset().findOverloads(name.text());
+    if (earlier.size() != 1 || functions.findOverloads(name.text()).size() == 1) {
+      return cast;
+    }
+    long oid = FunctionOids.getOid(earlier.getFirst().signature());
+    Expr signature =
+        new Expr.Literal(name.kind(), Types.REGPROCEDURE.formatText(oid, context), name.position());
+    return new Expr.Cast(
+        new Expr.Cast(signature, Parser.parseTypeName("regprocedure"), cast.position()),
+        cast.type(),
+        cast.position());
   }
 }

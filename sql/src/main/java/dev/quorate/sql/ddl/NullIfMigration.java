@@ -8,10 +8,11 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.ViewDefinition;
 import dev.quorate.sql.dml.TableExpressions;
-import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.transaction.TransactionException;
+import dev.quorate.transaction.WouldBlockException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -68,7 +69,9 @@ final class NullIfMigration {
   static <T> T rewriteIfValid(T definition, UnaryOperator<T> rewriter) {
     try {
       return rewriter.apply(definition);
-    } catch (SqlException _) {
+    } catch (TransactionException | WouldBlockException e) {
+      throw e;
+    } catch (RuntimeException | StackOverflowError _) {
       // Its uses report the error, which must not prevent the upgrade.
       return definition;
     }

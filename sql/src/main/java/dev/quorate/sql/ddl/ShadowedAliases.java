@@ -75,7 +75,7 @@ final class ShadowedAliases {
       case Expr.ColumnRef column when column.names().size() <= 2 -> column.names().getFirst();
       case Expr.Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
       case FromItem.Relation item -> item.getReferenceName();
-      case FromItem item when item.alias() instanceof FromItem.Alias alias -> alias.name();
+      case FromItem item -> item.alias() == null ? null : item.alias().name();
       default -> null;
     };
   }
@@ -134,8 +134,7 @@ final class ShadowedAliases {
     }
     FromItem item = (FromItem) node;
     FromItem.Alias alias =
-        new FromItem.Alias(
-            newName, item.alias() instanceof FromItem.Alias old ? old.columnNames() : List.of());
+        new FromItem.Alias(newName, item.alias() == null ? List.of() : item.alias().columnNames());
     return switch (item) {
       case FromItem.Relation relation -> new FromItem.Relation(relation.name(), alias);
       case FromItem.Subquery subquery ->

@@ -74,6 +74,11 @@ public final class DetachedContext implements EvaluationContext {
     throw createError("the constraints of a domain");
   }
 
+  @Override
+  public boolean usesVersion3Results() {
+    throw createError("the cluster version");
+  }
+
   private static SqlException createError(String requirement) {
     return new SqlException(
         SqlState.INTERNAL_ERROR, "an expression outside a statement needs " + requirement);

@@ -15,6 +15,7 @@ import dev.quorate.sql.dml.IndexWriter;
 import dev.quorate.sql.dml.PartitionConstraint;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.parser.Identifiers;
@@ -196,7 +197,8 @@ public final class TableVerifier {
       if (e.getState().describesAttempt()) {
         throw e;
       }
-      return true;
+      // The writer of the row may have had a privilege that the table's owner lacks.
+      return e.getState() != SqlState.INSUFFICIENT_PRIVILEGE;
     }
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An upgrade from cluster version 3, directly or through a release of version 4. */
 class Version3UpgradeTest {
@@ -127,6 +128,24 @@ class Version3UpgradeTest {
   }
 
   @Test
+  void constantHasTheResultOfTheClustersVersion() {
+    String query = "SELECT date_trunc('day', %s, 'MSK') AT TIME ZONE 'UTC'";
+    String constant = "timestamptz '2009-07-14 12:00+00'";
+    session.execute("CREATE TABLE closing AS SELECT " + constant + " AS closed_at");
+    assertThat(session.query(query.formatted(constant)))
+        .isEqualTo(session.query(query.formatted("closed_at") + " FROM closing"));
+  }
+
+  @Test
+  void regprocConstantKeepsItsOverload() {
+    session.execute("CREATE VIEW report AS SELECT 'initcap'::regproc::regprocedure::text");
+    int oid = Integer.parseInt(session.query("SELECT 'report'::regclass::oid").getFirst());
+    CatalogRecords.replaceText(database, oid, "initcap", "lower");
+    database.raiseClusterVersion();
+    assertThat(session.query("TABLE report")).containsExactly("lower(text)");
+  }
+
+  @Test
   void viewsThatVersion4HasBrokenAreRepaired() {
     session.execute("CREATE VIEW report AS " + SHADOWED_QUERY);
     session.execute(
@@ -178,5 +197,14 @@ class Version3UpgradeTest {
           """)
   void definitionThatTheEarlierReleaseCannotEvaluateIsRefused(String definition, String state) {
     assertThat(session.getSqlState(definition)).isEqualTo(state);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The check does not know which literals the earlier release refuses",
+      withExceptions = AssertionError.class)
+  void literalThatTheEarlierReleaseCannotReadIsRefused() {
+    assertThat(session.getSqlState("CREATE VIEW report AS SELECT interval '2 millenniums'"))
+        .isEqualTo("0A000");
   }
 }

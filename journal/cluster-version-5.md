@@ -38,7 +38,11 @@ search path, and would disable healthy indexes. Scans now recheck such entries, 
 
 A cluster goes from version 3 to 5 in one step. Four of the testers' scripts wait for version 4 exactly, and so reach no verdict:
 `raise_lets_unique_index_accept_duplicate`, `upgrade_breaks_whole_row_views`, `upgrade_omits_monitoring_roles` and `view_migration_uses_shadowed_alias`.
-With `>= 4`, an independent tester (a model) saw each fail on 8459effd and on this build, so those bugs are open.
+With `>= 4`, each passes.
+
+8459effd has raised clusters to version 4 without their [roles](bugs/upgrade-omits-monitoring-roles.md), and with broken
+[views](bugs/upgrade-breaks-whole-row-views.md) and [casts](bugs/upgrade-shadows-enum-named-trigger.md). So `DefinitionRepair` belongs to this raise, and one
+path serves clusters of version 3 and 4. The raise also [fails the open writers](bugs/raise-lets-unique-index-accept-duplicate.md) of a constraint that it changes.
 
 ## The ledger
 

@@ -16,5 +16,5 @@ waited for a major cycle would hold every long statement for that time. Neither 
 
 **Cost.** None.
 
-**Test.** `SpillTest.commitsMoreThanItsMemoryLimit`. The test that measured the size of a row was removed, since no promise depends on it now.
+**Test.** `SpillTest.commitsMoreThanItsMemoryLimit`. `TransactionHeapIT` measures the size of a row, and is expected to fail: the estimate still decides what the budget counts, and the limit at cluster version 3.
 On a node of `6g`: `INSERT INTO t SELECT g, g FROM generate_series(1, 5400000) g`.

@@ -136,6 +136,19 @@ class Version5ResultsTest {
   }
 
   @Test
+  void checkThatRowsNowViolateBecomesNotValid() {
+    session.execute(
+        """
+        ALTER TABLE item ADD CONSTRAINT broken CHECK (fold(code) = fold(title));
+        ALTER TABLE item ADD CONSTRAINT kept CHECK (fold(code) <> '')
+        """);
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+        .containsExactly("broken");
+  }
+
+  @Test
   void checkThatItsOwnerCannotEvaluateStaysValid() {
     session.execute(
         """

@@ -74,8 +74,7 @@ final class GeneratedColumnRepair {
         expression ->
             (state.unverifiedTableOids().contains(table.oid())
                     && RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty())
-                || (state.version4TableOids().contains(table.oid())
-                    && new Version5Changes(context, table).isAffected(expression)));
+                || Version5Changes.awaitsRepair(context, table, expression));
   }
 
   private void repairRow(byte[] key) {

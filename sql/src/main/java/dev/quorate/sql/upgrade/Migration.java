@@ -271,7 +271,9 @@ public final class Migration {
               Table current = snapshot.getCatalog().find(Table.class, table.oid());
               return current == null || !mayViolateChecks(current)
                   ? Set.of()
-                  : new TableVerifier(snapshot, current).findViolatedChecks();
+                  : new TableVerifier(snapshot, current)
+                      .findViolatedChecks(expression ->
+                          Version5Changes.awaitsRepair(snapshot, current, expression));
             });
     recordRepair(
         version,

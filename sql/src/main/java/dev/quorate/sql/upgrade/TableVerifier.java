@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +106,7 @@ public final class TableVerifier {
     if (columnProblem != null) {
       problems.add("table " + formatName(context.getCatalog(), table) + ": " + columnProblem);
     }
-    for (Constraint.Check check : findViolatedChecks()) {
+    for (Constraint.Check check : findViolatedChecks(_ -> false)) {
       problems.add(
           "table %s: some rows violate the check constraint %s"
               .formatted(formatName(context.getCatalog(), table), Identifiers.quote(check.name())));
@@ -155,9 +156,10 @@ public final class TableVerifier {
 
   /**
    * Omits a check that depends on the time or on its writer's settings, which a row may violate
-   * without any fault.
+   * without any fault. A user's function can do that too, so its declaration is believed only for
+   * the expressions that {@code hasChanged} accepts.
    */
-  Set<Constraint.Check> findViolatedChecks() {
+  Set<Constraint.Check> findViolatedChecks(Predicate<String> hasChanged) {
     Set<Constraint.Check> violated = new LinkedHashSet<>();
     Map<Constraint.Check, Scalar> conditions = new LinkedHashMap<>();
     TableExpressions expressions = new TableExpressions(context, table);
@@ -174,9 +176,12 @@ public final class TableVerifier {
       }
     }
     conditions
-        .values()
-        .removeIf(
-            condition -> !Scalars.isImmutable(condition) || Scalars.mayFormatFloats(condition));
+        .entrySet()
+        .removeIf(entry ->
+            Scalars.mayFormatFloats(entry.getValue())
+                || !(hasChanged.test(entry.getKey().expression())
+                    ? Scalars.isDeclaredImmutable(entry.getValue())
+                    : Scalars.isImmutable(entry.getValue())));
     if (!conditions.isEmpty()) {
       visitRows((_, value) -> {
         Object[] row = layout.getRowCodec().decode(value);

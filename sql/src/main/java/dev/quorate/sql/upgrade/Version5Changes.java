@@ -109,7 +109,15 @@ public final class Version5Changes {
         .toList();
   }
 
-  boolean isAffected(String expression) {
+  /**
+   * Returns whether the raise has changed {@code expression}, and its table is not yet repaired.
+   */
+  static boolean awaitsRepair(ExecutionContext context, Table table, String expression) {
+    return context.getCatalog().getUpgradeState().version4TableOids().contains(table.oid())
+        && new Version5Changes(context, table).isAffected(expression);
+  }
+
+  private boolean isAffected(String expression) {
     BindingTrace trace = new BindingTrace();
     try {
       TableExpressions expressions = new TableExpressions(context, table);

@@ -27,11 +27,11 @@ matter of reading the old code, so they are gated too. Until the raise, those bu
 Every earlier raise verified all expression indexes and generated columns. This one changes three results: [a routine's
 collation](bugs/function-ignores-argument-collation.md), and [the type of `NULLIF` and of a literal beside an array domain](bugs/definition-keeps-operand-domain.md).
 `Version5Changes` binds each stored expression and marks it only if one of those rules applies. A routine's body is bound only when it runs, so its
-text and parameter types decide. Other indexes stay in use, and a generated column whose type was widened keeps its values, also in a marked table.
+text decides. Other indexes stay in use, and a generated column whose type was widened keeps its values, also in a marked table.
 A fix that changes another stored result must add its rule there.
 
 A partition key gets `COLLATE "default"` on the arguments of its calls instead. Moving its rows was rejected: their partitions may not exist, and
-queries would miss them meanwhile. A key whose result changes inside a body is not rewritten, and `quorate verify` reports its rows.
+queries would miss them meanwhile. A key whose result changes inside a body [loses its pruning](bugs/raise-changes-partition-key.md).
 
 Verifying the indexes on users' functions at the raise, to repair what 8459effd may have damaged, was rejected. The repair cannot know its writers'
 search path, and would disable healthy indexes. Scans now recheck such entries, and `quorate verify` reports the index.

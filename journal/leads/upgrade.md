@@ -14,7 +14,7 @@
 | `'lower'::regproc` in a view gets 42725 after the upgrade | [Fixed](../bugs/upgrade-shadows-enum-named-trigger.md) |
 | `verify` reports damage after `REVOKE EXECUTE` | Refuted for checks, since it skips those that call a function. For an index it says that an entry cannot be computed, with the error, which is true; read |
 | `verify` reports damage after a domain's `NOT VALID` check | Read: only where an index or check casts a row's value to the domain, so that a restore would fail too |
-| The raise from 4 does not validate a check whose function's result changes | [Fixed](../bugs/raise-keeps-violated-check-valid.md) for tables. A domain's checks are not validated again; read |
+| The raise from 4 does not validate a check whose function's result changes | [Fixed](../bugs/raise-keeps-violated-check-valid.md) |
 | The repair does not check an exclusion constraint | [Fixed](../bugs/unrepaired-exclusion-index-accepts-conflict.md) |
 | Time zone data does not cover domain checks and partition bounds | Partition keys are covered; read. Domain checks were not tried |
 | `GRANT CONNECT` at version 3 is not stored | Open; read. c8213dc3 has no record for it, so repeat the grant after the upgrade |

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.upgrade.CatalogRecords;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results that cluster version 5 corrects, and the repair of those that were stored. */
 class Version5ResultsTest {
@@ -34,6 +36,9 @@ class Version5ResultsTest {
         AS 'DECLARE copy text := $1; BEGIN RETURN lower(copy); END';
       CREATE FUNCTION fold_ascii(text) RETURNS text IMMUTABLE LANGUAGE sql
         AS 'SELECT public.fold($1 COLLATE "C")';
+      CREATE FUNCTION fold_name(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'DECLARE label name := $1; BEGIN RETURN public.fold /* name */ (label); END';
+      CREATE FUNCTION fold_any(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
       CREATE FUNCTION fold_standard(text) RETURNS text IMMUTABLE RETURN lower($1);
       CREATE FUNCTION repeat_twice(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || $1';
       CREATE TABLE item (
@@ -66,6 +71,7 @@ class Version5ResultsTest {
           """
           fold(code)                    | éa     | Éa
           fold_variable(code)           | éa     | Éa
+          fold_name(title)              | éa     | Éa
           fold(title COLLATE "C")       | éa     | Éa
           fold_ascii(title)             | éa     | Éa
           CASE id WHEN 1 THEN wrap(price) END | domain | base
@@ -97,7 +103,10 @@ class Version5ResultsTest {
 
     assertThat(usesIndex(lookup)).isTrue();
     assertThat(session.query(lookup + " AND id + 0 = 1")).containsExactly("1");
-    assertThat(session.query(valueQuery)).containsExactly(newResult + "|" + newResult + "|0.3300");
+    // A column that calls a user's function keeps its values.
+    String storedResult = expression.matches(".*(fold|wrap).*") ? oldResult : newResult;
+    assertThat(session.query(valueQuery))
+        .containsExactly(newResult + "|" + storedResult + "|0.3300");
   }
 
   @Test
@@ -146,6 +155,76 @@ class Version5ResultsTest {
     database.migrate();
     assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
         .containsExactly("broken");
+  }
+
+  @Test
+  void affectedCheckOfADomainBecomesNotValid() {
+    session.execute(
+        """
+        CREATE DOMAIN word AS text COLLATE "C"
+          CONSTRAINT changed CHECK (fold(VALUE) <> '') CONSTRAINT kept CHECK (VALUE <> '')
+        """);
+    database.raiseClusterVersion();
+    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+        .containsExactly("changed");
+  }
+
+  @Test
+  void generatedColumnKeepsTheResultOfItsWritersTimeZone() {
+    session.execute(
+        """
+        CREATE FUNCTION get_day(amount, timestamptz) RETURNS text IMMUTABLE LANGUAGE sql
+          AS 'SELECT NULLIF($2::date::text, $1::text)';
+        CREATE TABLE invoice (
+          price amount, created timestamptz, day text GENERATED ALWAYS AS (get_day(price, created)) STORED);
+        SET TimeZone = 'Asia/Tokyo';
+        INSERT INTO invoice VALUES (1, '2026-01-01 20:00Z')
+        """);
+    List<String> expected = session.query("SELECT day FROM invoice");
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(session.query("SELECT day FROM invoice")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          fold(title COLLATE "C")  | true
+          fold_any(code)           | true
+          fold(fold_standard(code)) | true
+          fold(fold(code))         | true
+          fold_ascii(title)        | false
+          wrap(price)              | false
+          (sizes = '{1.54}')::text | false
+          """)
+  void queryFindsTheRowsOfAnAffectedPartitionKey(String key, boolean keepsResults) {
+    session.execute(
+        """
+        CREATE TABLE part (LIKE item) PARTITION BY LIST ((%s));
+        CREATE TABLE earlier PARTITION OF part FOR VALUES IN ('éa', 'domain', 'true');
+        CREATE TABLE later PARTITION OF part FOR VALUES IN ('Éa', 'base', 'false');
+        INSERT INTO part SELECT * FROM item WHERE id = 1
+        """
+            .formatted(key));
+    database.raiseClusterVersion();
+    database.migrate();
+
+    String value = session.query("SELECT " + key + " FROM part").getFirst();
+    assertThat(session.query("SELECT id FROM part WHERE %s = '%s'".formatted(key, value)))
+        .containsExactly("1");
+    assertThat(CatalogRecords.findProblems(database, "earlier").isEmpty()).isEqualTo(keepsResults);
+    assertThat(CatalogRecords.findProblems(database, "later")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The raise cannot rewrite the collation within a body",
+      withExceptions = AssertionError.class)
+  void partitionKeyKeepsTheResultOfABody() {
+    queryFindsTheRowsOfAnAffectedPartitionKey("fold_ascii(title)", true);
   }
 
   @Test

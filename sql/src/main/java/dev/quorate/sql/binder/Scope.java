@@ -76,11 +76,11 @@ public final class Scope {
    * result.
    */
   boolean keepsOperandDomain() {
+    BindingTrace trace = statement.findTrace();
+    if (trace != null) {
+      trace.recordOperandWithoutDomain();
+    }
     if (resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
-      BindingTrace trace = statement.findTrace();
-      if (trace != null) {
-        trace.recordOperandWithoutDomain();
-      }
       return false;
     }
     return clause.isStoredExpression()

@@ -14,7 +14,7 @@ public final class RoutineCalls {
   static final Pattern STORED_CALL = Pattern.compile("pg_routine_([0-9]{1,10})");
   private static final Pattern CALLED_NAME =
       Pattern.compile(
-          "(?:\"((?:[^\"]|\"\")++)\"|(?<![\\p{L}\\p{N}_$])([\\p{L}_][\\p{L}\\p{N}_$]*+))\\s*+\\(");
+          "(?:\"((?:[^\"]|\"\")++)\"|(?<![\\p{L}\\p{N}_$])([\\p{L}_][\\p{L}\\p{N}_$]*+))\\s*+(?:\\(|/\\*|--)");
 
   private RoutineCalls() {}
 

@@ -71,10 +71,11 @@ final class GeneratedColumnRepair {
     UpgradeState state = context.getCatalog().getUpgradeState();
     return new GeneratedColumns(
         new TableExpressions(context, table),
+        // A user's function can have depended on its writer's settings, or have been replaced.
         expression ->
-            (state.unverifiedTableOids().contains(table.oid())
-                    && RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty())
-                || Version5Changes.awaitsRepair(context, table, expression));
+            RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty()
+                && (state.unverifiedTableOids().contains(table.oid())
+                    || Version5Changes.awaitsRepair(context, table, expression)));
   }
 
   private void repairRow(byte[] key) {

@@ -18,6 +18,7 @@ import dev.quorate.sql.catalog.RoutineTypes;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.dml.TableExpressions;
 import dev.quorate.sql.error.SqlException;
+import dev.quorate.sql.function.PolymorphicTypes;
 import dev.quorate.sql.parser.Parser;
 import dev.quorate.sql.parser.SqlPrinter;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -26,7 +27,6 @@ import dev.quorate.sql.type.DataType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -80,7 +80,8 @@ public final class Version5Changes {
 
   /**
    * Writes the collations of version 4 into the partition keys of the editor's database. Rows
-   * cannot move to partitions that may not exist, so a key keeps its results.
+   * cannot move to partitions that may not exist, so a key keeps its results. It also marks the
+   * affected checks of domains as not valid.
    */
   public static void keepPartitionKeys(CatalogEditor editor, ExecutionContext context) {
     for (Table table : editor.getCatalog().list(Table.class)) {
@@ -95,16 +96,34 @@ public final class Version5Changes {
         }
       }
     }
+    editor
+        .getCatalog()
+        .list(DomainType.class)
+        .forEach(domain -> markChecksNotValid(editor, context, domain));
+  }
+
+  /** A dump then adds such a check after the values, which may now violate it. */
+  private static void markChecksNotValid(
+      CatalogEditor editor, ExecutionContext context, DomainType domain) {
+    Table rules = domain.toTable();
+    Version5Changes changes = new Version5Changes(context.withCatalog(editor.getCatalog()), rules);
+    for (Constraint.Check check : domain.checks()) {
+      if (check.validated() && changes.isAffected(check.expression())) {
+        rules = rules.withConstraint(check.withValidated(false));
+        editor.put(domain.withRules(rules));
+      }
+    }
   }
 
   /** Returns the OIDs of the databases that need {@link #keepPartitionKeys}. */
   public static List<Integer> listDatabasesToRewrite(Catalog catalog) {
     return catalog.listDatabaseCatalogs().stream()
         .filter(database ->
-            database.list(Table.class).stream()
-                .flatMap(table -> Stream.ofNullable(table.partitionKey()))
-                .flatMap(key -> key.getExpressions().stream())
-                .anyMatch(RoutineDefinition::mayBeCalledBy))
+            !database.list(DomainType.class).isEmpty()
+                || database.list(Table.class).stream()
+                    .flatMap(table -> Stream.ofNullable(table.partitionKey()))
+                    .flatMap(key -> key.getExpressions().stream())
+                    .anyMatch(RoutineDefinition::mayBeCalledBy))
         .map(Catalog::getDatabaseOid)
         .toList();
   }
@@ -131,36 +150,32 @@ public final class Version5Changes {
       return false;
     }
     List<RoutineDefinition> routines = RoutineCalls.findReachable(catalog, expression);
-    boolean hasNullIf =
-        routines.stream().anyMatch(routine -> getSource(routine).contains("nullif"));
     return trace.hasOperandWithoutDomain()
-        || routines.stream().anyMatch(routine -> mayDropDomain(routine, hasNullIf))
-        || ((trace.hasCollatedCall()
-                || (routines.size() > 1 && routines.stream().anyMatch(this::mayPassCollation)))
+        || mayDropDomain(routines)
+        || ((trace.hasCollatedCall() || mayPassCollation(routines))
             && routines.stream()
                 .anyMatch(routine -> COLLATED_OPERATION.matcher(getSource(routine)).find()));
   }
 
-  /** {@code hasNullIf} covers the callers of {@code routine}, which get its result. */
-  private boolean mayDropDomain(RoutineDefinition routine, boolean hasNullIf) {
-    Predicate<DataType> isDropped = type -> type.isDomain() && (hasNullIf || type.isArray());
-    return hasParameter(routine, isDropped)
-        || RoutineTypes.getResultType(catalog, routine).contains(isDropped)
-        || catalog.list(DomainType.class).stream()
-            .filter(domain -> getSource(routine).contains(domain.name().toLowerCase(Locale.ROOT)))
-            .map(domain -> Objects.requireNonNull(catalog.findType(domain.oid())))
-            .anyMatch(isDropped);
+  /** A body can get a domain from a column, a field or another routine, without naming it. */
+  private boolean mayDropDomain(List<RoutineDefinition> routines) {
+    return catalog.list(DomainType.class).stream()
+        .anyMatch(domain ->
+            routines.stream()
+                .map(Version5Changes::getSource)
+                .anyMatch(source ->
+                    source.contains("nullif")
+                        || (domain.baseType().isArray() && source.contains("{"))));
   }
 
-  private boolean mayPassCollation(RoutineDefinition routine) {
-    return getSource(routine).contains("collate")
-        || getSource(routine).contains("::name")
-        || hasParameter(routine, type -> type.getCollation() == Collation.C);
-  }
-
-  private boolean hasParameter(RoutineDefinition routine, Predicate<DataType> test) {
-    return RoutineTypes.listParameterTypes(catalog, routine).stream()
-        .anyMatch(type -> type.contains(test));
+  /** Any nested or recursive call, or a parameter's default, can have another collation. */
+  private static boolean mayPassCollation(List<RoutineDefinition> routines) {
+    return routines.size() > 1
+        || routines.stream()
+            .anyMatch(routine ->
+                getSource(routine).contains(routine.name().toLowerCase(Locale.ROOT))
+                    || routine.parameters().stream()
+                        .anyMatch(parameter -> parameter.defaultExpression() != null));
   }
 
   private static String getSource(RoutineDefinition routine) {
@@ -176,12 +191,19 @@ public final class Version5Changes {
         Trees.rewrite(
             Parser.parseExpression(text),
             node -> node instanceof Expr.FunctionCall call ? keepCollation(call) : node);
-    return key.withSource(SqlPrinter.print(rewritten), key.name(), key.type());
+    String kept = SqlPrinter.print(rewritten);
+    // No query has this expression, so none prunes the partition of a row whose key has changed.
+    return key.withSource(
+        isAffected(kept) ? "COALESCE(" + kept + ", " + kept + ")" : kept, key.name(), key.type());
   }
 
   private Expr keepCollation(Expr.FunctionCall call) {
-    if (catalog.find(RoutineDefinition.class, RoutineDefinition.findStoredOid(call.name()))
-        == null) {
+    RoutineDefinition routine =
+        catalog.find(RoutineDefinition.class, RoutineDefinition.findStoredOid(call.name()));
+    // A polymorphic parameter has always had its argument's collation.
+    if (routine == null
+        || RoutineTypes.listParameterTypes(catalog, routine).stream()
+            .anyMatch(PolymorphicTypes::isPolymorphic)) {
       return call;
     }
     Expr rewritten =
@@ -194,6 +216,9 @@ public final class Version5Changes {
   private Expr removeCollation(Expr argument) {
     if (argument instanceof Expr.NamedArgument named) {
       return new Expr.NamedArgument(named.name(), removeCollation(named.value()), named.position());
+    }
+    if (argument instanceof Expr.Collate collate) {
+      return removeCollation(collate.operand());
     }
     return hasCollationC(argument) ? addCollation(argument, "default") : argument;
   }

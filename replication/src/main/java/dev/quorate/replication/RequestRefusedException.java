@@ -1,7 +1,7 @@
 package dev.quorate.replication;
 
 /** An operator's request changed nothing; the message says why. */
-public final class RequestRefusedException extends Exception {
+public sealed class RequestRefusedException extends Exception permits IntentPendingException {
   private static final long serialVersionUID = 1;
 
   public RequestRefusedException(String message) {

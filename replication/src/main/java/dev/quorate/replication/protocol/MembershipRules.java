@@ -57,8 +57,10 @@ final class MembershipRules {
           throw new RequestRefusedException(
               "node " + nodeId + " is a voter; only a learner can be a spare");
         }
-        yield current.withMember(
-            learner.withRole(isSpare ? Member.Role.SPARE : Member.Role.LEARNER));
+        yield isSpare == (learner.role() == Member.Role.SPARE)
+            ? current
+            : current.withMember(
+                learner.withRole(isSpare ? Member.Role.SPARE : Member.Role.LEARNER));
       }
       case MembershipChange.Replace(int voterId, int spareId) -> {
         if (!current.hasRole(voterId, Member.Role.VOTER)

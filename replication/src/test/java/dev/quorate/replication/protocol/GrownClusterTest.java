@@ -393,12 +393,13 @@ class GrownClusterTest {
     assertThat(scenario.commitTransaction(scenario.waitForCoordinator(1)).isCommitted()).isTrue();
   }
 
-  @Test
-  void fiveVotersResumeAfterPowerLossWithoutTheirLearner() {
-    growth.growTo(5);
-    growth.addLearner();
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void votersResumeAfterPowerLossWithoutTheirLearner(int voterCount) {
+    growth.growTo(voterCount);
+    new Growth(scenario.cluster).addLearner();
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
-    scenario.cluster.getNodes().subList(0, 5).forEach(SimulatedNode::start);
+    scenario.cluster.getNodes().subList(0, voterCount).forEach(SimulatedNode::start);
     int coordinatorId = scenario.waitForCoordinator(ALL_NODES);
     assertThat(scenario.commitTransaction(coordinatorId).isCommitted()).isTrue();
   }

@@ -1,8 +1,10 @@
 package dev.quorate.replication.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.EventStatus;
+import dev.quorate.replication.IntentPendingException;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.RequestRefusedException;
@@ -26,6 +28,8 @@ class InterruptedPromotionTest {
     scenario.electAndWaitUntilReady(1);
     new Growth(scenario.cluster).addLearner();
     committed = scenario.commitTransaction(1);
+    assertThatThrownBy(this::promoteLearner).isInstanceOf(IntentPendingException.class);
+    scenario.runFor(100);
     scenario.waitForConvergence(1, 2, 3, 4);
     scenario.blockEventsTo(2, 3);
     scenario.network.intercept((_, message) ->
@@ -35,12 +39,16 @@ class InterruptedPromotionTest {
     for (int count = 0; count < 30; count++) {
       scenario.begin(1).write().commit();
     }
-    scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
+    promoteLearner();
     scenario.runFor(200);
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
     scenario.getNode(1).wipeDisk();
     scenario.runFor(100);
     scenario.network.heal();
+  }
+
+  private void promoteLearner() throws RequestRefusedException {
+    scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
   }
 
   @Test

@@ -51,7 +51,10 @@ final class SpareOperator {
 
   private void addSpare(Replica replica) {
     Configuration configuration = replica.getStatus().configuration();
-    List<Member> learners = configuration.listMembers(Member.Role.LEARNER);
+    List<Member> learners =
+        configuration.members().stream()
+            .filter(member -> !member.voter() && member.role() != Member.Role.SPARE)
+            .toList();
     int nodeId = cluster.getNodes().size() + 1;
     try {
       if (!learners.isEmpty()) {

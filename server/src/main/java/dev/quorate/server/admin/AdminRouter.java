@@ -14,8 +14,11 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs an {@link AdminRequest} on a chosen node, this one included, and waits for its result. */
 final class AdminRouter {
   private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a replaced coordinator may take to answer. */
+  private static final long GRACE_MILLIS = 500;
+
+  private static final long SWITCHOVER_GRACE_MILLIS = 5_000;
 
   private record Response<T>(@Nullable String error, @Nullable T result) {}
 
@@ -67,18 +75,49 @@ final class AdminRouter {
     replica.getStreams().setHandler(ChannelKind.ADMIN, (_, input, output) -> answer(input, output));
   }
 
+  /** Stops waiting for a coordinator that has been replaced, and asks its successor for locks. */
   <T> T sendToCoordinator(AdminRequest request, Class<T> resultType) {
-    CoordinatorView view =
+    int coordinatorId =
         AdminException.awaitResult(
-            replica
-                .getTracker()
-                .awaitView(current -> current.coordinatorId() != CoordinatorView.NO_COORDINATOR),
-            COORDINATOR_TIMEOUT,
-            "a coordinator");
-    return sendToNode(view.coordinatorId(), request, resultType);
+                replica
+                    .getTracker()
+                    .awaitView(view -> view.coordinatorId() != CoordinatorView.NO_COORDINATOR),
+                COORDINATOR_TIMEOUT,
+                "a coordinator")
+            .coordinatorId();
+    CompletableFuture<?> replacement =
+        replica.getTracker().awaitView(view -> isReplaced(coordinatorId, view));
+    // The answer to a switchover follows the replacement.
+    long graceMillis =
+        request instanceof AdminRequest.SwitchOver ? SWITCHOVER_GRACE_MILLIS : GRACE_MILLIS;
+    CompletableFuture<?> abandonment =
+        replacement.thenRunAsync(
+            () -> {}, CompletableFuture.delayedExecutor(graceMillis, TimeUnit.MILLISECONDS));
+    try {
+      return sendToNode(coordinatorId, request, resultType, abandonment);
+    } catch (AdminException e) {
+      if (request instanceof AdminRequest.ListLocks && replacement.isDone()) {
+        return sendToCoordinator(request, resultType);
+      }
+      throw e;
+    } finally {
+      replacement.cancel(false);
+    }
+  }
+
+  private static boolean isReplaced(int coordinatorId, CoordinatorView view) {
+    return view.coordinatorId() == CoordinatorView.NO_COORDINATOR
+        ? view.quorumLost()
+        : view.coordinatorId() != coordinatorId;
   }
 
   <T> T sendToNode(int nodeId, AdminRequest request, Class<T> resultType) {
+    return sendToNode(nodeId, request, resultType, new CompletableFuture<>());
+  }
+
+  /** Ends the wait for the answer when {@code abandonment} completes normally. */
+  private <T> T sendToNode(
+      int nodeId, AdminRequest request, Class<T> resultType, CompletableFuture<?> abandonment) {
     if (nodeId == localNodeId) {
       Object result = handler.apply(request);
       return resultType.isInstance(result)
@@ -95,6 +134,7 @@ final class AdminRouter {
               nodeId,
               ChannelKind.ADMIN,
               (_, input, output) -> {
+                var _ = abandonment.thenRun(() -> closeInput(input));
                 mapper.writeValue(output, request);
                 received.set(mapper.readValue(new ReservingInput(input), responseType));
               });
@@ -104,7 +144,21 @@ final class AdminRouter {
       }
       return Objects.requireNonNull(response.result());
     } catch (IOException e) {
-      throw new AdminException("no answer from node " + nodeId + ": " + e.getMessage());
+      throw new AdminException(
+          "no answer from node %d: %s"
+              .formatted(
+                  nodeId,
+                  abandonment.isDone()
+                      ? "it is no longer the coordinator, and may have carried out the request"
+                      : e.getMessage()));
+    }
+  }
+
+  private static void closeInput(InputStream input) {
+    try {
+      input.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

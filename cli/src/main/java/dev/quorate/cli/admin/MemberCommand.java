@@ -99,10 +99,28 @@ public final class MemberCommand {
       @Mixin ForceOption force,
       @Mixin ClusterOptions cluster)
       throws SQLException, IOException, InterruptedException {
+    promoteInsteadOf(Member.NO_NODE, nodeId, catchUp, force, cluster);
+  }
+
+  /**
+   * Fails if {@code oldNodeId}, unless it is {@link Member#NO_NODE}, is removed during the wait.
+   */
+  private static void promoteInsteadOf(
+      int oldNodeId, int nodeId, CatchUpOptions catchUp, ForceOption force, ClusterOptions cluster)
+      throws SQLException, IOException, InterruptedException {
     long deadlineNanos = catchUp.computeDeadlineNanos();
     ProgressPrinter progress = new ProgressPrinter();
     try (AdminConnection connection = cluster.connect(StatusClient::isCoordinator)) {
-      while (!findMember(connection.fetchStatus(), nodeId).voter()) {
+      for (NodeStatus status = connection.fetchStatus();
+          !findMember(status, nodeId).voter();
+          status = connection.fetchStatus()) {
+        if (oldNodeId != Member.NO_NODE
+            && status.members().stream().noneMatch(member -> member.nodeId() == oldNodeId)) {
+          throw new SQLException(
+              "node %d has been removed meanwhile, perhaps for a spare, so node %d stays a learner"
+                  .formatted(oldNodeId, nodeId),
+              REFUSED);
+        }
         try {
           force.callFunction(connection, "quorate_promote_learner", nodeId);
         } catch (SQLException e) {
@@ -177,7 +195,7 @@ public final class MemberCommand {
       force.isSet = true;
     }
     if (voter) {
-      promoteLearner(newNodeId, catchUp, force, cluster);
+      promoteInsteadOf(oldNodeId, newNodeId, catchUp, force, cluster);
     }
     removeMember(oldNodeId, force, cluster);
   }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,49 @@ class GrowthIT {
       cluster.kill(1);
       runSql(cluster, 3, "INSERT INTO item VALUES (2)");
       assertThat(runSql(cluster, 2, "SELECT count(*) FROM item")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void threeVotersResumeWithoutTheirLearnerAndPromoteItInOneCall() throws Exception {
+    try (LocalCluster cluster = AdminCommands.startCluster(directory)) {
+      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)");
+      runCommand(cluster, "member", "add", "4", getAddress(cluster, 4)).assertSuccess();
+      cluster.waitUntilCaughtUp();
+      String clusterId = cluster.getStatus(1).orElseThrow().clusterId();
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.kill(nodeId);
+        Files.delete(Path.of("/dev/shm/quorate-" + clusterId + "-" + nodeId));
+      }
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.start(nodeId, "--cluster=4=" + getAddress(cluster, 4));
+      }
+      cluster.waitUntilCaughtUp();
+      assertThat(runSql(cluster, 1, "SELECT count(*) FROM item")).isEqualTo("1");
+
+      cluster.start(4);
+      cluster.waitUntilCaughtUp();
+      runSql(cluster, 1, "SELECT quorate_promote_learner(4)");
+    }
+  }
+
+  @Test
+  void replacementPromotesNoOneOnceTheOldVoterIsGone() throws Exception {
+    try (LocalCluster cluster = AdminCommands.startCluster(directory)) {
+      int coordinatorId = cluster.waitForCoordinator();
+      int oldId = coordinatorId % 3 + 1;
+      String address = getAddress(cluster, 4);
+      FutureTask<CommandResult> replacement =
+          new FutureTask<>(() ->
+              runCommand(cluster, "member", "replace", "" + oldId, "4", address, "--timeout=60"));
+      Thread.ofPlatform().daemon().start(replacement);
+      while (cluster.getStatus(coordinatorId).map(status -> status.members().size()).orElse(0)
+          < 4) {
+        Thread.sleep(50);
+      }
+      runCommand(cluster, "member", "remove", "" + oldId).assertSuccess();
+
+      assertThat(replacement.get().output()).contains("node 4 stays a learner");
     }
   }
 

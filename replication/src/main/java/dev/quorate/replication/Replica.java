@@ -121,6 +121,12 @@ public interface Replica {
    */
   void onStorageWaits(long readStallMillis, boolean awaitsApplier);
 
+  /**
+   * Reports for how long a sync of a file of the row store has waited, or 0. It tells a hung disk
+   * from an applier that is busy, and applies until the next report.
+   */
+  void onRowDiskWait(long waitMillis);
+
   /** Holds this node's log from {@code lsn}, up to its size limit, instead of any earlier LSN. */
   void holdLog(long lsn);
 

@@ -159,6 +159,22 @@ final class LogRetention {
         .toList();
   }
 
+  /**
+   * Returns true if a snapshot is being sent, and needs events that were abandoned as damaged. Only
+   * a later flush, after the end of the transactions that began before them, can be installed.
+   */
+  boolean isSnapshotBlocked() {
+    return !pinnedLsnsByFollower.isEmpty() && flushedReplayLsn <= log.getTerms().getBase().lsn();
+  }
+
+  /** Returns a request for each active transaction whose first event has been abandoned. */
+  List<AbortRequest> listDamagedTransactions() {
+    return log.getIndex().transactions.listActive().stream()
+        .takeWhile(entry -> entry.firstLsn() <= log.getTerms().getBase().lsn())
+        .map(entry -> new AbortRequest(entry.transactionId(), false))
+        .toList();
+  }
+
   /** Trims the log, sparing what is held up to the size limit. */
   void trim() {
     LogIndex index = log.getIndex();

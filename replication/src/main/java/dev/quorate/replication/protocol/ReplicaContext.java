@@ -56,6 +56,9 @@ final class ReplicaContext {
   long readStallMillis;
   boolean awaitsApplier;
 
+  /** See {@link Replica#onRowDiskWait}. */
+  long rowDiskWaitMillis;
+
   /** When {@link #awaitsApplier} last became true. */
   long applierWaitStartMillis;
 

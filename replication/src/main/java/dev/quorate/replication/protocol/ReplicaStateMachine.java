@@ -114,6 +114,8 @@ public final class ReplicaStateMachine implements Replica {
       node.retention.trim();
       if (node.retention.isHeldPastLimit()) {
         releaseLog();
+      } else if (node.retention.isSnapshotBlocked()) {
+        node.retention.listDamagedTransactions().forEach(this::requestAbort);
       }
       node.retention.listShortageRequests().forEach(this::requestAbort);
     }
@@ -419,6 +421,11 @@ public final class ReplicaStateMachine implements Replica {
     if (readStallMillis >= node.settings.electionTimeoutMillis()) {
       node.limitReadiness(MessageBody.Readiness.SUSPECT);
     }
+  }
+
+  @Override
+  public void onRowDiskWait(long waitMillis) {
+    node.rowDiskWaitMillis = waitMillis;
   }
 
   @Override

@@ -108,12 +108,14 @@ final class Watchdog {
       return describeBlockingStall(applyMillis);
     }
     // Not through checkTimeout, which would hold back the timestamp whenever a sync is pending.
-    long diskMillis = Math.min(applyMillis, node.log.getSyncWaitMillis(nowMillis));
+    long diskMillis =
+        Math.min(getUnexcusedStallMillis(nowMillis), node.log.getSyncWaitMillis(nowMillis));
     if (diskMillis >= probation.chooseTimeoutMillis(electionTimeoutMillis / 2, Long.MAX_VALUE)) {
       return "its disk stalled for " + diskMillis + " ms just after a failover";
     }
     long applierWaitMillis = node.awaitsApplier ? nowMillis - node.applierWaitStartMillis : 0;
-    long blockedMillis = Math.max(node.readStallMillis, Math.min(applierWaitMillis, diskMillis));
+    long blockedMillis =
+        Math.max(node.readStallMillis, Math.min(applierWaitMillis, getDiskStallMillis(nowMillis)));
     long blockedTimeoutMillis =
         probation.chooseTimeoutMillis(electionTimeoutMillis / 2, blockingTimeoutMillis);
     if (blockedMillis >= electionTimeoutMillis / 2
@@ -269,8 +271,19 @@ final class Watchdog {
   }
 
   private long getApplyStallMillis(long nowMillis) {
+    return Math.max(getUnexcusedStallMillis(nowMillis), getDiskStallMillis(nowMillis));
+  }
+
+  private long getUnexcusedStallMillis(long nowMillis) {
     return applyTimer.getStallMillis(nowMillis)
         - (peersAreReady ? 0 : node.applyFeed.getAllowanceMillis());
+  }
+
+  /** Returns for how long the applier has stalled with a disk. No commit's size excuses that. */
+  private long getDiskStallMillis(long nowMillis) {
+    return Math.min(
+        applyTimer.getStallMillis(nowMillis),
+        Math.max(node.log.getSyncWaitMillis(nowMillis), node.rowDiskWaitMillis));
   }
 
   /** A huge event shows no progress until all of it has arrived. */

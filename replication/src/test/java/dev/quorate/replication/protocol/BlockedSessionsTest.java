@@ -51,6 +51,20 @@ class BlockedSessionsTest {
     assertThat(scenario.cluster.getNowMillis() - startMillis).isLessThan(1_650);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stalledApplierIsCutShortOnlyIfTheDiskOfItsRowsHangs(boolean isDiskHung) {
+    Workload.start(scenario.cluster, 30);
+    scenario.getNode(1).setApplierStalled(true);
+    scenario.getNode(1).submit(replica -> replica.onStorageWaits(0, true));
+    for (int millis = 0; millis < 1_650; millis += SAMPLE_MILLIS) {
+      scenario.getProcess(1).getReplica().onRowDiskWait(isDiskHung ? millis : 0);
+      scenario.runFor(SAMPLE_MILLIS);
+    }
+
+    assertThat(scenario.getProcess(1).getReadyTerm()).isEqualTo(isDiskHung ? 0 : 1);
+  }
+
   @Test
   void waitForTheApplierAtTheEndOfAShortStallCausesNoElection() {
     Workload.start(scenario.cluster, 3);

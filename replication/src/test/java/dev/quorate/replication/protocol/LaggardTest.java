@@ -77,6 +77,19 @@ class LaggardTest {
   }
 
   @Test
+  void transactionBehindADamagedEventIsAbortedIfItBlocksASnapshot() {
+    Scenario.Transaction open = scenario.begin(1).write();
+    scenario.getNode(5).kill();
+    scenario.commitTransactions(1, 200);
+    scenario.getNode(1).getDisk().damage(20);
+    scenario.getNode(5).start();
+    scenario.waitUntil(() -> scenario.getProcess(1).getAbortRequesterIds().containsKey(open.id));
+
+    open.abort();
+    scenario.waitForConvergence(ALL_NODES);
+  }
+
+  @Test
   void followerWithHungDiskIsSentOnlyOneWindow() {
     scenario.getNode(5).setDiskStalled(true);
     scenario.commitTransactions(1, 2_000);

@@ -82,6 +82,26 @@ class StallTest {
     assertThat(scenario.getProcess(1).getReadyTerm()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeCommitDoesNotExtendTimeoutOfHungDisk(boolean isLogHung) {
+    Scenario.Transaction large = scenario.begin(1);
+    for (int index = 0; index < 100_000; index++) {
+      large.write();
+    }
+    scenario.waitUntil(() -> scenario.getStatus(1).appliedLsn() == scenario.getStatus(1).lastLsn());
+    scenario.getNode(1).setApplierStalled(true);
+    large.commit();
+    scenario.runFor(100);
+    scenario.getNode(1).setDiskStalled(isLogHung);
+    scenario.commitTransaction(1);
+    for (int millis = 0; millis < 2_300; millis += 50) {
+      scenario.getProcess(1).getReplica().onRowDiskWait(isLogHung ? 0 : millis);
+      scenario.runFor(50);
+    }
+    assertThat(scenario.getProcess(1).getReadyTerm()).isZero();
+  }
+
   @Test
   void eventsThatAreAppliedOnTheirOwnDoNotExtendTimeoutOfRowStore() {
     Scenario.Transaction large = scenario.begin(1);

@@ -30,6 +30,7 @@ final class ApplyThread implements AutoCloseable {
   private final BatchWorker<Item> worker;
   private final AtomicLong unreportedLsn = new AtomicLong();
   private final List<LogEvent> batch = new ArrayList<>();
+  private volatile long applyingLsn;
   private long batchBytes;
   private boolean batchOpensTerm;
   private Set<Long> reportedIdsShortOfSpace = Set.of();
@@ -47,6 +48,11 @@ final class ApplyThread implements AutoCloseable {
   /** Runs {@code task} after the events that were submitted before it. */
   void submitTask(BatchWorker.Task task) {
     worker.submit(new OrderedTask(task));
+  }
+
+  /** Returns the first LSN of the batch that is being applied, or 0. */
+  long getApplyingLsn() {
+    return applyingLsn;
   }
 
   /** Tells the state machine what was applied since the last call. */
@@ -85,7 +91,9 @@ final class ApplyThread implements AutoCloseable {
       reportSpaceShortage();
       return;
     }
+    applyingLsn = batch.getFirst().getLsn();
     database.apply(batch);
+    applyingLsn = 0;
     reportSpaceShortage();
     unreportedLsn.set(batch.getLast().getLsn());
     if (batchOpensTerm || batchBytes >= WAKE_UP_BYTES) {

@@ -147,7 +147,8 @@ public final class LocalReplica {
             endpoint,
             registry,
             resources);
-    storageWaits = new StorageWaitMonitor(database, protocolThread);
+    storageWaits =
+        new StorageWaitMonitor(database, protocolThread, applyThread, driver.getTracker());
     resources.add(
         new BatchWorker<Void>(
             "read-monitor",

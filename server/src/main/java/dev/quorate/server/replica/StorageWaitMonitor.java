@@ -1,5 +1,6 @@
 package dev.quorate.server.replica;
 
+import dev.quorate.storage.log.DurableFiles;
 import dev.quorate.transaction.engine.Database;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +17,21 @@ final class StorageWaitMonitor {
 
   private final Database database;
   private final ProtocolThread protocolThread;
+  private final ApplyThread applyThread;
+  private final CoordinatorTracker tracker;
+  private final DiskProbe rowDiskProbe;
+  private long sampledApplyingLsn;
   private long lastSampleNanos = System.nanoTime();
   private volatile boolean isReadStalled;
 
-  StorageWaitMonitor(Database database, ProtocolThread protocolThread) {
+  StorageWaitMonitor(
+      Database database,
+      ProtocolThread protocolThread,
+      ApplyThread applyThread,
+      CoordinatorTracker tracker) {
+    this.applyThread = applyThread;
+    this.tracker = tracker;
+    rowDiskProbe = new DiskProbe(() -> DurableFiles.syncPath(database.getProbeFile()));
     this.database = database;
     this.protocolThread = protocolThread;
   }
@@ -35,7 +47,19 @@ final class StorageWaitMonitor {
     lastSampleNanos = nowNanos;
     long stallMillis = database.getReadMonitor().sampleStallMillis(elapsedMillis);
     isReadStalled = stallMillis >= READ_STALL_MILLIS;
-    protocolThread.submitInput(
-        replica -> replica.onStorageWaits(stallMillis, database.hasApplierWaiters()));
+    long rowDiskWaitMillis = rowDiskProbe.sampleWaitMillis(elapsedMillis, isCoordinatorApplySlow());
+    protocolThread.submitInput(replica -> {
+      replica.onStorageWaits(stallMillis, database.hasApplierWaiters());
+      replica.onRowDiskWait(rowDiskWaitMillis);
+    });
+  }
+
+  /** Returns true if this node coordinates, and is still applying the batch of the last call. */
+  private boolean isCoordinatorApplySlow() {
+    long previousLsn = sampledApplyingLsn;
+    sampledApplyingLsn = applyThread.getApplyingLsn();
+    return previousLsn != 0
+        && previousLsn == sampledApplyingLsn
+        && tracker.getView().localCoordinator() != null;
   }
 }

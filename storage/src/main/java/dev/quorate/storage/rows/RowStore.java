@@ -226,6 +226,11 @@ public final class RowStore extends ReferenceCounted {
         + StoredSnapshot.getProperty(rocksDb, "rocksdb.cur-size-all-mem-tables");
   }
 
+  /** Returns a small file on the store's disk, which is missing once the store is replaced. */
+  public Path getProbeFile() {
+    return temporaryDirectory.resolveSibling("CURRENT");
+  }
+
   public long getUsableDiskBytes() {
     return temporaryDirectory.resolveSibling(".").toFile().getUsableSpace();
   }

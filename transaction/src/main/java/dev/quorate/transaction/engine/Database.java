@@ -322,6 +322,11 @@ public final class Database implements AutoCloseable {
     return current != null && current.history.hasViewWaiters();
   }
 
+  /** See {@link RowStore#getProbeFile}. */
+  public Path getProbeFile() {
+    return store.getProbeFile();
+  }
+
   public ReadMonitor getReadMonitor() {
     return store.getReadMonitor();
   }

@@ -22,7 +22,6 @@ import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Placement;
-import dev.quorate.replication.ReplicaStatus.Source;
 import dev.quorate.replication.ReplicaStatus.Takeover;
 import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.TakeoverDecision;
@@ -156,9 +155,7 @@ final class CoordinatorRole implements ReplicaRole {
   /** Returns whether a bulk load or a catch-up is sending as fast as the links allow. */
   boolean sendsBulkData() {
     return runsBulkLoad()
-        || followers.getStreams().stream()
-            .map(FollowerStream::getStatus)
-            .anyMatch(follower -> follower.responsive() && follower.source() != Source.MEMORY);
+        || followers.getStreams().stream().anyMatch(FollowerStream::receivesBulkData);
   }
 
   Backpressure getBackpressure() {
@@ -285,7 +282,7 @@ final class CoordinatorRole implements ReplicaRole {
     sendHeartbeats();
     readConfirmer.answerConfirmedReads();
     for (FollowerStream stream : followers.getStreams()) {
-      stream.flush();
+      stream.flush(followers.awaitsOtherCopies(stream));
     }
     updateApplyLag();
     if (!ready && node.applyFeed.getConsumedLsn() >= takeover.openingLsn()) {

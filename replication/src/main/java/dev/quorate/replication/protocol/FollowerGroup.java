@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** The coordinator's streams to the other members, and the quorum arithmetic over them. */
 final class FollowerGroup {
   private final ReplicaContext node;
+  private final long inheritedConfigurationLsn;
+
+  /** The node that an uncommitted configuration of an earlier term promotes, if any. */
+  private final int inheritedPromotedId;
+
   private List<FollowerStream> streams = new ArrayList<>();
   private List<FollowerStream> voterStreams = new ArrayList<>();
   private long[] values = new long[0];
@@ -22,6 +27,37 @@ final class FollowerGroup {
   FollowerGroup(ReplicaContext node, boolean unanimous) {
     this.node = node;
     rebuild(unanimous);
+    inheritedConfigurationLsn = node.log.getIndex().getConfigurationLsn();
+    inheritedPromotedId = findPromotedId();
+  }
+
+  private int findPromotedId() {
+    Configuration previous =
+        inheritedConfigurationLsn > node.log.getCommitLsn()
+            ? node.log.getIndex().findConfiguration(inheritedConfigurationLsn - 1)
+            : null;
+    return node.getConfiguration().listVoterIds().stream()
+        .filter(voterId -> previous != null && !previous.isVoter(voterId))
+        .findFirst()
+        .orElse(Member.NO_NODE);
+  }
+
+  /**
+   * Returns true if {@code stream} must get only committed events, because its follower lacks an
+   * earlier term's promotion. The events before that cannot commit first, so it gets them once the
+   * rest of a majority has synced them. One lost disk then does not leave it with the best log.
+   */
+  boolean awaitsOtherCopies(FollowerStream stream) {
+    long precedingLsn = inheritedConfigurationLsn - 1;
+    if (stream.followerId != inheritedPromotedId
+        || node.log.getCommitLsn() >= precedingLsn
+        || stream.getMatchedLsn() > precedingLsn) {
+      return false;
+    }
+    int copyCount =
+        countVoters(other ->
+            other.followerId != inheritedPromotedId && other.getDurableLsn() >= precedingLsn);
+    return copyCount + (node.log.getDurableLsn() >= precedingLsn ? 1 : 0) < getMajority() - 1;
   }
 
   /** Follows a change of the configuration or of the crash vector. */

@@ -29,6 +29,7 @@ final class FollowerStream {
   private final long inheritedLsn;
 
   private final StallTimer applyTimer = new StallTimer();
+  private final StallTimer catchUpTimer = new StallTimer();
 
   private boolean voter;
 
@@ -158,6 +159,17 @@ final class FollowerStream {
     return applyTimer.getStallMillis(node.nowMillis) >= node.settings.stallTimeoutMillis();
   }
 
+  /** Returns true during a catch-up, unless the follower is stuck, as with a full disk. */
+  boolean receivesBulkData() {
+    return isResponsive()
+        && !isFedFromMemory()
+        && catchUpTimer.getStallMillis(node.nowMillis) < 2 * node.settings.stallTimeoutMillis();
+  }
+
+  private boolean isFedFromMemory() {
+    return !needsSnapshot() && cursor.isInMemory();
+  }
+
   long getRound() {
     return round;
   }
@@ -199,6 +211,7 @@ final class FollowerStream {
       }
     }
     applyTimer.update(node.nowMillis, getApplyBacklog() > 0, appliedLsn);
+    catchUpTimer.update(node.nowMillis, !isFedFromMemory() && !isReceivingSnapshot(), durableLsn);
   }
 
   void onRejection(AppendRejection rejection) {
@@ -237,10 +250,12 @@ final class FollowerStream {
    * outrank, and so refuse, a candidate that needs its vote, while being unable to campaign. So the
    * first uncommitted event that it gets is its promotion.
    */
-  void flush() {
+  void flush(boolean awaitsOtherCopies) {
     if (isStreaming()) {
       cursor.feed(
-          voter && !isPromotionPending() ? node.log.getWrittenLsn() : node.log.getCommitLsn());
+          voter && !isPromotionPending() && !awaitsOtherCopies
+              ? node.log.getWrittenLsn()
+              : node.log.getCommitLsn());
     } else if (isResponsive() && !isReceivingSnapshot() && node.nowMillis >= nextSnapshotMillis) {
       node.effects.logNotice(
           "sending a snapshot to node %d, which needs the trimmed LSN %d"

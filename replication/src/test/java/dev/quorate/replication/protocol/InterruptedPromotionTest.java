@@ -10,6 +10,7 @@ import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.simulation.Growth;
+import dev.quorate.replication.simulation.SimulatedNetwork;
 import dev.quorate.replication.simulation.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class InterruptedPromotionTest {
   private Scenario.Transaction committed;
 
   @BeforeEach
-  void interruptPromotion() throws RequestRefusedException {
+  void preparePromotion() {
     scenario.cluster.bootstrap();
     scenario.electAndWaitUntilReady(1);
     new Growth(scenario.cluster).addLearner();
@@ -31,9 +32,18 @@ class InterruptedPromotionTest {
     assertThatThrownBy(this::promoteLearner).isInstanceOf(IntentPendingException.class);
     scenario.runFor(100);
     scenario.waitForConvergence(1, 2, 3, 4);
-    scenario.blockEventsTo(2, 3);
-    scenario.network.intercept((_, message) ->
-        message.body() instanceof MessageBody.Append append
+  }
+
+  private void interruptPromotion(boolean failsOver) throws RequestRefusedException {
+    scenario.blockEventsTo(1, 3);
+    SimulatedNetwork.Cut secondCut = scenario.blockEventsTo(2);
+    if (failsOver) {
+      scenario.network.removeCut(secondCut);
+      scenario.getNode(1).setDiskStalled(true);
+    }
+    scenario.network.intercept((to, message) ->
+        to == 4
+            && message.body() instanceof MessageBody.Append append
             && append.events().stream()
                 .anyMatch(event -> event.getStatus() == EventStatus.CONFIGURATION));
     for (int count = 0; count < 30; count++) {
@@ -41,8 +51,14 @@ class InterruptedPromotionTest {
     }
     promoteLearner();
     scenario.runFor(200);
+    if (failsOver) {
+      scenario.getNode(1).cutPower();
+      scenario.getNode(1).setDiskStalled(false);
+      scenario.elect(2);
+      scenario.runFor(200);
+    }
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
-    scenario.getNode(1).wipeDisk();
+    scenario.getNode(failsOver ? 2 : 1).wipeDisk();
     scenario.runFor(100);
     scenario.network.heal();
   }
@@ -52,14 +68,38 @@ class InterruptedPromotionTest {
   }
 
   @Test
-  void votersElectACoordinator() {
+  void votersElectACoordinatorAfterAFailover() throws RequestRefusedException {
+    interruptPromotion(true);
+    scenario.cluster.getNodes().forEach(SimulatedNode::start);
+
+    scenario.waitForCoordinator(1, 3);
+  }
+
+  @Test
+  void successorCompletesThePromotionWithABareMajority() throws RequestRefusedException {
+    SimulatedNetwork.Cut cut = scenario.blockEventsTo(1, 3, 4);
+    scenario.getNode(1).setDiskStalled(true);
+    scenario.begin(1).write().commit();
+    promoteLearner();
+    scenario.runFor(200);
+    scenario.getNode(1).kill();
+    scenario.network.removeCut(cut);
+
+    scenario.commitTransaction(scenario.waitForCoordinator(2));
+    assertThat(scenario.getStatus(2).configuration().getVoterCount()).isEqualTo(4);
+  }
+
+  @Test
+  void votersElectACoordinator() throws RequestRefusedException {
+    interruptPromotion(false);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);
 
     scenario.waitForCoordinator(2, 3);
   }
 
   @Test
-  void trustedDisksResumeWithEveryCommit() {
+  void trustedDisksResumeWithEveryCommit() throws RequestRefusedException {
+    interruptPromotion(false);
     scenario.getNode(2).start(Startup.Mode.TRUST_DISK);
     scenario.getNode(3).start(Startup.Mode.TRUST_DISK);
     scenario.cluster.getNodes().forEach(SimulatedNode::start);

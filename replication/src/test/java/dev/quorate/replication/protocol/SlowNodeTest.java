@@ -4,6 +4,7 @@ import static dev.quorate.replication.protocol.Scenario.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.Backpressure;
+import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.TransactionIds;
@@ -82,6 +83,17 @@ class SlowNodeTest {
       loading.runFor(10);
       assertThat(loading.getProcess(1).getReplica().findSlowReason()).isNull();
     }
+  }
+
+  @Test
+  void followerThatIsStuckBehindDoesNotHideSlowLinks() {
+    Scenario small = Scenario.start(Scenario.SMALL_LIMITS.withCatchUp(CatchUpSettings.DEFAULTS));
+    small.getNode(5).setDiskStalled(true);
+    small.commitTransactions(1, 500);
+    small.runFor(6_000);
+    small.network.setDelays((from, to) -> from == 1 || to == 1 ? 100 : 0);
+
+    small.waitForCoordinator(2, 3, 4);
   }
 
   @Test

@@ -1,13 +1,11 @@
 package dev.quorate.server.admin;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import dev.quorate.replication.RequestRefusedException;
-import dev.quorate.replication.IntentPendingException;
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
+import dev.quorate.replication.IntentPendingException;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
+import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.PlacementRules;
@@ -25,6 +23,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One node's part in administration: it carries out the requests that reach it. */
 public final class Administration implements AutoCloseable {

@@ -39,7 +39,7 @@ could still miss one node that was not a learner. Now they may miss only a node 
 ## Costs
 
 - A dead voter of three must be rebuilt under its own ID, or removed, before a promotion.
-- After a power loss, three voters wait for a learner that is down, and for a removed node that `--cluster` still lists.
+- After a power loss, three voters wait for a learner that is down, unless it [has no intent](bugs/three-voters-wait-for-learner.md), and for a removed node that `--cluster` still lists.
 - Growth from one or two voters needs a restart, and a single node can move to another machine only with a third entry in `--cluster`.
 
 ## What remains
@@ -61,5 +61,5 @@ not stand, and as a witness confirmed no one (1 of 20,000 seeds of `zones`).
 | Hold them back until they commit | With a dead voter of three, as when a spare replaces it, they need the learner to commit |
 | Hold them back, and commit them by the earlier majority | Chosen. It equals appending the promotion after their commit: a candidate with the promotion has them, and one without it needs an earlier majority |
 
-The simulator's checker accepts the earlier majority only for such events. A later term's opening event needs the new majority, so the window remains
-if a failover interrupts the promotion first.
+The simulator's checker accepts the earlier majority only for such events. A later term's opening event needs the new majority, so after a failover the learner
+[waits for other copies instead](bugs/promotion-interrupted-by-failover.md).

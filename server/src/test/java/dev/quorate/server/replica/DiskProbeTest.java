@@ -19,7 +19,7 @@ class DiskProbeTest {
 
     syncPermits.release();
     while (probe.sampleWaitMillis(50, false) > 0) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     assertThat(probe.sampleWaitMillis(50, false)).isZero();
   }

@@ -11,8 +11,8 @@ import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.PortalCall;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.routing.RoutingPolicy.StatementRoute;
+import dev.quorate.sql.Command;
 import dev.quorate.sql.SqlStatement;
-import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.runtime.ForwardedFunctionCalls;
@@ -191,7 +191,7 @@ final class ReplicaExecution {
   private boolean isTableLock(Request request) {
     SqlStatement statement = request.findStatement();
     return statement != null
-        && statement.getSyntaxTree() instanceof UtilityStatement.LockTables
+        && statement.getCommand() == Command.LOCK_TABLES
         && link.checksExclusion();
   }
 

@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A temporary PostgreSQL server on a free loopback port, with trust authentication for the user
@@ -24,8 +23,10 @@ public final class PostgresServer implements AutoCloseable {
 
   private final Path directory;
   private final PortRange ports;
+  private final List<String> settings;
 
-  private PostgresServer(Path directory, PortRange ports) {
+  private PostgresServer(Path directory, PortRange ports, List<String> settings) {
+    this.settings = settings;
     this.directory = directory;
     this.ports = ports;
   }
@@ -45,7 +46,7 @@ public final class PostgresServer implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName("postgres"));
     }
-    PostgresServer server = new PostgresServer(directory, PortRange.reserveFreeRange());
+    PostgresServer server = new PostgresServer(directory, PortRange.reserveFreeRange(), List.of(settings));
     server.runProgram(
         "initdb",
         "--auth=trust",
@@ -53,16 +54,37 @@ public final class PostgresServer implements AutoCloseable {
         "--encoding=UTF8",
         "--locale=C.UTF-8",
         "--no-sync");
-    server.runProgram(
+    server.startProcess();
+    return server;
+  }
+
+  private void startProcess() throws IOException, InterruptedException {
+    runProgram(
         "pg_ctl",
         "start",
         "--wait",
         "--log=server.log",
         "--options=-p "
-            + server.getPort()
+            + getPort()
             + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off -c timezone=UTC"
-            + Stream.of(settings).map(" -c "::concat).collect(Collectors.joining()));
-    return server;
+            + settings.stream().map(" -c "::concat).collect(Collectors.joining()));
+  }
+
+  /** Restarts the server, and copies its files in between. */
+  public void createBackup() throws IOException, InterruptedException {
+    copyFiles("data", "backup");
+  }
+
+  /** Restarts the server with the files of the last {@link #createBackup}. */
+  public void restoreBackup() throws IOException, InterruptedException {
+    copyFiles("backup", "data");
+  }
+
+  private void copyFiles(String sourceName, String targetName) throws IOException, InterruptedException {
+    runProgram("pg_ctl", "stop", "--mode=fast");
+    DurableFiles.deleteRecursively(directory.resolve(targetName));
+    CommandResult.run(new ProcessBuilder("cp", "-a", sourceName, targetName).directory(directory.toFile())).assertSuccess();
+    startProcess();
   }
 
   /** Returns the path of a program such as pg_dump. */

@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import java.util.Objects;
 import dev.quorate.sql.ast.TriggerStatement.Enablement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
@@ -26,6 +27,7 @@ final class ChangeApplier {
   private final Subscription subscription;
   private final RowPrefetcher prefetcher;
   private final IntPredicate needsChanges;
+  private final IntPredicate isRedundant;
   private final Map<Integer, StreamMessage.Relation> relationsById = new HashMap<>();
   private final Map<Integer, Target> targetsById = new HashMap<>();
 
@@ -53,12 +55,19 @@ final class ChangeApplier {
     }
   }
 
-  /** {@code needsChanges} tests whether the table with an OID lacks the current transaction. */
+  /**
+   * Creates an applier for one stream.
+   *
+   * @param needsChanges tests whether the table with an OID lacks the current transaction
+   * @param isRedundant tests whether the relation with an ID has had that transaction applied, so
+   *     that its table may since have been dropped or renamed
+   */
   ChangeApplier(
       WorkerSession session,
       Subscription subscription,
       RowPrefetcher prefetcher,
-      IntPredicate needsChanges) {
+      IntPredicate needsChanges, IntPredicate isRedundant) {
+    this.isRedundant = isRedundant;
     this.prefetcher = prefetcher;
     this.session = session;
     this.subscription = subscription;
@@ -74,8 +83,8 @@ final class ChangeApplier {
   void applyChange(StreamMessage.RowChange change) {
     try {
       session.runStatement(context -> {
-        Target target = getTarget(context, change.relationId());
-        if (!needsChanges.test(target.table.oid())) {
+        Target target = findTarget(context, change.relationId());
+        if (target == null) {
           return;
         }
         context.getTransaction().lockTable(target.table.oid(), TableLockMode.WRITE);
@@ -107,7 +116,7 @@ final class ChangeApplier {
   /** Throws the reason of the refusal if the table needs {@code change}. */
   void refuseChange(StreamMessage.RefusedChange change) {
     if (session.evaluateStatement(
-        context -> needsChanges.test(getTarget(context, change.relationId()).table.oid()))) {
+        context -> findTarget(context, change.relationId()) != null)) {
       throw change.reason();
     }
   }
@@ -123,8 +132,8 @@ final class ChangeApplier {
     List<Target> targets =
         session.evaluateStatement(context ->
             truncate.relationIds().stream()
-                .map(id -> getTarget(context, id))
-                .filter(target -> needsChanges.test(target.table.oid()))
+                .map(id -> findTarget(context, id))
+                .filter(Objects::nonNull)
                 .toList());
     Map<Integer, List<Target>> targetsByRole =
         targets.stream()
@@ -176,6 +185,16 @@ final class ChangeApplier {
 
   private static String quoteName(Target target) {
     return Identifiers.quote(TableMapping.getName(target.catalog, target.table));
+  }
+
+  /** Returns null if no table needs the relation's changes in the current transaction. */
+  private @Nullable Target findTarget(ExecutionContext context, int relationId) {
+    if (isRedundant.test(relationId)
+        && TableMapping.findTable(context.getCatalog(), getRelation(relationId).name()) == null) {
+      return null;
+    }
+    Target target = getTarget(context, relationId);
+    return needsChanges.test(target.table.oid()) ? target : null;
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is immutable.

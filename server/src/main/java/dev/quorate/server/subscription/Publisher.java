@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import java.time.Duration;
 import dev.quorate.pgwire.PgOutput;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Subscription;
@@ -42,6 +43,9 @@ final class Publisher implements AutoCloseable {
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN
         ('idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')\
       """;
+
+  private static final Duration SLOT_RELEASE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final byte COPY_DATA = 'd';
 
@@ -173,6 +177,77 @@ final class Publisher implements AutoCloseable {
     return Long.parseLong(microseconds);
   }
 
+  /**
+   * Logs a {@link StreamMessage.CopyMarker} durably, and returns the LSN of its end, or 0 if the
+   * publisher cannot. PostgreSQL streams none before version 14, and a cluster does not tell the
+   * LSN.
+   */
+  long writeCopyMarker(long content) throws SQLException {
+    if (connection.getMetaData().getDatabaseMajorVersion() < 14
+        || !query(
+                "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution' OR pg_is_in_recovery() LIMIT 1")
+            .isEmpty()) {
+      return 0;
+    }
+    try {
+      // Only the commit of a transaction with an ID flushes the log.
+      return LsnFormat.parseLsn(
+          queryColumn(
+                  """
+                  SELECT pg_logical_emit_message(false, '%s', '%d'::text), pg_current_xact_id(),
+                    set_config('synchronous_commit', 'local', true)\
+                  """
+                      .formatted(StreamMessage.CopyMarker.PREFIX, content))
+              .getFirst());
+    } catch (SQLException e) {
+      if (!SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(e.getSQLState())) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
+  /** Returns the IDs that a stream has for those of the tables {@code names} that exist. */
+  Set<Integer> findRelationIds(Set<QualifiedName> names) throws SQLException {
+    return query(
+            "SELECT c.oid, nspname, relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')")
+        .stream()
+        .filter(row -> names.contains(QualifiedName.of(row.get(1), row.get(2))))
+        .map(row -> Integer.parseUnsignedInt(row.getFirst()))
+        .collect(Collectors.toSet());
+  }
+
+  int getProcessId() throws SQLException {
+    return connection.unwrap(PGConnection.class).getBackendPID();
+  }
+
+  /**
+   * Ends the process {@code formerProcessId} if it holds the slot, as after a pause of its
+   * consumer. Then waits briefly for any holder, whose last confirmation can still move the slot.
+   */
+  void awaitFreeSlot(int formerProcessId) throws SQLException {
+    String clause =
+        " FROM pg_catalog.pg_replication_slots WHERE active AND slot_name = "
+            + Identifiers.quoteLiteral(getSlotName());
+    long deadlineNanos = System.nanoTime() + SLOT_RELEASE_TIMEOUT.toNanos();
+    List<String> processIds = queryColumn("SELECT active_pid" + clause);
+    if (formerProcessId != 0 && processIds.contains(Integer.toString(formerProcessId))) {
+      tryTerminateProcess(formerProcessId);
+    }
+    while (!processIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      cancellation.sleep(SLOT_POLL_INTERVAL);
+      processIds = queryColumn("SELECT active_pid" + clause);
+    }
+  }
+
+  private void tryTerminateProcess(int processId) {
+    try {
+      execute("SELECT pg_terminate_backend(" + processId + ")");
+    } catch (SQLException _) {
+      // The publisher's own timeout ends it, and the next query reports a lost connection.
+    }
+  }
+
   /** Returns whether the publisher's commits can wait for the confirmations of a stream. */
   boolean hasSynchronousStandbys() throws SQLException {
     return !query(
@@ -280,7 +355,7 @@ final class Publisher implements AutoCloseable {
    *
    * @param usesSlotCopy whether to read a temporary copy, so that no confirmation moves the slot
    */
-  PGReplicationStream startStream(long startLsn, boolean usesSlotCopy) throws SQLException {
+  PGReplicationStream startStream(long startLsn, boolean usesSlotCopy, boolean includesMessages) throws SQLException {
     String slotName = usesSlotCopy ? createTemporarySlotName(0) : getSlotName();
     if (usesSlotCopy) {
       execute(
@@ -309,6 +384,9 @@ final class Publisher implements AutoCloseable {
             .withAutomaticFlush(false)
             // An interval becomes a socket timeout, which can fire in the middle of a message.
             .withStatusInterval(0, TimeUnit.MILLISECONDS);
+    if (includesMessages) {
+      builder.withSlotOption("messages", true);
+    }
     return (subscription.options().binary() ? builder.withSlotOption("binary", true) : builder)
         .start();
   }

@@ -1,5 +1,8 @@
 package dev.quorate.server.subscription;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Subscription;
@@ -56,10 +59,6 @@ final class StreamApplier {
               .formatted(LsnFormat.formatLsn(publisherLsn), LsnFormat.formatLsn(storedLsn)),
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode());
     }
-
-    RewindException(SqlException mismatch) {
-      super(mismatch.getMessage(), mismatch.getCode());
-    }
   }
 
   private final WorkerSession session;
@@ -67,15 +66,14 @@ final class StreamApplier {
   private final SubscriptionState state;
   private final RowPrefetcher prefetcher;
   private final ChangeApplier changes;
-  private final CopyVerifier copyVerifier;
   private final boolean isCopying;
   private final long isolatedLsn;
-  private final long lastSnapshotLsn;
+  private final Map<Integer, TableState> allTables;
 
   /** The tables that this stream writes. */
   private final Map<Integer, TableState> tables = new HashMap<>();
 
-  /** The copied ones among them, by OID, with their snapshot LSNs. */
+  /** The copied ones among them, by OID, with the end positions of their copies. */
   private final Map<Integer, Long> laggingTables = new HashMap<>();
 
   private final ArrayDeque<CompletableFuture<?>> pendingCommits = new ArrayDeque<>();
@@ -84,7 +82,11 @@ final class StreamApplier {
   private long appliedLsn;
   private long resumeLsn;
   private long skipLsn;
+  private long lastCommitLsn;
   private long sendTimestamp;
+
+  /** Whether the cluster version has the format for {@link #lastCommitLsn}. */
+  private boolean storesLastCommit;
 
   /** The commit of the publisher's transaction that is being applied, or 0 between those. */
   private long commitLsn;
@@ -92,10 +94,11 @@ final class StreamApplier {
   /** Whether that transaction has changed one of {@link #tables} after its copy. */
   private boolean hasSubscribedChange;
 
-  private @Nullable ReplayVerifier verifier;
+  /** The stream is only verified before this position. It is 0 once the stream has reached it. */
+  private long replayEndLsn;
 
-  /** Whether copied tables need the transactions that {@link #verifier} checks for the others. */
-  private boolean appliesReplay;
+  /** The publisher's IDs of {@link #laggingTables} in a catch-up, or null unless all are known. */
+  private @Nullable Set<Integer> laggingRelationIds;
 
   /** Whether the stream reads a copy of the slot, which need not keep the changes of the copies. */
   private boolean confirmsAppliedLsn;
@@ -123,21 +126,20 @@ final class StreamApplier {
     this.isolatedLsn = isolatedLsn;
     state = new SubscriptionState(subscription.oid());
     prefetcher = new RowPrefetcher(session.getCoordinator());
-    changes = new ChangeApplier(session, subscription, prefetcher, this::admitChange);
+    changes = new ChangeApplier(session, subscription, prefetcher, this::admitChange, this::isRedundant);
+    this.allTables = allTables;
     allTables.forEach((oid, table) -> {
       if (table.phase() == Phase.COPIED && !isCopying) {
-        laggingTables.put(oid, table.snapshotLsn());
+        laggingTables.put(oid, table.getEndLsn());
         tables.put(oid, table);
       } else if (table.phase() == Phase.READY) {
         tables.put(oid, table);
       }
     });
-    copyVerifier = new CopyVerifier(allTables.values());
-    lastSnapshotLsn =
-        allTables.values().stream().mapToLong(TableState::snapshotLsn).max().orElse(0);
     appliedLsn = progress.appliedLsn();
     resumeLsn = progress.resumeLsn();
     skipLsn = progress.skipLsn();
+    lastCommitLsn = progress.lastCommitLsn();
     sendTimestamp = progress.sendTimestamp();
   }
 
@@ -152,6 +154,7 @@ final class StreamApplier {
     try (Publisher publisher = Publisher.connect(subscription, cancellation)) {
       // Commits that wait for a confirmation would block the copies, whose slots wait for them.
       confirmsAppliedLsn = isCopying && publisher.hasSynchronousStandbys();
+      takeOverSlot(publisher);
       long slotLsn = publisher.readSlotLsn();
       if (slotLsn != 0) {
         requireNoRewind(publisher.readCurrentLsn());
@@ -164,52 +167,93 @@ final class StreamApplier {
         return;
       }
       requireNoGap(slotLsn);
-      long startLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
-      long replayLsn = isCatchingUp() ? resumeLsn : slotLsn;
-      if (mayReplay && replayLsn < appliedLsn && sendTimestamp != 0) {
-        appliesReplay = isCatchingUp();
-        verifier = new ReplayVerifier(replayLsn, createProgress(sendTimestamp), readSnapshotLsns());
-        startLsn = replayLsn;
+      if (lastCommitLsn == 0) {
+        forgetCommitsBefore(appliedLsn);
       }
+      Map<Integer, QualifiedName> namesByOid = readTableNames();
+      Progress storedProgress = createProgress(lastCommitLsn);
+      if (!laggingTables.isEmpty()) {
+        prepareCatchUp(publisher, namesByOid);
+      }
+      long applyLsn = laggingTables.isEmpty() ? appliedLsn : resumeLsn;
+      long startLsn = mayReplay ? slotLsn : applyLsn;
+      replayEndLsn = startLsn < applyLsn ? applyLsn : 0;
+      Map<QualifiedName, TableState> tablesByName = new HashMap<>();
+      namesByOid.forEach((oid, name) -> tablesByName.put(name, allTables.get(oid)));
+      ReplayVerifier verifier = new ReplayVerifier(startLsn, storedProgress, tablesByName);
       try (StreamReceiver receiver =
           StreamReceiver.start(
               publisher,
-              publisher.startStream(startLsn, confirmsAppliedLsn),
+              publisher.startStream(startLsn, confirmsAppliedLsn, verifier.awaitsMarkers()),
               prefetcher,
               cancellation)) {
         while (session.isInTransaction()
             || !laggingTables.isEmpty()
             || !shouldStop.getAsBoolean()) {
-          applyChunk(receiver.pollChunk(), receiver);
+          applyChunk(receiver.pollChunk(), verifier, receiver);
         }
       }
     }
   }
 
-  /** Returns whether this stream gives copied tables the changes that the ready ones have. */
-  private boolean isCatchingUp() {
-    return !laggingTables.isEmpty() && resumeLsn < appliedLsn;
+  /** Ends this subscription's previous stream, and records this one for its successor. */
+  private void takeOverSlot(Publisher publisher) throws SQLException {
+    storesLastCommit = session.hasClusterVersion(ClusterVersion.V5);
+    int formerProcessId =
+        session.evaluateStatement(context -> state.readSenderProcessId(context.getTransaction()));
+    session.rollback();
+    publisher.awaitFreeSlot(formerProcessId);
+    if (storesLastCommit) {
+      int processId = publisher.getProcessId();
+      beginGroup();
+      session.runStatement(
+          context -> state.writeSenderProcessId(context.getTransaction(), processId));
+      session.commit().join();
+    }
   }
 
-  /** Returns the position of the copy of each table that is written up to the applied position. */
-  private Map<QualifiedName, Long> readSnapshotLsns() {
+  private Map<Integer, QualifiedName> readTableNames() {
     beginGroup();
     Catalog catalog = session.evaluateStatement(ExecutionContext::getCatalog);
     session.rollback();
-    Map<QualifiedName, Long> lsnsByName = new HashMap<>();
-    tables.forEach((oid, tableState) -> {
+    Map<Integer, QualifiedName> namesByOid = new HashMap<>();
+    for (int oid : allTables.keySet()) {
       Table table = catalog.find(Table.class, oid);
-      if (table != null && (tableState.phase() == Phase.READY || !isCatchingUp())) {
-        lsnsByName.put(TableMapping.getName(catalog, table), tableState.snapshotLsn());
+      if (table != null) {
+        namesByOid.put(oid, TableMapping.getName(catalog, table));
       }
-    });
-    return lsnsByName;
+    }
+    return namesByOid;
   }
 
-  private void applyChunk(List<StreamMessage> chunk, StreamReceiver receiver)
-      throws RewindException {
+  /** Passes the changes that no table needs, which can be older than one of the publications. */
+  private void prepareCatchUp(Publisher publisher, Map<Integer, QualifiedName> namesByOid)
+      throws SQLException {
+    advancePosition(
+        tables.values().stream()
+            .mapToLong(table -> table.phase() == Phase.READY ? appliedLsn : table.snapshotLsn())
+            .min()
+            .orElseThrow());
+    if (resumeLsn < appliedLsn) {
+      Set<QualifiedName> names =
+          laggingTables.keySet().stream().map(namesByOid::get).collect(Collectors.toSet());
+      Set<Integer> relationIds = publisher.findRelationIds(names);
+      laggingRelationIds = relationIds.size() == laggingTables.size() ? relationIds : null;
+    }
+  }
+
+  /** Returns whether the transaction has been applied, and no lagging table is that relation. */
+  private boolean isRedundant(int relationId) {
+    return commitLsn < appliedLsn
+        && laggingRelationIds != null
+        && !laggingRelationIds.contains(relationId);
+  }
+
+  private void applyChunk(
+      List<StreamMessage> chunk, ReplayVerifier verifier, StreamReceiver receiver) {
     for (StreamMessage message : chunk) {
-      if (!tryReplayMessage(message)) {
+      verifier.checkMessage(message);
+      if (!isReplaying() || !skipReplayedMessage(message, verifier)) {
         applyMessage(message, receiver);
       }
     }
@@ -222,37 +266,33 @@ final class StreamApplier {
     }
   }
 
-  private boolean tryReplayMessage(StreamMessage message) throws RewindException {
-    if (verifier == null) {
-      return false;
+  /** Returns whether {@code message} belongs to a transaction that no table needs. */
+  private boolean skipReplayedMessage(StreamMessage message, ReplayVerifier verifier) {
+    if (verifier.getPositionLsn() < replayEndLsn) {
+      return !(message instanceof StreamMessage.Relation);
     }
-    boolean isReplayed;
-    try {
-      isReplayed = verifier.consumeMessage(message) && !appliesReplay;
-    } catch (SqlException e) {
-      if (!appliesReplay) {
-        throw e;
-      }
-      // The catch-up has confirmed the transactions that differ, so a retry would not see them.
-      commitLsn = 0;
-      throw new RewindException(e);
-    }
-    if (verifier.isDone()) {
-      verifier = null;
-      // Its commit confirms the replayed transactions.
-      beginGroup();
-    }
-    return isReplayed;
+    replayEndLsn = 0;
+    // Its commit confirms the replayed transactions.
+    beginGroup();
+    return message instanceof StreamMessage.Commit;
   }
 
-  /** Returns whether the stream has not yet reached the applied position. */
+  /** Returns whether the stream has not yet reached the first transaction that it can apply. */
   boolean isReplaying() {
-    return verifier != null;
+    return replayEndLsn != 0;
+  }
+
+  /** Stops requiring a commit before {@code lsn} of a replay, and tolerates any. */
+  private void forgetCommitsBefore(long lsn) {
+    if (lastCommitLsn < lsn) {
+      lastCommitLsn = lsn;
+      sendTimestamp = 0;
+    }
   }
 
   /** A publisher whose log ends before a stored position will use that position again. */
   private void requireNoRewind(long publisherLsn) throws RewindException {
-    long storedLsn = Math.max(appliedLsn, lastSnapshotLsn);
+    long storedLsn = allTables.values().stream().mapToLong(TableState::getEndLsn).reduce(appliedLsn, Math::max);
     if (publisherLsn < storedLsn) {
       throw new RewindException(publisherLsn, storedLsn);
     }
@@ -284,7 +324,9 @@ final class StreamApplier {
                   + " again on empty tables, or accept their loss with SKIP (lsn = '%2$s')")
               .formatted(LsnFormat.formatLsn(requiredLsn), LsnFormat.formatLsn(slotLsn)));
     }
-    sendTimestamp = 0;
+    if (lastCommitLsn != 0) {
+      forgetCommitsBefore(slotLsn);
+    }
     advancePosition(slotLsn);
   }
 
@@ -325,6 +367,7 @@ final class StreamApplier {
         beginGroup();
         advancePosition(position.lsn());
       }
+      case StreamMessage.CopyMarker _ -> {}
       case StreamMessage.Relation relation -> changes.defineRelation(relation);
       case StreamMessage.Truncate truncate -> {
         requireTransaction();
@@ -342,10 +385,10 @@ final class StreamApplier {
           "subscription \"{}\" has skipped the transaction that finished at {}",
           subscription.name(),
           LsnFormat.formatLsn(commitLsn));
-    } else {
-      copyVerifier.checkCommit(commitLsn, commit.timestamp());
     }
-    if (hasSubscribedChange) {
+    // A catch-up also has commits before the last applied one.
+    if (hasSubscribedChange && commitLsn >= lastCommitLsn) {
+      lastCommitLsn = commitLsn;
       sendTimestamp = commit.timestamp();
     }
     advancePosition(commit.endLsn());
@@ -397,21 +440,20 @@ final class StreamApplier {
     }
   }
 
-  private Progress createProgress(long timestamp) {
-    return new Progress(appliedLsn, resumeLsn, skipLsn, timestamp, DateTimes.readClock(), true);
+  private Progress createProgress(long storedCommitLsn) {
+    return new Progress(appliedLsn, resumeLsn, skipLsn, storedCommitLsn, sendTimestamp, DateTimes.readClock(), true);
   }
 
   private void commitGroup(StreamReceiver receiver) {
-    // In a catch-up, the latest commit is not the last one before the applied position.
-    Progress progress = createProgress(isCatchingUp() ? 0 : sendTimestamp);
+    Progress progress = createProgress(storesLastCommit ? lastCommitLsn : 0);
     List<Integer> readyOids =
         laggingTables.entrySet().stream()
             .filter(entry -> resumeLsn >= Math.max(appliedLsn, entry.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     for (int oid : readyOids) {
-      tables.put(
-          oid, new TableState(Phase.READY, Objects.requireNonNull(laggingTables.remove(oid))));
+      laggingTables.remove(oid);
+      tables.put(oid, Objects.requireNonNull(tables.get(oid)).asReady());
     }
     session.runStatement(context -> {
       Transaction transaction = context.getTransaction();

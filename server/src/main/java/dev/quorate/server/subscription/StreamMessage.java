@@ -26,6 +26,11 @@ sealed interface StreamMessage {
   /** Says between transactions that all commits before {@code lsn} have been sent. */
   record Position(long lsn) implements StreamMessage {}
 
+  /** A logical message that a table copy has written, to identify the publisher's history. */
+  record CopyMarker(String content) implements StreamMessage {
+    static final String PREFIX = "quorate_table_copy";
+  }
+
   /** {@code identityColumns} has indexes of {@code columnNames}. */
   record Relation(
       int id,
@@ -72,7 +77,13 @@ sealed interface StreamMessage {
           yield new RowChange(relationId, first, input.hasRemaining() ? decodeTuple(input) : first);
         }
         case PgOutput.TRUNCATE -> decodeTruncate(input);
-        case PgOutput.ORIGIN, PgOutput.TYPE, PgOutput.MESSAGE -> null;
+        case PgOutput.MESSAGE -> {
+          skipBytes(input, 1 + Long.BYTES);
+          yield decodeName(input).equals(CopyMarker.PREFIX)
+              ? new CopyMarker(decodeText(input, input.getInt()))
+              : null;
+        }
+        case PgOutput.ORIGIN, PgOutput.TYPE -> null;
         default -> throw createViolation("unknown message type " + tag);
       };
     } catch (BufferUnderflowException _) {
@@ -80,11 +91,15 @@ sealed interface StreamMessage {
     }
   }
 
-  /** Decodes the first bytes of a refused message. Throws {@code reason} unless it is a change. */
-  static RefusedChange decodeRefused(ByteBuffer input, RuntimeException reason) {
+  /**
+   * Decodes the first bytes of a refused message. Returns null for a logical message, and throws
+   * {@code reason} for any other that is not a change.
+   */
+  static @Nullable RefusedChange decodeRefused(ByteBuffer input, RuntimeException reason) {
     return switch (input.get()) {
       case PgOutput.INSERT, PgOutput.UPDATE, PgOutput.DELETE ->
           new RefusedChange(input.getInt(), reason);
+      case PgOutput.MESSAGE -> null;
       default -> throw reason;
     };
   }

@@ -126,7 +126,7 @@ final class TableCopier {
     session.runStatement(context -> insertRows(context, session, tableOid, name, query, rows));
     publisher.getMessageMemory().releaseMessage();
     publisher.endSnapshot(slotName);
-    long copyTimestamp = publisher.readClock();
+    TableState copied = identifyCopy(publisher, session, snapshotLsn);
     Subscription current = session.lockSubscription(subscription.oid());
     SubscriptionState state = new SubscriptionState(subscription.oid());
     TableState old =
@@ -145,15 +145,20 @@ final class TableCopier {
             "the publisher is at %s, before the subscription's position %s"
                 .formatted(LsnFormat.formatLsn(snapshotLsn), LsnFormat.formatLsn(resumeLsn)));
       }
-      boolean storesTimestamp =
-          context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5);
-      state.writeTable(
-          context.getTransaction(),
-          tableOid,
-          new TableState(Phase.COPIED, snapshotLsn, storesTimestamp ? copyTimestamp : 0));
+      state.writeTable(context.getTransaction(), tableOid, copied);
     });
     session.commit().join();
     LOGGER.info("subscription \"{}\" has copied table \"{}\"", subscription.name(), name);
+  }
+
+  /** Returns the state by which a later stream tells whether it continues the copy's history. */
+  private static TableState identifyCopy(Publisher publisher, WorkerSession session, long snapshotLsn)
+      throws SQLException {
+    if (!session.hasClusterVersion(ClusterVersion.V5)) {
+      return new TableState(Phase.COPIED, snapshotLsn);
+    }
+    long timestamp = publisher.readClock();
+    return new TableState(Phase.COPIED, snapshotLsn, timestamp, publisher.writeCopyMarker(timestamp));
   }
 
   private void insertRows(

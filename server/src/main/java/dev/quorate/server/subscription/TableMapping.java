@@ -59,15 +59,22 @@ final class TableMapping {
   }
 
   static Table resolveTable(Catalog catalog, QualifiedName name) {
-    Schema schema = catalog.findSchema(Objects.requireNonNull(name.schema()));
-    if (schema != null
-        && catalog.findRelation(schema.oid(), name.name()) instanceof Table table
-        && !table.isMaterializedView()) {
+    Table table = findTable(catalog, name);
+    if (table != null) {
       return table;
     }
     throw new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "logical replication target relation \"" + name + "\" does not exist");
+  }
+
+  static @Nullable Table findTable(Catalog catalog, QualifiedName name) {
+    Schema schema = catalog.findSchema(Objects.requireNonNull(name.schema()));
+    return schema != null
+            && catalog.findRelation(schema.oid(), name.name()) instanceof Table table
+            && !table.isMaterializedView()
+        ? table
+        : null;
   }
 
   static QualifiedName getName(Catalog catalog, Table table) {

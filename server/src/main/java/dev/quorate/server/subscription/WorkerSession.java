@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.server.session.BackgroundProcessIds;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
@@ -148,6 +149,11 @@ final class WorkerSession implements AutoCloseable {
   static boolean isTrusted(Catalog catalog, Subscription subscription, Table table) {
     return subscription.options().runAsOwner()
         || catalog.get(Role.class, table.acl().ownerOid()).superuser();
+  }
+
+  /** It begins a transaction. */
+  boolean hasClusterVersion(ClusterVersion version) {
+    return evaluateStatement(context -> context.getCatalog().getClusterVersion().isAtLeast(version));
   }
 
   boolean hasDeferredWork() {

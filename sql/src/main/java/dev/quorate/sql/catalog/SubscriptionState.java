@@ -1,5 +1,6 @@
 package dev.quorate.sql.catalog;
 
+import java.util.Objects;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
@@ -32,8 +33,10 @@ public record SubscriptionState(int subscriptionOid) {
    * @param resumeLsn the same for the copied tables. It is at most {@code appliedLsn}, and is what
    *     the slot is told
    * @param skipLsn the commit of the transaction to skip, or 0
-   * @param sendTimestamp the publisher's time of the last commit before {@code appliedLsn} that has
-   *     changed a subscribed table after its copy, or 0 if it is unknown
+   * @param lastCommitLsn no later commit has been applied. It is 0 if unknown, and needs {@link
+   *     ClusterVersion#V5}
+   * @param sendTimestamp the publisher's time of the commit at {@code lastCommitLsn}, or 0 if there
+   *     need not be one
    * @param receiptTimestamp the time of the last update, or 0
    * @param isStreaming whether a stream has advanced since the last error or definition change
    */
@@ -41,17 +44,18 @@ public record SubscriptionState(int subscriptionOid) {
       long appliedLsn,
       long resumeLsn,
       long skipLsn,
+      long lastCommitLsn,
       long sendTimestamp,
       long receiptTimestamp,
       boolean isStreaming) {
     /** Returns this for a stream that has ended, and must next skip {@code newSkipLsn}. */
     public Progress asStopped(long newSkipLsn) {
       return new Progress(
-          appliedLsn, resumeLsn, newSkipLsn, sendTimestamp, receiptTimestamp, false);
+          appliedLsn, resumeLsn, newSkipLsn, lastCommitLsn, sendTimestamp, receiptTimestamp, false);
     }
 
-    public Progress withoutSendTimestamp() {
-      return new Progress(appliedLsn, resumeLsn, skipLsn, 0, receiptTimestamp, isStreaming);
+    public Progress withoutLastCommit() {
+      return new Progress(appliedLsn, resumeLsn, skipLsn, 0, 0, receiptTimestamp, isStreaming);
     }
   }
 
@@ -82,10 +86,22 @@ public record SubscriptionState(int subscriptionOid) {
    *
    * @param copyTimestamp the publisher's time at the end of the copy, or 0. It needs {@link
    *     ClusterVersion#V5}
+   * @param markerLsn the end of the logical message that the copy has left in the publisher's log,
+   *     whose content is {@code copyTimestamp}, or 0
    */
-  public record TableState(Phase phase, long snapshotLsn, long copyTimestamp) {
+  public record TableState(Phase phase, long snapshotLsn, long copyTimestamp, long markerLsn) {
     public TableState(Phase phase, long snapshotLsn) {
-      this(phase, snapshotLsn, 0);
+      this(phase, snapshotLsn, 0, 0);
+    }
+
+    /** Returns the position that the publisher's log had reached at the end of the copy. */
+    public long getEndLsn() {
+      return Math.max(snapshotLsn, markerLsn);
+    }
+
+    /** A marker stays, since the slot may not have passed it. */
+    public TableState asReady() {
+      return new TableState(Phase.READY, snapshotLsn, markerLsn == 0 ? 0 : copyTimestamp, markerLsn);
     }
   }
 
@@ -95,16 +111,17 @@ public record SubscriptionState(int subscriptionOid) {
 
   public void updateProgress(Transaction transaction, UnaryOperator<Progress> change) {
     Progress progress = change.apply(decodeProgress(lockValue(transaction, PROGRESS_ID)));
-    writeValue(
-        transaction,
-        PROGRESS_ID,
-        allocateValue(5 * Long.BYTES + 1)
+    boolean hasLastCommit = progress.lastCommitLsn() != 0;
+    ByteBuffer value =
+        allocateValue((hasLastCommit ? 6 : 5) * Long.BYTES + 1)
             .putLong(progress.appliedLsn())
             .putLong(progress.resumeLsn())
             .putLong(progress.skipLsn())
             .putLong(progress.sendTimestamp())
             .putLong(progress.receiptTimestamp())
-            .put((byte) (progress.isStreaming() ? 1 : 0)));
+            .put((byte) (progress.isStreaming() ? 1 : 0));
+    writeValue(
+        transaction, PROGRESS_ID, hasLastCommit ? value.putLong(progress.lastCommitLsn()) : value);
   }
 
   /**
@@ -122,6 +139,23 @@ public record SubscriptionState(int subscriptionOid) {
   /** Makes {@code clusterId} the slot's consumer, in place of any other. */
   public void assignSlot(Transaction transaction, long clusterId) {
     writeValue(transaction, CONSUMER_ID, allocateValue(Long.BYTES).putLong(clusterId));
+  }
+
+  /** Returns the publisher's process that has last served the slot to its consumer, or 0. */
+  public int readSenderProcessId(KeyReader reader) {
+    byte[] value = readValue(reader, CONSUMER_ID);
+    return value == null || value.length == 1 + Long.BYTES
+        ? 0
+        : openValue(value).getInt(1 + Long.BYTES);
+  }
+
+  /** It needs {@link ClusterVersion#V5}, and a claimed slot. */
+  public void writeSenderProcessId(Transaction transaction, int processId) {
+    long clusterId = openValue(Objects.requireNonNull(lockValue(transaction, CONSUMER_ID))).getLong();
+    writeValue(
+        transaction,
+        CONSUMER_ID,
+        allocateValue(Long.BYTES + Integer.BYTES).putLong(clusterId).putInt(processId));
   }
 
   public Errors readErrors(KeyReader reader) {
@@ -165,10 +199,10 @@ public record SubscriptionState(int subscriptionOid) {
   public void writeTable(Transaction transaction, int tableOid, TableState table) {
     boolean hasTimestamp = table.copyTimestamp() != 0;
     ByteBuffer value =
-        allocateValue(1 + (hasTimestamp ? 2 : 1) * Long.BYTES)
+        allocateValue(1 + (hasTimestamp ? 3 : 1) * Long.BYTES)
             .put((byte) table.phase().ordinal())
             .putLong(table.snapshotLsn());
-    writeValue(transaction, tableOid, hasTimestamp ? value.putLong(table.copyTimestamp()) : value);
+    writeValue(transaction, tableOid, hasTimestamp ? value.putLong(table.copyTimestamp()).putLong(table.markerLsn()) : value);
   }
 
   public void removeTable(Transaction transaction, int tableOid) {
@@ -182,16 +216,17 @@ public record SubscriptionState(int subscriptionOid) {
 
   private static Progress decodeProgress(byte @Nullable [] value) {
     if (value == null) {
-      return new Progress(0, 0, 0, 0, 0, false);
+      return new Progress(0, 0, 0, 0, 0, 0, false);
     }
     ByteBuffer input = openValue(value);
+    long appliedLsn = input.getLong();
+    long resumeLsn = input.getLong();
+    long skipLsn = input.getLong();
+    long sendTimestamp = input.getLong();
+    long receiptTimestamp = input.getLong();
+    boolean isStreaming = input.get() != 0;
     return new Progress(
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.get() != 0);
+        appliedLsn, resumeLsn, skipLsn, readOptionalLong(input), sendTimestamp, receiptTimestamp, isStreaming);
   }
 
   private static Errors decodeErrors(byte @Nullable [] value) {
@@ -209,7 +244,11 @@ public record SubscriptionState(int subscriptionOid) {
   private static TableState decodeTable(byte[] value) {
     ByteBuffer input = openValue(value);
     return new TableState(
-        Phase.values()[input.get()], input.getLong(), input.hasRemaining() ? input.getLong() : 0);
+        Phase.values()[input.get()], input.getLong(), readOptionalLong(input), readOptionalLong(input));
+  }
+
+  private static long readOptionalLong(ByteBuffer input) {
+    return input.hasRemaining() ? input.getLong() : 0;
   }
 
   private static ByteBuffer openValue(byte[] value) {

@@ -172,7 +172,7 @@ final class SubscriptionDdl {
   /** A slot that is later found ahead of {@code lsn} has lost changes. */
   private void storeStartLsn(Subscription subscription, long lsn) {
     new SubscriptionState(subscription.oid())
-        .updateProgress(context.transaction, _ -> new Progress(lsn, lsn, 0, 0, 0, false));
+        .updateProgress(context.transaction, _ -> new Progress(lsn, lsn, 0, 0, 0, 0, false));
   }
 
   private void changePublications(
@@ -190,7 +190,7 @@ final class SubscriptionDdl {
                     statement.publications())));
     // Other publications can have another last transaction before the applied position.
     new SubscriptionState(old.oid())
-        .updateProgress(context.transaction, Progress::withoutSendTimestamp);
+        .updateProgress(context.transaction, Progress::withoutLastCommit);
     if (options.getBoolean("refresh", true)) {
       refresh(changed, options);
     } else {
@@ -262,15 +262,12 @@ final class SubscriptionDdl {
             if (table.phase() == Phase.INITIAL) {
               // If the table returned, its copy would lack the changes in between.
               getHost().stopWorker(subscription.oid());
-            } else if (table.phase() == Phase.COPIED) {
-              // Its stream may have stopped before the ready tables' last transaction.
-              state.updateProgress(context.transaction, Progress::withoutSendTimestamp);
             }
           }
         });
     if (initial.phase() == Phase.READY && !newOids.isEmpty()) {
       // The new tables can have a later transaction before the applied position.
-      state.updateProgress(context.transaction, Progress::withoutSendTimestamp);
+      state.updateProgress(context.transaction, Progress::withoutLastCommit);
     }
     newOids.forEach(oid -> state.writeTable(context.transaction, oid, initial));
   }

@@ -1,5 +1,6 @@
 package dev.quorate.cli.admin;
 
+import java.sql.ResultSetMetaData;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MalformedDataException;
 import dev.quorate.server.Json;
@@ -134,25 +135,49 @@ class AdminConnection implements AutoCloseable {
 
   TableNames fetchTableNames() throws SQLException, IOException {
     // The text of a regclass would depend on the search path.
+    String name =
+        "CASE WHEN datname <> 'quorate' THEN pg_catalog.format('%I.%I.', datname, nspname)"
+            + " WHEN nspname = 'public' THEN '' ELSE pg_catalog.quote_ident(nspname) || '.' END"
+            + " || pg_catalog.quote_ident(relname)";
+    String relation = getStorageRelation();
+    String ancestors =
+        hasColumn(relation, "ancestor_relnames")
+            ? "ARRAY(SELECT "
+                + name
+                + " FROM ROWS FROM (pg_catalog.unnest(ancestor_nspnames), pg_catalog.unnest(ancestor_relnames)) AS ancestor (nspname, relname))"
+            : "'{}'::pg_catalog.text[]";
     TableNames names = new TableNames(Map.of(), Set.of());
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT relfilenode::int8, relkind = 'i',"
-                    + " CASE WHEN datname <> 'quorate' THEN pg_catalog.format('%I.%I.', datname, nspname)"
-                    + " WHEN nspname = 'public' THEN '' ELSE pg_catalog.quote_ident(nspname) || '.' END"
-                    + " || pg_catalog.quote_ident(relname) FROM "
-                    + getStorageRelation())) {
+                "SELECT relfilenode::int8, relkind = 'i', %s, %s FROM %s".formatted(name, ancestors, relation))) {
       while (rows.next()) {
         int storageId = (int) rows.getLong(1);
         if (rows.getBoolean(2)) {
           names.indexStorageIds().add(storageId);
         } else {
           names.namesByStorageId().put(storageId, rows.getString(3));
+          for (Object ancestor : (Object[]) rows.getArray(4).getArray()) {
+            names.addPartition((String) ancestor, rows.getString(3));
+          }
         }
       }
     }
     return names;
+  }
+
+  /** A node of an earlier release can lack a column. */
+  private boolean hasColumn(String relation, String columnName) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSetMetaData columns =
+          statement.executeQuery("SELECT * FROM " + relation + " LIMIT 0").getMetaData();
+      for (int column = 1; column <= columns.getColumnCount(); column++) {
+        if (columns.getColumnName(column).equals(columnName)) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.quorate.cli.admin;
 
+import dev.quorate.server.archive.TableNames;
 import dev.quorate.server.archive.CommitScanner;
 import dev.quorate.server.archive.CommitSummary;
 import dev.quorate.server.archive.CommitTimes;
@@ -46,7 +47,7 @@ final class ArchiveListCommand implements Callable<Integer> {
   @Option(
       names = "--table",
       paramLabel = "NAME",
-      description = "Only transactions that changed this table.")
+      description = "Only transactions that changed this table, or a partition of it.")
   @Nullable String tableName;
 
   @Option(names = "--largest", description = "Choose by the number of changed rows, not by time.")
@@ -73,6 +74,7 @@ final class ArchiveListCommand implements Callable<Integer> {
             : byLsn;
     Queue<CommitSummary> selected = new PriorityQueue<>(order);
     Set<String> changedTableNames = new TreeSet<>();
+    Set<String> matchingNames = listMatchingNames();
     CommitScanner.scanCommits(
         archive,
         fromMicros,
@@ -83,7 +85,7 @@ final class ArchiveListCommand implements Callable<Integer> {
           if (tableName == null
               || names.stream()
                   .map(ArchiveListCommand::removePublicSchema)
-                  .anyMatch(removePublicSchema(tableName)::equals)) {
+                  .anyMatch(matchingNames::contains)) {
             selected.add(commit);
             if (selected.size() > limit) {
               selected.remove();
@@ -110,6 +112,16 @@ final class ArchiveListCommand implements Callable<Integer> {
           commit.describeChanges());
     }
     return 0;
+  }
+
+  private Set<String> listMatchingNames() {
+    Set<String> names = new TreeSet<>();
+    if (tableName != null) {
+      String name = removePublicSchema(tableName);
+      names.add(name);
+      names.addAll(TableNames.read(directory).partitionsByTable().getOrDefault(name, Set.of()));
+    }
+    return names;
   }
 
   private static String removePublicSchema(String name) {

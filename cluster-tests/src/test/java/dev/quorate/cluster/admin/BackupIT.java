@@ -24,6 +24,20 @@ class BackupIT {
   @TempDir Path directory;
 
   @Test
+  void countsOnlyTheBackupsOfOpenSessions() throws Exception {
+    String backup = directory.resolve("backup").toString();
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      try (Connection connection = cluster.connect(1);
+          Statement statement = connection.createStatement()) {
+        statement.execute("SELECT quorate_start_backup() FROM generate_series(1, 4)");
+        assertThat(runCommand(cluster, "backup", backup).output()).contains("already running");
+      }
+      runCommand(cluster, "backup", backup).assertSuccess();
+    }
+  }
+
+  @Test
   void restoresAnOnlineBackupIntoANewCluster() throws Exception {
     String backup = directory.resolve("backup").toString();
     Set<Long> expectedIds;

@@ -219,6 +219,31 @@ class PointInTimeRecoveryIT {
   }
 
   @Test
+  void listsThePartitionsOfATable() throws Exception {
+    try (LocalCluster cluster =
+        AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start()) {
+      runSql(
+          cluster,
+          1,
+          """
+          CREATE SCHEMA app; CREATE TABLE item (id int) PARTITION BY RANGE (id);
+          CREATE TABLE app.middle PARTITION OF item DEFAULT PARTITION BY RANGE (id);
+          CREATE TABLE leaf PARTITION OF app.middle DEFAULT\
+          """);
+      try (BackgroundCommand archiver = startArchiver(cluster)) {
+        waitUntilArchived(cluster, archiver);
+        runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+        waitUntilArchived(cluster, archiver);
+        waitUntil(() -> Files.exists(archive.resolve("tables.json")));
+      }
+    }
+
+    for (String name : new String[] {"item", "app.middle"}) {
+      assertThat(listTransaction("--table=" + name)[3]).startsWith("leaf: 1 ");
+    }
+  }
+
+  @Test
   void archivesAnEventThatExceedsTheLimitOfAFunctionResult() throws Exception {
     try (LocalCluster cluster =
             AdminCommands.createBuilder(directory.resolve("original")).nodeCount(1).start();

@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import java.util.function.IntPredicate;
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.IntentPendingException;
@@ -74,6 +75,11 @@ public final class Administration implements AutoCloseable {
         verifier,
         new BackupFunctions(replica, router, backups, backupRegistry),
         logDirectory);
+  }
+
+  /** {@code isSessionOpen} tests the process ID of a session of this node. */
+  public void setSessionTest(IntPredicate isSessionOpen) {
+    backups.setSessionTest(isSessionOpen);
   }
 
   public LogicalReplication getLogicalReplication() {

@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.server.replica.DamagedRowsException;
@@ -42,42 +43,51 @@ final class BackupStreams {
   private final DataDirectory directory;
   private final LocalReplica replica;
 
-  /** An empty chunk ends a stream. The client learns of a failure from the incomplete archive. */
-  private final Map<String, BlockingQueue<byte[]>> chunksByBackupId = new ConcurrentHashMap<>();
+  private final Map<String, Stream> streamsByBackupId = new ConcurrentHashMap<>();
+  private volatile IntPredicate isSessionOpen = _ -> true;
 
   BackupStreams(DataDirectory directory, LocalReplica replica) {
     this.directory = directory;
     this.replica = replica;
   }
 
+  /** {@code isSessionOpen} tests the process ID of a session of this node. */
+  void setSessionTest(IntPredicate isSessionOpen) {
+    this.isSessionOpen = isSessionOpen;
+  }
+
   /**
    * Takes a checkpoint, and returns the ID under which it is read. With a {@code clientListing},
    * the stream lists the files that the client has, and then omits them; see {@link SnapshotDelta}.
    */
-  synchronized String startBackup(byte @Nullable [] clientListing) {
-    if (chunksByBackupId.size() >= MAX_STREAM_COUNT) {
+  synchronized String startBackup(int processId, byte @Nullable [] clientListing) {
+    if (streamsByBackupId.size() >= MAX_STREAM_COUNT) {
+      // Another session can continue a stream, so an abandoned one stays until its slot is needed.
+      streamsByBackupId.values().removeIf(stream -> !isSessionOpen.test(stream.processId));
+    }
+    if (streamsByBackupId.size() >= MAX_STREAM_COUNT) {
       throw new AdminException(MAX_STREAM_COUNT + " backups are already running on this node");
     }
     String backupId = UUID.randomUUID().toString();
-    BlockingQueue<byte[]> chunks = new SynchronousQueue<>();
-    chunksByBackupId.put(backupId, chunks);
+    Stream stream = new Stream(backupId, processId);
+    streamsByBackupId.put(backupId, stream);
     Thread.ofPlatform()
         .name("backup")
         .daemon()
-        .start(() -> produceChunks(backupId, clientListing, chunks));
+        .start(() -> produceChunks(stream, clientListing));
     return backupId;
   }
 
   /** Returns the next chunk of the archive, or null at its end. */
-  byte @Nullable [] readChunk(String backupId) {
-    BlockingQueue<byte[]> chunks = chunksByBackupId.get(backupId);
+  byte @Nullable [] readChunk(int processId, String backupId) {
+    Stream stream = streamsByBackupId.get(backupId);
     try {
-      byte[] chunk = chunks == null ? null : chunks.poll(IDLE_TIMEOUT_SECONDS, SECONDS);
+      byte[] chunk = stream == null ? null : stream.pollChunk(processId);
       if (chunk == null) {
         throw new AdminException("the backup is not running on this node; see the node's log");
       }
       if (chunk.length == 0) {
-        chunksByBackupId.remove(backupId);
+        streamsByBackupId.remove(backupId);
       }
       return chunk.length == 0 ? null : chunk;
     } catch (InterruptedException e) {
@@ -85,15 +95,14 @@ final class BackupStreams {
     }
   }
 
-  private void produceChunks(
-      String backupId, byte @Nullable [] clientListing, BlockingQueue<byte[]> chunks) {
+  private void produceChunks(Stream stream, byte @Nullable [] clientListing) {
     Path checkpoint = directory.createTemporaryPath("backup");
     try {
       try {
         LOGGER.info(
             "serving a backup at LSN {}",
             replica.getDatabase().createCheckpoint(checkpoint).appliedLsn());
-        OutputStream output = new BufferedOutputStream(new ChunkOutput(chunks), CHUNK_BYTES);
+        OutputStream output = new BufferedOutputStream(stream, CHUNK_BYTES);
         if (clientListing != null) {
           SnapshotDelta.removeSharedFiles(
               checkpoint,
@@ -114,39 +123,53 @@ final class BackupStreams {
       } finally {
         DurableFiles.deleteRecursively(checkpoint);
       }
-      offerChunk(chunks, new byte[0]);
+      stream.offerChunk(new byte[0]);
     } catch (IOException | RowStoreException e) {
       LOGGER.warn("a backup failed: {}", e.getMessage());
-      chunksByBackupId.remove(backupId);
-      var _ = chunks.offer(new byte[0]);
+      streamsByBackupId.remove(stream.backupId);
+      var _ = stream.chunks.offer(new byte[0]);
     }
   }
 
-  private static void offerChunk(BlockingQueue<byte[]> chunks, byte[] chunk) throws IOException {
-    try {
-      if (!chunks.offer(chunk, IDLE_TIMEOUT_SECONDS, SECONDS)) {
-        throw new IOException("the client read nothing for " + IDLE_TIMEOUT_SECONDS + " s");
+  private final class Stream extends OutputStream {
+    final String backupId;
+
+    /** An empty chunk ends a stream. The client learns of a failure from the incomplete archive. */
+    final BlockingQueue<byte[]> chunks = new SynchronousQueue<>();
+
+    /** The session that has last used it. */
+    volatile int processId;
+
+    Stream(String backupId, int processId) {
+      this.backupId = backupId;
+      this.processId = processId;
+    }
+
+    byte @Nullable [] pollChunk(int readerProcessId) throws InterruptedException {
+      processId = readerProcessId;
+      return chunks.poll(IDLE_TIMEOUT_SECONDS, SECONDS);
+    }
+
+    void offerChunk(byte[] chunk) throws IOException {
+      try {
+        for (int seconds = 1; !chunks.offer(chunk, 1, SECONDS); seconds++) {
+          if (seconds == IDLE_TIMEOUT_SECONDS || !streamsByBackupId.containsKey(backupId)) {
+            throw new IOException("the client read nothing for " + seconds + " s");
+          }
+        }
+      } catch (InterruptedException e) {
+        throw new InterruptedIOException("interrupted while serving a backup");
       }
-    } catch (InterruptedException e) {
-      throw new InterruptedIOException("interrupted while serving a backup");
-    }
-  }
-
-  private static final class ChunkOutput extends OutputStream {
-    private final BlockingQueue<byte[]> chunks;
-
-    ChunkOutput(BlockingQueue<byte[]> chunks) {
-      this.chunks = chunks;
     }
 
     @Override
     public void write(int value) throws IOException {
-      offerChunk(chunks, new byte[] {(byte) value});
+      offerChunk(new byte[] {(byte) value});
     }
 
     @Override
     public void write(byte[] source, int offset, int length) throws IOException {
-      offerChunk(chunks, Arrays.copyOfRange(source, offset, offset + length));
+      offerChunk(Arrays.copyOfRange(source, offset, offset + length));
     }
   }
 }

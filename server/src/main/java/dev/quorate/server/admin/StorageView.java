@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
@@ -19,7 +20,9 @@ final class StorageView {
           Column.of("relkind", Types.TEXT),
           Column.of("datname", Types.NAME),
           Column.of("nspname", Types.NAME),
-          Column.of("relname", Types.NAME));
+          Column.of("relname", Types.NAME),
+          Column.of("ancestor_nspnames", Types.NAME.getArrayType()),
+          Column.of("ancestor_relnames", Types.NAME.getArrayType()));
 
   private StorageView() {}
 
@@ -28,10 +31,11 @@ final class StorageView {
     for (Catalog catalog : context.getCatalog().listDatabaseCatalogs()) {
       for (Table table : catalog.list(Table.class)) {
         if (!table.isPartitioned()) {
-          rows.add(createRow(catalog, table, table.storageId(), "r"));
+          List<Table> ancestors = catalog.listAncestry(table).stream().skip(1).toList();
+          rows.add(createRow(catalog, table, table.storageId(), "r", ancestors));
           table
               .indexes()
-              .forEach(index -> rows.add(createRow(catalog, index, index.storageId(), "i")));
+              .forEach(index -> rows.add(createRow(catalog, index, index.storageId(), "i", List.of())));
         }
       }
     }
@@ -39,14 +43,20 @@ final class StorageView {
   }
 
   private static Object[] createRow(
-      Catalog catalog, Relation relation, int storageId, String kind) {
+      Catalog catalog, Relation relation, int storageId, String kind, List<Table> ancestors) {
     return new Object[] {
       (long) relation.oid(),
       (long) storageId,
       kind,
       catalog.getDatabase().name(),
-      catalog.get(Schema.class, relation.schemaOid()).name(),
-      relation.name()
+      getSchemaName(catalog, relation),
+      relation.name(),
+      ArrayValue.of(ancestors.stream().map(table -> getSchemaName(catalog, table)).toList()),
+      ArrayValue.of(ancestors.stream().map(Table::name).toList())
     };
+  }
+
+  private static String getSchemaName(Catalog catalog, Relation relation) {
+    return catalog.get(Schema.class, relation.schemaOid()).name();
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.archive;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.server.Json;
@@ -17,17 +18,29 @@ import org.slf4j.LoggerFactory;
 /**
  * The contents of {@code tables.json}: the storage IDs that an archiver has seen, those of dropped
  * tables included. Only listings use it, so a restore does not need it.
+ *
+ * @param partitionsByTable the partitions, at any level, that each partitioned table has had
  */
-public record TableNames(Map<Integer, String> namesByStorageId, Set<Integer> indexStorageIds) {
+public record TableNames(Map<Integer, String> namesByStorageId, Set<Integer> indexStorageIds, Map<String, Set<String>> partitionsByTable) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableNames.class);
   private static final String FILE_NAME = "tables.json";
 
   public TableNames {
     namesByStorageId = new TreeMap<>(namesByStorageId);
     indexStorageIds = new TreeSet<>(indexStorageIds);
+    // The file of an earlier release lacks the field.
+    partitionsByTable = new TreeMap<>(Objects.requireNonNullElse(partitionsByTable, Map.of()));
   }
 
-  static TableNames read(Path directory) {
+  public TableNames(Map<Integer, String> namesByStorageId, Set<Integer> indexStorageIds) {
+    this(namesByStorageId, indexStorageIds, Map.of());
+  }
+
+  public void addPartition(String tableName, String partitionName) {
+    partitionsByTable.computeIfAbsent(tableName, _ -> new TreeSet<>()).add(partitionName);
+  }
+
+  public static TableNames read(Path directory) {
     Path file = directory.resolve(FILE_NAME);
     try {
       if (Files.exists(file)) {
@@ -44,6 +57,7 @@ public record TableNames(Map<Integer, String> namesByStorageId, Set<Integer> ind
     TableNames merged = read(directory);
     merged.namesByStorageId.putAll(namesByStorageId);
     merged.indexStorageIds.addAll(indexStorageIds);
+    partitionsByTable.forEach((table, names) -> names.forEach(name -> merged.addPartition(table, name)));
     DurableFiles.replaceText(directory.resolve(FILE_NAME), Json.format(merged) + "\n");
   }
 

@@ -89,6 +89,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       extensions.add(new SubscriptionExtension(subscriptions));
       SqlServer server = resources.add(SqlServer.start(runtime, extensions));
       runtime.sessionCounter = server::getSessionCount;
+      runtime.administration.setSessionTest(server::hasSession);
       logicalReplication.start(server.getEngine());
       registry.getPrometheusRegistry().register(server.getDiagnostics());
       resources.addAction(

@@ -144,6 +144,10 @@ public final class SqlServer implements AutoCloseable {
     return services.registry().getSessions().size();
   }
 
+  public boolean hasSession(int processId) {
+    return services.registry().isInUse(processId);
+  }
+
   public SqlEngine getEngine() {
     return services.execution().engine();
   }

@@ -13,4 +13,4 @@ The `peek` form is no longer marked at all. An `upto_lsn` of `0/0` now means no 
 
 **Cost.** The statement gets 40001, and the consumed changes stay consumed, as after any error in PostgreSQL.
 
-**Test.** `SlotIT.statementThatHasConsumedChangesDoesNotRunAgainAfterAFailover`.
+**Test.** `SlotIT.statementThatHasConsumedChangesDoesNotRunAgainAfterAFailover`, `callWithALastingEffectDoesNotRunAgainAfterAFailover` and `readsUpToAPositionOfWhichZeroIsNoLimit`.

@@ -1,5 +1,6 @@
 package dev.quorate.cluster.admin;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static dev.quorate.cluster.admin.PairWriters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -436,6 +437,52 @@ class SlotIT {
         followerId, "SELECT confirmed_flush_lsn >= '" + position + "' FROM pg_replication_slots");
     cluster.restart(coordinatorId);
     assertThat(archiving.get()).isEqualTo("40001");
+  }
+
+  /** Each case is a call, and a condition that holds once it has taken effect. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "pg_create_logical_replication_slot('audit', 'pgoutput') | count(*) = 2",
+        "pg_drop_replication_slot('billing') | count(*) = 0",
+        "pg_logical_emit_message(false, 'note', 'once') | (SELECT count(*) FROM"
+            + " pg_logical_slot_peek_binary_changes('billing', NULL, NULL, 'proto_version', '1',"
+            + " 'publication_names', 'everything', 'messages', 'true')) = 1"
+      })
+  void callWithALastingEffectDoesNotRunAgainAfterAFailover(String call, String condition)
+      throws Exception {
+    createSlot("billing");
+    int coordinatorId = cluster.waitForCoordinator();
+    int followerId = coordinatorId % 3 + 1;
+    String isDone = "SELECT " + condition + " FROM pg_replication_slots";
+    try (Connection connection = cluster.connect(followerId);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET quorate.local_execution = off; SET statement_timeout = '30s'");
+      FutureTask<String> caller =
+          new FutureTask<>(
+              () -> findState(() -> statement.execute("SELECT txid_current(), pg_advisory_xact_lock(1), pg_sleep(60) FROM " + call)));
+      Thread.ofPlatform().daemon().start(caller);
+      waitUntilTrue(followerId, isDone);
+      cluster.restart(coordinatorId);
+      assertThat(caller.get()).isEqualTo("40001");
+    }
+    assertThat(runSql(cluster, followerId, isDone)).isEqualTo("t");
+  }
+
+  @Test
+  void readsUpToAPositionOfWhichZeroIsNoLimit() throws Exception {
+    createSlot("billing");
+    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    String position = runSql(cluster, 1, "SELECT pg_current_wal_lsn()");
+    runSql(cluster, 1, "INSERT INTO item VALUES (2), (3)");
+    String query =
+        "SELECT count(*) FROM pg_logical_slot_%s_binary_changes('billing', '%s', NULL, 'proto_version', '1',"
+            + " 'publication_names', 'everything') WHERE get_byte(data, 0) = 73";
+    assertThat(runSql(cluster, 1, query.formatted("peek", "0/0"))).isEqualTo("3");
+    assertThat(runSql(cluster, 1, query.formatted("get", position))).isEqualTo("1");
+    assertThat(runSql(cluster, 1, query.formatted("get", "0/0"))).isEqualTo("2");
   }
 
   @Test

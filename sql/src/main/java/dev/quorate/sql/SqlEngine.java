@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.binder.TypedLiteral;
@@ -730,6 +731,11 @@ public final class SqlEngine {
         && statement.getVariables() == null
         && !trigger.transitionTables().isEmpty()) {
       // Other callers share the plans of dynamic SQL, and have no such tables.
+      return new StatementCompiler(this, catalogStore, context, statement).compile();
+    }
+    if (statement.getSyntaxTree() instanceof UtilityStatement.CopyFrom
+        && context.getSecurity().isReplicatedStatement()) {
+      // It omits checks that the same text needs in a session of the table's owner.
       return new StatementCompiler(this, catalogStore, context, statement).compile();
     }
     CompiledStatement plan = findCachedPlan(statement, context);

@@ -202,6 +202,9 @@ final class StatementCompiler {
   }
 
   private NameResolver createResolver() {
+    if (context.getSecurity().isReplicatedStatement()) {
+      return context.getSecurity().createCallerResolver();
+    }
     Settings.Environment environment = context.getPlanEnvironment();
     Role boundRole =
         environment.boundRoleOid() == 0

@@ -151,7 +151,7 @@ final class Cutover {
           findSourceWrites(),
           "the source is still being written; stop its writers, and repeat the command");
       requireSameTables();
-      relations.refreshMaterializedViews(options.targetFactory());
+      MaterializedViews.refreshAll(relations, options.targetFactory());
       ConnectionString connection = options.reverseConnection();
       if (connection != null) {
         reverse.createObjects(connection);

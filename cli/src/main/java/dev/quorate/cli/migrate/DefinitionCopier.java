@@ -62,7 +62,7 @@ final class DefinitionCopier {
     }
     copier.copyRoles(database.dumpRoles(isSuperuser));
     List<String> postponedStatements = copier.copySchema(database.dumpSchema());
-    copier.copyDatabase(source);
+    copier.copyDatabase(source, database.readServerSettings());
     return new Result(copier.refusals, postponedStatements);
   }
 
@@ -137,9 +137,19 @@ final class DefinitionCopier {
 
   /**
    * Only a dump that creates the database has its owner, privileges and settings. The owner can
-   * store any text in a setting, so each value is quoted.
+   * store any text in a setting, so each value is quoted. {@code serverSettings} come first, since
+   * the others override them, and leave alone those that the target's database already has.
    */
-  private void copyDatabase(SqlSession source) throws SQLException {
+  private void copyDatabase(SqlSession source, String serverSettings) throws SQLException {
+    String inheritedSettings =
+        target.queryValue(
+            """
+            SELECT coalesce(array_agg(key || '=' || value), '{}') FROM json_each_text(?::json)
+            WHERE lower(key) NOT IN (SELECT lower(split_part(setting, '=', 1))
+              FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+              WHERE datname = current_database() AND setrole = 0)\
+            """,
+            serverSettings);
     String name = target.queryValue("SELECT current_database()");
     for (String statement :
         source.queryColumn(
@@ -161,12 +171,15 @@ final class DefinitionCopier {
                 SELECT coalesce(string_agg(
                   quote_literal(coalesce(replace(item[1], '""', '"'), lower(item[2]))), ', '), $$''$$)
                 FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') item) END)
-            FROM d JOIN pg_db_role_setting ON setdatabase = d.oid OR (setdatabase = 0 AND setrole = 0),
+            FROM d JOIN (SELECT setdatabase, setrole, setconfig FROM pg_db_role_setting
+                UNION ALL SELECT NULL, 0, ?::text[]) defaults
+              ON setdatabase = d.oid OR (coalesce(setdatabase, 0) = 0 AND setrole = 0),
               unnest(setconfig) setting,
               split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value
-            ORDER BY setdatabase)\
+            ORDER BY setdatabase NULLS FIRST)\
             """,
-            name)) {
+            name,
+            inheritedSettings)) {
       tryExecute(statement);
     }
   }

@@ -68,7 +68,7 @@ public final class MigrateCommand implements Callable<Integer> {
   @Option(
       names = "--pg-bin",
       paramLabel = "DIR",
-      description = "The directory of pg_dump and pg_dumpall. Default: those in PATH.")
+      description = "The directory of pg_dump, pg_dumpall and psql. Default: those in PATH.")
   @Nullable Path programDirectory;
 
   static final class TargetOptions extends ConnectionOptions {
@@ -218,6 +218,7 @@ public final class MigrateCommand implements Callable<Integer> {
     List<String> refusals = new ArrayList<>(SourceDatabase.findUnpublishedData(source));
     DefinitionCopier.Result result = DefinitionCopier.copyDefinitions(database, source, target);
     refusals.addAll(result.refusals());
+    refusals.addAll(RowChecks.findRefusedRows(relations));
     refusals.forEach(System.out::println);
     MigrationException.requireNone(
         obstacles, "nothing was changed; change the source, and repeat the command");

@@ -26,37 +26,6 @@ record Relations(SqlSession source, SqlSession target) {
     }
   }
 
-  /**
-   * Fills the views that the source has filled. One that reads another fails while that is empty,
-   * and waits for a later pass.
-   */
-  void refreshMaterializedViews(SqlSession.Factory targetFactory) throws SQLException {
-    List<String> pending = listCommon("relkind = 'm' AND relispopulated");
-    if (pending.isEmpty()) {
-      return;
-    }
-    try (SqlSession session = targetFactory.open()) {
-      session.restoreDatabaseSettings();
-      for (String name : pending) {
-        session.execute("REFRESH MATERIALIZED VIEW " + name + " WITH NO DATA");
-      }
-      while (!pending.isEmpty()) {
-        List<String> failed = new ArrayList<>();
-        for (String name : pending) {
-          try {
-            session.execute("REFRESH MATERIALIZED VIEW " + name);
-          } catch (SQLException e) {
-            failed.add(name);
-            if (failed.size() == pending.size()) {
-              throw e;
-            }
-          }
-        }
-        pending = failed;
-      }
-    }
-  }
-
   /** Returns the tables to migrate. */
   List<SourceDatabase.Table> listTables() throws SQLException {
     Set<String> commonNames = new HashSet<>(listCommon("relkind = 'r'"));

@@ -93,6 +93,10 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
   void createObjects(ConnectionString targetConnection) throws SQLException, MigrationException {
     // A list would omit each later table and partition.
     target.execute("CREATE PUBLICATION \"" + name + "\" FOR ALL TABLES");
+    String publications = "\"" + name + "\"";
+    if (tryPublishParents()) {
+      publications += ", \"" + getParentPublicationName() + "\"";
+    }
     // Slot names are cluster-wide, and another database can have been migrated with this name.
     String slotName =
         target.hasRows("SELECT 1 FROM pg_replication_slots WHERE slot_name = ?", name)
@@ -100,8 +104,8 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
             : name;
     source.execute(HIDE_STATEMENTS);
     source.execute(
-        "CREATE SUBSCRIPTION \"%s\" CONNECTION %s PUBLICATION \"%1$s\" WITH (copy_data = false, enabled = false, slot_name = '%s')"
-            .formatted(name, source.quoteLiteral(targetConnection.formatParameters()), slotName));
+        "CREATE SUBSCRIPTION \"%s\" CONNECTION %s PUBLICATION %s WITH (copy_data = false, enabled = false, slot_name = '%s')"
+            .formatted(name, source.quoteLiteral(targetConnection.formatParameters()), publications, slotName));
     if (listSlots().isEmpty()) {
       source.execute("DROP SUBSCRIPTION \"" + name + "\"");
       throw new MigrationException("--reverse leads to another database than the migrated one");
@@ -117,7 +121,31 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
     for (String slotName : listSlots()) {
       target.queryRows("SELECT pg_drop_replication_slot(?)", slotName);
     }
-    target.execute("DROP PUBLICATION IF EXISTS \"" + name + "\"");
+    target.execute("DROP PUBLICATION IF EXISTS \"%s\", \"%s\"".formatted(name, getParentPublicationName()));
+  }
+
+  /**
+   * PostgreSQL refuses the TRUNCATE of a table unless it also names each partitioned table that
+   * refers to it. Below cluster version 5, a node could send such a publication's rows by the root.
+   */
+  private boolean tryPublishParents() throws SQLException {
+    List<String> parents =
+        SourceDatabase.listRelations(
+            target,
+            "relkind = 'p' AND c.oid IN (SELECT conrelid FROM pg_constraint WHERE contype = 'f' AND conparentid = 0)");
+    if (parents.isEmpty()
+        || source.getMajorVersion() < 13
+        || !target.hasRows("SELECT 1 WHERE (quorate_status()::json ->> 'cluster_version')::int >= 5")) {
+      return false;
+    }
+    target.execute(
+        "CREATE PUBLICATION \"%s\" FOR TABLE %s WITH (publish = 'truncate', publish_via_partition_root = true)"
+            .formatted(getParentPublicationName(), String.join(", ", parents)));
+    return true;
+  }
+
+  private String getParentPublicationName() {
+    return name.replaceFirst("_reverse$", "_parents");
   }
 
   void enableSubscription() throws SQLException {

@@ -16,7 +16,7 @@ import org.postgresql.PGProperty;
 /**
  * The PostgreSQL database that is migrated.
  *
- * @param programDirectory has pg_dump and pg_dumpall; null to search PATH
+ * @param programDirectory has pg_dump, pg_dumpall and psql; null to search PATH
  */
 record SourceDatabase(ConnectionString connectionString, @Nullable Path programDirectory) {
   /** The relations that a dump has, as {@code c} with the schema {@code n}. */
@@ -150,12 +150,45 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
         "pg_dump", "--schema-only", "--no-publications", "--no-subscriptions", "--no-tablespaces");
   }
 
+  /**
+   * Returns, as a JSON object, the server-wide settings that change results and are not at their
+   * defaults. The driver's startup message would hide some of them, such as TimeZone.
+   */
+  String readServerSettings() throws IOException, InterruptedException {
+    return runProgram(
+            "psql",
+            "--no-psqlrc",
+            "--quiet",
+            "--no-align",
+            "--tuples-only",
+            "--command=SET search_path = ''",
+            """
+            --command=SELECT coalesce(json_object_agg(name, reset_val), '{}') FROM pg_settings
+            WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'search_path', 'bytea_output',
+              'extra_float_digits', 'standard_conforming_strings', 'array_nulls', 'transform_null_equals',
+              'xmloption')
+            AND reset_val <> boot_val AND (name, reset_val) NOT IN (('TimeZone', 'UTC'), ('TimeZone', 'Etc/UTC'))
+            AND (name, reset_val) NOT IN (
+              SELECT split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1)
+              FROM pg_db_role_setting, unnest(setconfig) setting, pg_roles r
+              WHERE setrole = r.oid AND rolname = session_user)\
+            """)
+        .strip();
+  }
+
   private List<String> runDump(String program, String... options)
+      throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--encoding=UTF8");
+    return DumpScripts.splitStatements(runProgram(program, arguments.toArray(String[]::new)));
+  }
+
+  private String runProgram(String program, String... options)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(programDirectory == null ? program : programDirectory.resolve(program).toString());
     command.addAll(List.of(options));
-    command.addAll(List.of("--no-password", "--encoding=UTF8"));
+    command.add("--no-password");
     // Other users can read the arguments of a process.
     command.add(
         "--dbname="
@@ -165,13 +198,15 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
                 .formatParameters());
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().keySet().removeAll(List.of("PGTZ", "PGDATESTYLE"));
+    builder.environment().put("PGCLIENTENCODING", "UTF8");
     String password = connectionString.findPassword();
     if (password != null) {
       builder.environment().put("PGPASSWORD", password);
     }
     String keyPassword = connectionString.findKeyPassword();
     if (keyPassword == null) {
-      return readStatements(program, builder);
+      return readOutput(program, builder);
     }
     // libpq has no variable for it. Only the owner can read a temporary file.
     Path serviceFile = Files.createTempFile("quorate-migrate", ".conf");
@@ -179,19 +214,19 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
       Files.writeString(serviceFile, "[source]\nsslpassword=" + keyPassword + "\n");
       builder.environment().put("PGSERVICEFILE", serviceFile.toString());
       builder.environment().put("PGSERVICE", "source");
-      return readStatements(program, builder);
+      return readOutput(program, builder);
     } finally {
       Files.delete(serviceFile);
     }
   }
 
-  private static List<String> readStatements(String program, ProcessBuilder builder)
+  private static String readOutput(String program, ProcessBuilder builder)
       throws IOException, InterruptedException {
     Process process = builder.start();
     String script = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.waitFor() != 0) {
       throw new MigrationException(program + " exited with status " + process.exitValue());
     }
-    return DumpScripts.splitStatements(script);
+    return script;
   }
 }

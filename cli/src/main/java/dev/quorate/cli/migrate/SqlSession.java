@@ -66,19 +66,29 @@ final class SqlSession implements AutoCloseable {
   }
 
   List<List<String>> queryRows(String sql, String... parameters) throws SQLException {
-    List<List<String>> rows = new ArrayList<>();
+    if (parameters.length == 0) {
+      // A question mark is then an operator.
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        return readRows(statement.executeQuery(sql));
+      }
+    }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setString(index + 1, parameters[index]);
       }
-      ResultSet result = statement.executeQuery();
-      while (result.next()) {
-        List<String> row = new ArrayList<>();
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          row.add(result.getString(column));
-        }
-        rows.add(row);
+      return readRows(statement.executeQuery());
+    }
+  }
+
+  private static List<List<String>> readRows(ResultSet result) throws SQLException {
+    List<List<String>> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> row = new ArrayList<>();
+      for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+        row.add(result.getString(column));
       }
+      rows.add(row);
     }
     return rows;
   }

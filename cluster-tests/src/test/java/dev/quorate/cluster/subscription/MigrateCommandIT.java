@@ -1,5 +1,8 @@
 package dev.quorate.cluster.subscription;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.quorate.cluster.Queries.execute;
 import static dev.quorate.cluster.Queries.queryRows;
 import static dev.quorate.cluster.Queries.queryValue;
@@ -52,6 +55,7 @@ final class MigrateCommandIT {
             "wal_level=logical",
             "max_prepared_transactions=1",
             "log_statement=ddl",
+            "timezone=Europe/Berlin",
             "wal_retrieve_retry_interval=100ms");
     cluster = LocalCluster.builder(directory).nodeCount(1).start();
   }
@@ -229,6 +233,144 @@ final class MigrateCommandIT {
     }
   }
 
+  /** In each, a function calls another without its schema, or an owner lacks USAGE of its own. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "ALTER TABLE item OWNER TO app",
+        "CREATE SCHEMA shop; ALTER TABLE item OWNER TO app; ALTER TABLE item SET SCHEMA shop"
+      })
+  void writesATableAsItsOwnSessionsDo(String statements) throws Exception {
+    createRole("app");
+    execute(
+        source,
+        """
+        CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+        CREATE FUNCTION make_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN fold($1); END';
+        CREATE TABLE item (id int PRIMARY KEY, name text CHECK (make_key(name) <> ''));
+        CREATE INDEX ON item (make_key(name)); INSERT INTO item VALUES (1, 'Zoe');
+        SET search_path = public, shop;\
+        """
+            + statements);
+    migrate().assertSuccess();
+    execute(source, "TRUNCATE item", "INSERT INTO item VALUES (2, 'Ann')");
+    assertThat(migrate("--cutover").assertSuccess()).contains("equal, with 1 rows");
+  }
+
+  @Test
+  void fillsViewsThatNeedTheirOwnersPathOrAnEmptiedView() throws Exception {
+    createRole("analyst");
+    execute(
+        source,
+        """
+        CREATE SCHEMA shop AUTHORIZATION analyst; ALTER ROLE analyst SET search_path = shop;
+        SET search_path = shop; SET ROLE analyst; CREATE TABLE item (id int PRIMARY KEY);
+        CREATE FUNCTION count_items() RETURNS int8 STABLE LANGUAGE sql AS 'SELECT count(*) FROM item';
+        CREATE MATERIALIZED VIEW staging AS SELECT count_items();
+        CREATE MATERIALIZED VIEW report AS TABLE staging;
+        REFRESH MATERIALIZED VIEW staging WITH NO DATA; RESET ROLE\
+        """);
+    migrate("--cutover").assertSuccess();
+    assertThat(queryRows(target, "SELECT matviewname, ispopulated FROM pg_matviews ORDER BY 1"))
+        .containsExactly("report|t", "staging|f");
+    assertThat(queryRows(target, "TABLE shop.report")).containsExactly("0");
+  }
+
+  @Test
+  void reportsRowsThatTheClusterWouldRefuseOrChange() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE "A ""note""\\" (id int PRIMARY KEY, body text); CREATE INDEX body_hash ON "A ""note""\\" USING hash (body);
+        INSERT INTO "A ""note""\\" VALUES (1, 'short');
+        CREATE TABLE price (id int PRIMARY KEY, tags jsonb, total numeric,
+          is_new bool GENERATED ALWAYS AS (tags ? 'new') STORED,
+          share numeric(10, 2) GENERATED ALWAYS AS (total / 3) STORED);
+        INSERT INTO price VALUES (1, '["new"]', 1), (2, NULL, NULL)\
+        """);
+    assertThat(migrate("--check", "--skip-refused").assertSuccess())
+        .doesNotContain("index key", "generated column");
+    execute(
+        source,
+        """
+        UPDATE "A ""note""\\" SET body = repeat('x', 40000);
+        ALTER TABLE price ALTER share TYPE numeric(12, 4)\
+        """);
+    assertRefused(migrate("--check"), "body_hash has a value", "generated column share");
+  }
+
+  @Test
+  void reportsAPartitionWhoseRowsSortByALocale() throws Exception {
+    execute(source, "CREATE DATABASE sorted LOCALE_PROVIDER icu ICU_LOCALE 'en-US' TEMPLATE template0");
+    ProcessBuilder check = createCommand(postgres.getConnectionString() + " dbname=sorted", "--check");
+    try (Connection sorted = DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/sorted?"))) {
+      execute(
+          sorted,
+          """
+          CREATE TABLE person (name text PRIMARY KEY) PARTITION BY RANGE (name);
+          CREATE TABLE person_a PARTITION OF person FOR VALUES FROM (MINVALUE) TO ('m');
+          CREATE TABLE person_m PARTITION OF person DEFAULT; INSERT INTO person VALUES ('zoe')\
+          """);
+      CommandResult.run(check).assertSuccess();
+      execute(sorted, "INSERT INTO person VALUES ('Zoe')");
+    }
+    assertRefused(CommandResult.run(check), "public.person_m has rows that are outside");
+  }
+
+  @Test
+  @ExpectedToFail("The rows of the source are not tested against its checks.")
+  void reportsACheckThatOldRowsFail() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE event (due timestamptz PRIMARY KEY CHECK (due >= now()))",
+        "INSERT INTO event VALUES (now())");
+    assertRefused(migrate("--check"), "event");
+  }
+
+  @Test
+  void copiesTheSettingsOfTheServer() throws Exception {
+    execute(target, "ALTER DATABASE " + database + " SET bytea_output = hex");
+    execute(
+        source,
+        "ALTER DATABASE " + database + " SET extra_float_digits = 2",
+        "ALTER SYSTEM SET extra_float_digits = 0",
+        "ALTER SYSTEM SET bytea_output = escape",
+        "ALTER SYSTEM SET search_path = shop, public",
+        "SELECT pg_reload_conf()");
+    try {
+      waitForRows(source, "SHOW bytea_output", "escape");
+      migrate().assertSuccess();
+    } finally {
+      execute(source, "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
+    }
+    assertThat(
+            queryRows(
+                target,
+                "SELECT unnest(setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database()"))
+        .containsExactlyInAnyOrder(
+            "TimeZone=Europe/Berlin", "bytea_output=hex", "extra_float_digits=2", "search_path=shop, public");
+  }
+
+  @Test
+  void wayBackAppliesTheTruncationsOfPartitionsWithAForeignKey() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE batch (id int PRIMARY KEY);
+        CREATE TABLE line (id int REFERENCES batch) PARTITION BY LIST (id);
+        CREATE TABLE line_1 PARTITION OF line (PRIMARY KEY (id)) FOR VALUES IN (1);
+        CREATE TABLE line_2 PARTITION OF line (PRIMARY KEY (id)) DEFAULT;
+        INSERT INTO batch VALUES (1), (2), (3); INSERT INTO line VALUES (1), (2)\
+        """);
+    migrate("--cutover", getReverseOption()).assertSuccess();
+    execute(target, "TRUNCATE line_1", "UPDATE line SET id = 3");
+    waitForRows(source, "TABLE line", "3");
+    execute(source, "ALTER SUBSCRIPTION " + database + "_reverse REFRESH PUBLICATION");
+    execute(target, "TRUNCATE batch, line", "INSERT INTO batch VALUES (4)");
+    waitForRows(source, "TABLE batch UNION ALL TABLE line", "4");
+  }
+
   @Test
   void exitsAtAnErrorThatNoRetryOvercomes() throws Exception {
     execute(source, KEYLESS_TABLE);
@@ -297,6 +439,12 @@ final class MigrateCommandIT {
         .contains("Writers can start", "DIFFERS", database + "_reverse ENABLE");
     assertThat(result.exitCode()).isOne();
     execute(target, "DELETE FROM receipt WHERE number = 0");
+  }
+
+  private void createRole(String name) throws SQLException {
+    if (queryRows(source, "SELECT 1 FROM pg_roles WHERE rolname = '" + name + "'").isEmpty()) {
+      execute(source, "CREATE ROLE " + name);
+    }
   }
 
   private static void assertRefused(CommandResult result, String... expectedTexts) {

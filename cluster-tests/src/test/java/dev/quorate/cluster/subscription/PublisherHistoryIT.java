@@ -1,5 +1,6 @@
 package dev.quorate.cluster.subscription;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.quorate.cluster.Queries.execute;
 import static dev.quorate.cluster.Queries.queryRows;
 import static dev.quorate.cluster.Queries.queryValue;
@@ -149,6 +150,30 @@ final class PublisherHistoryIT {
     execute(target, "ALTER SUBSCRIPTION sub ADD PUBLICATION other");
     execute(blocker, "COMMIT");
     assertFollows();
+  }
+
+  @Test
+  @ExpectedToFail("PostgreSQL cannot decode a change that is older than a publication.")
+  void catchUpOfAnEarlierCopyPassesAnAddedPublication() throws Exception {
+    startSlowCopy("tag");
+    execute(source, "INSERT INTO draft VALUES (1)", "CREATE PUBLICATION other");
+    waitUntilApplied();
+    execute(target, "ALTER SUBSCRIPTION sub ADD PUBLICATION other");
+    execute(blocker, "COMMIT");
+    String isReady = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel";
+    waitForRows(target, "SELECT (" + isReady + ") OR (" + LAST_ERROR + ") ~ '42704'", "t");
+    assertThat(queryValue(target, isReady)).isEqualTo("t");
+  }
+
+  @Test
+  @ExpectedToFail("A copy without a marker is identified only by its time.")
+  void stopsAfterARestoreToBeforeACopyWithoutAMarker() throws Exception {
+    execute(
+        source,
+        "CREATE ROLE replicator LOGIN REPLICATION IN ROLE pg_read_all_data",
+        "REVOKE EXECUTE ON FUNCTION pg_logical_emit_message(bool, text, text) FROM PUBLIC");
+    execute(target, "ALTER SUBSCRIPTION sub CONNECTION '" + postgres.getConnectionString() + " user=replicator'");
+    stopsAfterARestoreToBeforeACopy("log");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.quorate.server.logical;
 
+import java.util.Comparator;
 import dev.quorate.pgwire.PgOutput;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.sql.catalog.Catalog;
@@ -227,6 +228,10 @@ final class PgOutputEncoder {
           && (mapping.isViaRoot || !mapping.relation.isPartitioned())) {
         mappings.add(mapping);
       }
+    }
+    if (mappings.stream().anyMatch(mapping -> mapping.relation.partition() != null)) {
+      // PostgreSQL would open a partition twice if it followed its parent.
+      mappings.sort(Comparator.comparing(mapping -> mapping.relation.isPartitioned()));
     }
     if (!mappings.isEmpty()) {
       beginIfNeeded(position);

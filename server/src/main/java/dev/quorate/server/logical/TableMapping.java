@@ -86,7 +86,20 @@ final class TableMapping {
         PublishedTable.listAll(context.getCatalog(), table).stream()
             .filter(published -> publicationOids.contains(published.publication().oid()))
             .toList();
+    if (!table.isPartitioned() && !publications.stream().allMatch(TableMapping::namesOnlyParents)) {
+      publications = publications.stream().filter(published -> !namesOnlyParents(published)).toList();
+    }
     return publications.isEmpty() ? null : new TableMapping(context, table, publications);
+  }
+
+  /**
+   * Such a publication adds a partitioned table to the TRUNCATE of its partitions, which another
+   * one publishes. PostgreSQL needs that name if the table has a foreign key to a truncated one.
+   */
+  private static boolean namesOnlyParents(PublishedTable published) {
+    return published.publication().viaRoot()
+        && published.relation().isPartitioned()
+        && published.publication().actions().equals(List.of(Publication.Action.TRUNCATE));
   }
 
   private static List<Scalar> compileFilters(

@@ -91,9 +91,7 @@ final class ChangeApplier {
         if (target.isTrusted) {
           writeRow(context, target, change);
         } else {
-          context
-              .getSecurity()
-              .runRestrictedAction(target.table, () -> writeRow(context, target, change));
+          session.runAsTableOwner(context, target.table, () -> writeRow(context, target, change));
         }
       });
     } catch (SqlException e) {
@@ -160,8 +158,9 @@ final class ChangeApplier {
    */
   private void executeAsOwner(Target target, String sql, boolean isPartial) {
     session.runStatement(context -> {
+      context.getSecurity().markAsReplicatedStatement();
       if (isPartial) {
-        context.getSecurity().markAsReplicatedStatement();
+        context.getSecurity().markAsPartialTruncation();
       }
       Role role =
           target.isTrusted

@@ -183,9 +183,7 @@ final class TableCopier {
     if (WorkerSession.isTrusted(context.getCatalog(), subscription, table)) {
       session.executeSql(context, sql, rows);
     } else {
-      context
-          .getSecurity()
-          .runRestrictedAction(table, () -> session.executeSql(context, sql, rows));
+      session.runAsTableOwner(context, table, () -> session.executeSql(context, sql, rows));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.quorate.server.subscription;
 
+import java.util.HashMap;
+import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.server.session.BackgroundProcessIds;
 import dev.quorate.sql.SqlEngine;
@@ -58,9 +60,12 @@ final class WorkerSession implements AutoCloseable {
           Map.entry("client_encoding", "UTF8"),
           Map.entry("role", "none"),
           Map.entry("row_security", "on"),
-          Map.entry("search_path", ""),
           Map.entry("session_replication_role", "replica"));
 
+  /** The {@code settings} of a table's owner, which derive from the other two. */
+  private record OwnerSettings(Catalog catalog, SessionSettings original, SessionSettings settings) {}
+
+  private final Map<Integer, OwnerSettings> ownerSettingsByOid = new HashMap<>();
   private final Scope scope;
   private final SessionSettings settings;
   private final Runnable interruptAction = this::interruptStatement;
@@ -81,13 +86,44 @@ final class WorkerSession implements AutoCloseable {
   /** Returns a session for the subscription's own state, which runs no code of users. */
   static WorkerSession createInternal(Scope scope) {
     return new WorkerSession(
-        scope, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, FIXED_SETTINGS), 0);
+        scope, SessionSettings.create(Catalog.BOOTSTRAP_ROLE_NAME, createFixedSettings("")), 0);
   }
 
   /** Returns the settings for changes, which have the defaults of the database and the owner. */
   static SessionSettings createSettings(Catalog catalog, Subscription subscription) {
-    return LoginSettings.create(
-        catalog, requireSuperuserOwner(catalog, subscription), Map.of(), FIXED_SETTINGS, _ -> {});
+    Role owner = requireSuperuserOwner(catalog, subscription);
+    String path = SettingDefaults.resolvePrivateSearchPath(catalog, owner.oid());
+    return LoginSettings.create(catalog, owner, Map.of(), createFixedSettings(path), _ -> {});
+  }
+
+  private static Map<String, String> createFixedSettings(String searchPath) {
+    Map<String, String> values = new HashMap<>(FIXED_SETTINGS);
+    values.put("search_path", appendTemporarySchema(searchPath));
+    return values;
+  }
+
+  /** Otherwise a temporary table would come before all of {@code searchPath}. */
+  private static String appendTemporarySchema(String searchPath) {
+    return searchPath.isBlank() ? "" : searchPath + ", pg_temp";
+  }
+
+  /** Runs {@code task} as the owner of {@code table}, with the search path of an index build. */
+  @SuppressWarnings("ReferenceEquality") // Catalogs and settings are immutable.
+  void runAsTableOwner(ExecutionContext context, Table table, Runnable task) {
+    Catalog catalog = context.getCatalog();
+    SessionSettings current = session.getSessionSettings();
+    int ownerOid = table.acl().ownerOid();
+    OwnerSettings cached = ownerSettingsByOid.get(ownerOid);
+    if (cached == null || cached.catalog() != catalog || cached.original() != current) {
+      String path = appendTemporarySchema(SettingDefaults.resolveSearchPath(catalog, ownerOid));
+      cached = new OwnerSettings(catalog, current, current.set("search_path", path, true));
+      ownerSettingsByOid.put(ownerOid, cached);
+    }
+    SessionSettings ownerSettings = cached.settings();
+    context.getSecurity().runRestrictedAction(table, () -> {
+      session.setSessionSettings(ownerSettings);
+      task.run();
+    });
   }
 
   Coordinator getCoordinator() {

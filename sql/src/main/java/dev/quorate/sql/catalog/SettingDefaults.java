@@ -83,6 +83,22 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
     return keptNames.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
   }
 
+  /**
+   * Returns the start of {@link #resolveSearchPath}, up to the first schema in which a role that is
+   * no member of {@code ownerOid} can create objects. It is safe for code that runs unattended.
+   */
+  public static String resolvePrivateSearchPath(Catalog catalog, int ownerOid) {
+    String ownerName = catalog.get(Role.class, ownerOid).name();
+    return Objects.requireNonNullElse(
+            Identifiers.splitIdentifiers(resolveSearchPath(catalog, ownerOid), ','), List.<String>of())
+        .stream()
+        .map(name -> catalog.findSchema(name.equals("$user") ? ownerName : name))
+        .filter(Objects::nonNull)
+        .takeWhile(schema -> isWritableOnlyByMembers(catalog, schema, ownerOid))
+        .map(schema -> Identifiers.quote(schema.name()))
+        .collect(Collectors.joining(", "));
+  }
+
   /** Returns whether a session finds a name of {@code schema} in one of {@code earlierSchemas}. */
   private static boolean isShadowed(Catalog catalog, Schema schema, List<Schema> earlierSchemas) {
     return earlierSchemas.stream()

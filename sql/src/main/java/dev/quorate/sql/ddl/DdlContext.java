@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.runtime.SecurityContext;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
@@ -120,15 +121,18 @@ final class DdlContext {
   }
 
   NameResolver createResolver() {
-    return createExecutionContext().createResolver();
+    SecurityContext security = statementContext.getSecurity();
+    return security.isReplicatedStatement()
+        ? security.createCallerResolver()
+        : createExecutionContext().createResolver();
   }
 
   TableExpressions createExpressions(Table table) {
     return new TableExpressions(createExecutionContext(), table);
   }
 
-  boolean isReplicatedStatement() {
-    return statementContext.getSecurity().isReplicatedStatement();
+  boolean isPartialTruncation() {
+    return statementContext.getSecurity().isPartialTruncation();
   }
 
   Role getCurrentRole() {

@@ -51,7 +51,7 @@ final class Truncation {
       Table table = tables.get(index);
       for (Catalog.Referrer referrer : catalog.getReferrersOfRows(table)) {
         Table child = referrer.table();
-        if (!oids.contains(child.oid()) && !context.isReplicatedStatement()) {
+        if (!oids.contains(child.oid()) && !context.isPartialTruncation()) {
           if (!statement.cascade()) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,5 +1,7 @@
 package dev.quorate.sql.runtime;
 
+import java.util.List;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Role;
@@ -31,6 +33,7 @@ public final class SecurityContext {
   boolean isRestricted;
 
   private boolean isReplicatedStatement;
+  private boolean isPartialTruncation;
 
   SecurityContext(ExecutionContext context) {
     this.context = context;
@@ -38,8 +41,8 @@ public final class SecurityContext {
   }
 
   /**
-   * Declares that this statement repeats a publisher's, so no policy refuses its COPY, and no
-   * foreign key its TRUNCATE. Nested statements are not affected.
+   * Declares that this statement repeats a publisher's, so its caller resolves the tables,
+   * and no policy refuses its COPY. Nested statements are not affected.
    */
   public void markAsReplicatedStatement() {
     isReplicatedStatement = true;
@@ -47,6 +50,20 @@ public final class SecurityContext {
 
   public boolean isReplicatedStatement() {
     return isReplicatedStatement;
+  }
+
+  /** Declares that this replicated TRUNCATE omits tables, so no foreign key refuses it. */
+  public void markAsPartialTruncation() {
+    isPartialTruncation = true;
+  }
+
+  public boolean isPartialTruncation() {
+    return isPartialTruncation;
+  }
+
+  /** Returns the resolver for a replicated statement's tables, whose owners may lack USAGE. */
+  public NameResolver createCallerResolver() {
+    return new NameResolver(context.getCatalog(), getCallerRole(), List.of());
   }
 
   /** Returns {@code session_user}. */

@@ -1,7 +1,7 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.ast.TransactionStatement;
+import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.EnumLiterals;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.builtin.AdvisoryLocks;

@@ -1,6 +1,5 @@
 package dev.quorate.cli.admin;
 
-import java.sql.ResultSetMetaData;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.MalformedDataException;
 import dev.quorate.server.Json;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -150,7 +150,8 @@ class AdminConnection implements AutoCloseable {
     try (Statement statement = connection.createStatement();
         ResultSet rows =
             statement.executeQuery(
-                "SELECT relfilenode::int8, relkind = 'i', %s, %s FROM %s".formatted(name, ancestors, relation))) {
+                "SELECT relfilenode::int8, relkind = 'i', %s, %s FROM %s"
+                    .formatted(name, ancestors, relation))) {
       while (rows.next()) {
         int storageId = (int) rows.getLong(1);
         if (rows.getBoolean(2)) {

@@ -1,10 +1,10 @@
 package dev.quorate.cli.admin;
 
-import dev.quorate.server.archive.TableNames;
 import dev.quorate.server.archive.CommitScanner;
 import dev.quorate.server.archive.CommitSummary;
 import dev.quorate.server.archive.CommitTimes;
 import dev.quorate.server.archive.LogArchive;
+import dev.quorate.server.archive.TableNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

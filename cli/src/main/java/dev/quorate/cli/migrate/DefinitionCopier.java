@@ -178,8 +178,7 @@ final class DefinitionCopier {
               split_part(setting, '=', 1) name, substr(setting, length(name) + 2) value
             ORDER BY setdatabase NULLS FIRST)\
             """,
-            name,
-            inheritedSettings)) {
+            name, inheritedSettings)) {
       tryExecute(statement);
     }
   }

@@ -10,10 +10,13 @@ final class MaterializedViews {
 
   /**
    * Fills the views that the source has filled. One that reads another fails while that is empty,
-   * and waits for a later pass. If the source has since emptied the other, that is filled meanwhile.
+   * and waits for a later pass. If the source has since emptied the other, that is filled
+   * meanwhile.
    */
-  static void refreshAll(Relations relations, SqlSession.Factory targetFactory) throws SQLException {
-    List<String> pending = new ArrayList<>(relations.listCommon("relkind = 'm' AND relispopulated"));
+  static void refreshAll(Relations relations, SqlSession.Factory targetFactory)
+      throws SQLException {
+    List<String> pending =
+        new ArrayList<>(relations.listCommon("relkind = 'm' AND relispopulated"));
     if (pending.isEmpty()) {
       return;
     }
@@ -34,7 +37,8 @@ final class MaterializedViews {
   }
 
   /** Removes the views that it fills from {@code names}, and returns whether there were any. */
-  private static boolean refreshPending(SqlSession lookup, SqlSession session, List<String> names, List<SQLException> errors) {
+  private static boolean refreshPending(
+      SqlSession lookup, SqlSession session, List<String> names, List<SQLException> errors) {
     return names.removeIf(name -> {
       try {
         refreshView(lookup, session, name);
@@ -47,7 +51,8 @@ final class MaterializedViews {
   }
 
   /** A view's functions can rely on the search path of its owner's sessions. */
-  private static void refreshView(SqlSession lookup, SqlSession session, String name) throws SQLException {
+  private static void refreshView(SqlSession lookup, SqlSession session, String name)
+      throws SQLException {
     String sql = "REFRESH MATERIALIZED VIEW " + name;
     try {
       session.execute(sql);

@@ -105,7 +105,11 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
     source.execute(HIDE_STATEMENTS);
     source.execute(
         "CREATE SUBSCRIPTION \"%s\" CONNECTION %s PUBLICATION %s WITH (copy_data = false, enabled = false, slot_name = '%s')"
-            .formatted(name, source.quoteLiteral(targetConnection.formatParameters()), publications, slotName));
+            .formatted(
+                name,
+                source.quoteLiteral(targetConnection.formatParameters()),
+                publications,
+                slotName));
     if (listSlots().isEmpty()) {
       source.execute("DROP SUBSCRIPTION \"" + name + "\"");
       throw new MigrationException("--reverse leads to another database than the migrated one");
@@ -121,7 +125,8 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
     for (String slotName : listSlots()) {
       target.queryRows("SELECT pg_drop_replication_slot(?)", slotName);
     }
-    target.execute("DROP PUBLICATION IF EXISTS \"%s\", \"%s\"".formatted(name, getParentPublicationName()));
+    target.execute(
+        "DROP PUBLICATION IF EXISTS \"%s\", \"%s\"".formatted(name, getParentPublicationName()));
   }
 
   /**
@@ -135,7 +140,8 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
             "relkind = 'p' AND c.oid IN (SELECT conrelid FROM pg_constraint WHERE contype = 'f' AND conparentid = 0)");
     if (parents.isEmpty()
         || source.getMajorVersion() < 13
-        || !target.hasRows("SELECT 1 WHERE (quorate_status()::json ->> 'cluster_version')::int >= 5")) {
+        || !target.hasRows(
+            "SELECT 1 WHERE (quorate_status()::json ->> 'cluster_version')::int >= 5")) {
       return false;
     }
     target.execute(

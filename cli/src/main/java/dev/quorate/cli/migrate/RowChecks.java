@@ -1,9 +1,9 @@
 package dev.quorate.cli.migrate;
 
-import java.util.stream.Collectors;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Finds rows of the source that the target would refuse or change, although it has accepted their
@@ -27,7 +27,8 @@ final class RowChecks {
   private RowChecks(Relations relations) throws SQLException {
     source = relations.source();
     target = relations.target();
-    tableNames = formatArray(relations.listTables().stream().map(SourceDatabase.Table::name).toList());
+    tableNames =
+        formatArray(relations.listTables().stream().map(SourceDatabase.Table::name).toList());
   }
 
   /** Returns a line for each finding. The target's open transaction must have the definitions. */
@@ -55,7 +56,9 @@ final class RowChecks {
             """
                 .formatted(TABLES),
             tableNames)) {
-      if (hasSourceRow("ONLY " + row.get(1), "octet_length(%s) > %d".formatted(row.get(2), MAX_KEY_VALUE_BYTES))) {
+      if (hasSourceRow(
+          "ONLY " + row.get(1),
+          "octet_length(%s) > %d".formatted(row.get(2), MAX_KEY_VALUE_BYTES))) {
         findings.add(
             "index %s has a value of over %,d bytes, which exceeds the limit of an index key: index its hash"
                 .formatted(row.get(0), MAX_KEY_VALUE_BYTES));
@@ -83,7 +86,8 @@ final class RowChecks {
             tableNames)) {
       if (row.get(1) != null
           && hasSourceRow(
-              "(SELECT %s FROM ONLY %s) AS keys".formatted(row.get(2), row.get(0)), "NOT (" + row.get(1) + ")")) {
+              "(SELECT %s FROM ONLY %s) AS keys".formatted(row.get(2), row.get(0)),
+              "NOT (" + row.get(1) + ")")) {
         findings.add(
             "partition %s has rows that are outside its bounds when text sorts by code point: partition it with COLLATE \"C\""
                 .formatted(row.get(0)));
@@ -124,7 +128,8 @@ final class RowChecks {
                   .formatted(row.get(4), row.get(0), MAX_SAMPLE_ROWS, MAX_SAMPLE_BYTES));
       if (hasTargetRow(
           "SELECT 1 FROM (SELECT %s FROM json_array_elements(%s) fields) AS sample WHERE %s::text IS DISTINCT FROM (%s)::%s::text LIMIT 1"
-              .formatted(row.get(5), target.quoteLiteral(sample), row.get(1), row.get(3), row.get(2)))) {
+              .formatted(
+                  row.get(5), target.quoteLiteral(sample), row.get(1), row.get(3), row.get(2)))) {
         findings.add(
             "the cluster computes other values for the generated column %s of %s, so the table would differ: run ALTER TABLE %2$s ALTER %1$s DROP EXPRESSION"
                 .formatted(row.get(1), row.get(0)));

@@ -1,6 +1,5 @@
 package dev.quorate.cluster.admin;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.quorate.cluster.admin.AdminCommands.runSql;
 import static dev.quorate.cluster.admin.PairWriters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
@@ -461,8 +461,11 @@ class SlotIT {
         Statement statement = connection.createStatement()) {
       statement.execute("SET quorate.local_execution = off; SET statement_timeout = '30s'");
       FutureTask<String> caller =
-          new FutureTask<>(
-              () -> findState(() -> statement.execute("SELECT txid_current(), pg_advisory_xact_lock(1), pg_sleep(60) FROM " + call)));
+          new FutureTask<>(() ->
+              findState(() ->
+                  statement.execute(
+                      "SELECT txid_current(), pg_advisory_xact_lock(1), pg_sleep(60) FROM "
+                          + call)));
       Thread.ofPlatform().daemon().start(caller);
       waitUntilTrue(followerId, isDone);
       cluster.restart(coordinatorId);

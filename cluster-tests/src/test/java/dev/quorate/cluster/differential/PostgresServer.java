@@ -46,7 +46,8 @@ public final class PostgresServer implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName("postgres"));
     }
-    PostgresServer server = new PostgresServer(directory, PortRange.reserveFreeRange(), List.of(settings));
+    PostgresServer server =
+        new PostgresServer(directory, PortRange.reserveFreeRange(), List.of(settings));
     server.runProgram(
         "initdb",
         "--auth=trust",
@@ -80,10 +81,13 @@ public final class PostgresServer implements AutoCloseable {
     copyFiles("backup", "data");
   }
 
-  private void copyFiles(String sourceName, String targetName) throws IOException, InterruptedException {
+  private void copyFiles(String sourceName, String targetName)
+      throws IOException, InterruptedException {
     runProgram("pg_ctl", "stop", "--mode=fast");
     DurableFiles.deleteRecursively(directory.resolve(targetName));
-    CommandResult.run(new ProcessBuilder("cp", "-a", sourceName, targetName).directory(directory.toFile())).assertSuccess();
+    CommandResult.run(
+            new ProcessBuilder("cp", "-a", sourceName, targetName).directory(directory.toFile()))
+        .assertSuccess();
     startProcess();
   }
 

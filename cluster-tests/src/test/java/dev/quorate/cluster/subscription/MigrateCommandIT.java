@@ -1,8 +1,5 @@
 package dev.quorate.cluster.subscription;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.quorate.cluster.Queries.execute;
 import static dev.quorate.cluster.Queries.queryRows;
 import static dev.quorate.cluster.Queries.queryValue;
@@ -27,6 +24,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats and disturbs {@code quorate migrate}. Each test has a new database on both sides. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -302,9 +302,12 @@ final class MigrateCommandIT {
 
   @Test
   void reportsAPartitionWhoseRowsSortByALocale() throws Exception {
-    execute(source, "CREATE DATABASE sorted LOCALE_PROVIDER icu ICU_LOCALE 'en-US' TEMPLATE template0");
-    ProcessBuilder check = createCommand(postgres.getConnectionString() + " dbname=sorted", "--check");
-    try (Connection sorted = DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/sorted?"))) {
+    execute(
+        source, "CREATE DATABASE sorted LOCALE_PROVIDER icu ICU_LOCALE 'en-US' TEMPLATE template0");
+    ProcessBuilder check =
+        createCommand(postgres.getConnectionString() + " dbname=sorted", "--check");
+    try (Connection sorted =
+        DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/sorted?"))) {
       execute(
           sorted,
           """
@@ -349,7 +352,10 @@ final class MigrateCommandIT {
                 target,
                 "SELECT unnest(setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database()"))
         .containsExactlyInAnyOrder(
-            "TimeZone=Europe/Berlin", "bytea_output=hex", "extra_float_digits=2", "search_path=shop, public");
+            "TimeZone=Europe/Berlin",
+            "bytea_output=hex",
+            "extra_float_digits=2",
+            "search_path=shop, public");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.quorate.cluster.subscription;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.quorate.cluster.Queries.execute;
 import static dev.quorate.cluster.Queries.queryRows;
 import static dev.quorate.cluster.Queries.queryValue;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream starts again in the publisher's past. That must stop it only after a restore. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -139,7 +139,8 @@ final class PublisherHistoryIT {
     waitUntilApplied();
     executeOnBoth("ALTER TABLE tag RENAME TO label");
     execute(blocker, "COMMIT");
-    waitForRows(target, "SELECT last_error ~ 'tag. does not exist' FROM pg_stat_subscription_stats", "t");
+    waitForRows(
+        target, "SELECT last_error ~ 'tag. does not exist' FROM pg_stat_subscription_stats", "t");
   }
 
   @Test
@@ -172,7 +173,11 @@ final class PublisherHistoryIT {
         source,
         "CREATE ROLE replicator LOGIN REPLICATION IN ROLE pg_read_all_data",
         "REVOKE EXECUTE ON FUNCTION pg_logical_emit_message(bool, text, text) FROM PUBLIC");
-    execute(target, "ALTER SUBSCRIPTION sub CONNECTION '" + postgres.getConnectionString() + " user=replicator'");
+    execute(
+        target,
+        "ALTER SUBSCRIPTION sub CONNECTION '"
+            + postgres.getConnectionString()
+            + " user=replicator'");
     stopsAfterARestoreToBeforeACopy("log");
   }
 
@@ -240,7 +245,8 @@ final class PublisherHistoryIT {
   private void assertStops(String expectedError) throws Exception {
     execute(source, "INSERT INTO item VALUES (100)");
     for (int attempt = 0; attempt < 2; attempt++) {
-      String errorCount = queryValue(target, "SELECT apply_error_count FROM pg_stat_subscription_stats");
+      String errorCount =
+          queryValue(target, "SELECT apply_error_count FROM pg_stat_subscription_stats");
       waitForRows(
           target,
           """

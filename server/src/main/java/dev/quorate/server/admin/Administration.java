@@ -1,6 +1,5 @@
 package dev.quorate.server.admin;
 
-import java.util.function.IntPredicate;
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
 import dev.quorate.replication.IntentPendingException;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** One node's part in administration: it carries out the requests that reach it. */
 public final class Administration implements AutoCloseable {

@@ -35,15 +35,20 @@ final class BackupFunctions {
   }
 
   void defineFunctions(FunctionRegistry.Builder builder) {
-    defineWithContext(builder, "quorate_start_backup() text", (context, _) -> streams.startBackup(context.getSession().getProcessId(), null));
+    defineWithContext(
+        builder,
+        "quorate_start_backup() text",
+        (context, _) -> streams.startBackup(context.getSession().getProcessId(), null));
     defineWithContext(
         builder,
         "quorate_start_backup(bytea) text",
-        (context, arguments) -> streams.startBackup(context.getSession().getProcessId(), (byte[]) arguments[0]));
+        (context, arguments) ->
+            streams.startBackup(context.getSession().getProcessId(), (byte[]) arguments[0]));
     defineWithContext(
         builder,
         "quorate_read_backup(text) bytea",
-        (context, arguments) -> streams.readChunk(context.getSession().getProcessId(), (String) arguments[0]));
+        (context, arguments) ->
+            streams.readChunk(context.getSession().getProcessId(), (String) arguments[0]));
     define(
         builder,
         "quorate_read_log(int8) bytea",

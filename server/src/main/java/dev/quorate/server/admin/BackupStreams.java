@@ -1,6 +1,5 @@
 package dev.quorate.server.admin;
 
-import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.server.replica.DamagedRowsException;
@@ -26,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.SynchronousQueue;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,10 +71,7 @@ final class BackupStreams {
     String backupId = UUID.randomUUID().toString();
     Stream stream = new Stream(backupId, processId);
     streamsByBackupId.put(backupId, stream);
-    Thread.ofPlatform()
-        .name("backup")
-        .daemon()
-        .start(() -> produceChunks(stream, clientListing));
+    Thread.ofPlatform().name("backup").daemon().start(() -> produceChunks(stream, clientListing));
     return backupId;
   }
 

@@ -1,12 +1,12 @@
 package dev.quorate.server.admin;
 
-import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,8 @@ final class StorageView {
           rows.add(createRow(catalog, table, table.storageId(), "r", ancestors));
           table
               .indexes()
-              .forEach(index -> rows.add(createRow(catalog, index, index.storageId(), "i", List.of())));
+              .forEach(
+                  index -> rows.add(createRow(catalog, index, index.storageId(), "i", List.of())));
         }
       }
     }

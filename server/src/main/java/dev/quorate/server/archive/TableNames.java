@@ -1,6 +1,5 @@
 package dev.quorate.server.archive;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.server.Json;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,7 +21,10 @@ import org.slf4j.LoggerFactory;
  *
  * @param partitionsByTable the partitions, at any level, that each partitioned table has had
  */
-public record TableNames(Map<Integer, String> namesByStorageId, Set<Integer> indexStorageIds, Map<String, Set<String>> partitionsByTable) {
+public record TableNames(
+    Map<Integer, String> namesByStorageId,
+    Set<Integer> indexStorageIds,
+    Map<String, Set<String>> partitionsByTable) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableNames.class);
   private static final String FILE_NAME = "tables.json";
 
@@ -57,7 +60,8 @@ public record TableNames(Map<Integer, String> namesByStorageId, Set<Integer> ind
     TableNames merged = read(directory);
     merged.namesByStorageId.putAll(namesByStorageId);
     merged.indexStorageIds.addAll(indexStorageIds);
-    partitionsByTable.forEach((table, names) -> names.forEach(name -> merged.addPartition(table, name)));
+    partitionsByTable.forEach(
+        (table, names) -> names.forEach(name -> merged.addPartition(table, name)));
     DurableFiles.replaceText(directory.resolve(FILE_NAME), Json.format(merged) + "\n");
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.server.logical;
 
-import java.util.Comparator;
 import dev.quorate.pgwire.PgOutput;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.sql.catalog.Catalog;
@@ -22,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -87,7 +87,8 @@ final class TableMapping {
             .filter(published -> publicationOids.contains(published.publication().oid()))
             .toList();
     if (!table.isPartitioned() && !publications.stream().allMatch(TableMapping::namesOnlyParents)) {
-      publications = publications.stream().filter(published -> !namesOnlyParents(published)).toList();
+      publications =
+          publications.stream().filter(published -> !namesOnlyParents(published)).toList();
     }
     return publications.isEmpty() ? null : new TableMapping(context, table, publications);
   }

@@ -1,6 +1,5 @@
 package dev.quorate.server.subscription;
 
-import java.util.Objects;
 import dev.quorate.sql.ast.TriggerStatement.Enablement;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Role;
@@ -17,6 +16,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,8 @@ final class ChangeApplier {
       WorkerSession session,
       Subscription subscription,
       RowPrefetcher prefetcher,
-      IntPredicate needsChanges, IntPredicate isRedundant) {
+      IntPredicate needsChanges,
+      IntPredicate isRedundant) {
     this.isRedundant = isRedundant;
     this.prefetcher = prefetcher;
     this.session = session;
@@ -113,8 +114,7 @@ final class ChangeApplier {
 
   /** Throws the reason of the refusal if the table needs {@code change}. */
   void refuseChange(StreamMessage.RefusedChange change) {
-    if (session.evaluateStatement(
-        context -> findTarget(context, change.relationId()) != null)) {
+    if (session.evaluateStatement(context -> findTarget(context, change.relationId()) != null)) {
       throw change.reason();
     }
   }

@@ -29,7 +29,8 @@ final class CopyVerifier {
   CopyVerifier(long startLsn, Collection<TableState> tables) {
     tables.stream()
         .filter(table -> table.markerLsn() > startLsn)
-        .forEach(table -> markersByLsn.put(table.markerLsn(), Long.toString(table.copyTimestamp())));
+        .forEach(
+            table -> markersByLsn.put(table.markerLsn(), Long.toString(table.copyTimestamp())));
     tables.stream()
         .filter(table -> table.copyTimestamp() != 0 && table.markerLsn() == 0)
         .forEach(

@@ -1,6 +1,5 @@
 package dev.quorate.server.subscription;
 
-import java.time.Duration;
 import dev.quorate.pgwire.PgOutput;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Subscription;
@@ -15,6 +14,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -355,7 +355,8 @@ final class Publisher implements AutoCloseable {
    *
    * @param usesSlotCopy whether to read a temporary copy, so that no confirmation moves the slot
    */
-  PGReplicationStream startStream(long startLsn, boolean usesSlotCopy, boolean includesMessages) throws SQLException {
+  PGReplicationStream startStream(long startLsn, boolean usesSlotCopy, boolean includesMessages)
+      throws SQLException {
     String slotName = usesSlotCopy ? createTemporarySlotName(0) : getSlotName();
     if (usesSlotCopy) {
       execute(

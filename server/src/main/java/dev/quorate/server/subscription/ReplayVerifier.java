@@ -59,7 +59,8 @@ final class ReplayVerifier {
       }
       case StreamMessage.Position position -> advancePosition(position.lsn());
       case StreamMessage.Commit commit -> {
-        if (commitLsn == progress.lastCommitLsn() && commit.timestamp() == progress.sendTimestamp()) {
+        if (commitLsn == progress.lastCommitLsn()
+            && commit.timestamp() == progress.sendTimestamp()) {
           awaitsLastCommit = false;
         }
         if (commitLsn >= progress.resumeLsn() && commitLsn != progress.skipLsn()) {

@@ -1,10 +1,8 @@
 package dev.quorate.server.subscription;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
@@ -24,8 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,7 +126,8 @@ final class StreamApplier {
     this.isolatedLsn = isolatedLsn;
     state = new SubscriptionState(subscription.oid());
     prefetcher = new RowPrefetcher(session.getCoordinator());
-    changes = new ChangeApplier(session, subscription, prefetcher, this::admitChange, this::isRedundant);
+    changes =
+        new ChangeApplier(session, subscription, prefetcher, this::admitChange, this::isRedundant);
     this.allTables = allTables;
     allTables.forEach((oid, table) -> {
       if (table.phase() == Phase.COPIED && !isCopying) {
@@ -292,7 +293,8 @@ final class StreamApplier {
 
   /** A publisher whose log ends before a stored position will use that position again. */
   private void requireNoRewind(long publisherLsn) throws RewindException {
-    long storedLsn = allTables.values().stream().mapToLong(TableState::getEndLsn).reduce(appliedLsn, Math::max);
+    long storedLsn =
+        allTables.values().stream().mapToLong(TableState::getEndLsn).reduce(appliedLsn, Math::max);
     if (publisherLsn < storedLsn) {
       throw new RewindException(publisherLsn, storedLsn);
     }
@@ -441,7 +443,14 @@ final class StreamApplier {
   }
 
   private Progress createProgress(long storedCommitLsn) {
-    return new Progress(appliedLsn, resumeLsn, skipLsn, storedCommitLsn, sendTimestamp, DateTimes.readClock(), true);
+    return new Progress(
+        appliedLsn,
+        resumeLsn,
+        skipLsn,
+        storedCommitLsn,
+        sendTimestamp,
+        DateTimes.readClock(),
+        true);
   }
 
   private void commitGroup(StreamReceiver receiver) {

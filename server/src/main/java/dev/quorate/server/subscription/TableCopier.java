@@ -152,13 +152,14 @@ final class TableCopier {
   }
 
   /** Returns the state by which a later stream tells whether it continues the copy's history. */
-  private static TableState identifyCopy(Publisher publisher, WorkerSession session, long snapshotLsn)
-      throws SQLException {
+  private static TableState identifyCopy(
+      Publisher publisher, WorkerSession session, long snapshotLsn) throws SQLException {
     if (!session.hasClusterVersion(ClusterVersion.V5)) {
       return new TableState(Phase.COPIED, snapshotLsn);
     }
     long timestamp = publisher.readClock();
-    return new TableState(Phase.COPIED, snapshotLsn, timestamp, publisher.writeCopyMarker(timestamp));
+    return new TableState(
+        Phase.COPIED, snapshotLsn, timestamp, publisher.writeCopyMarker(timestamp));
   }
 
   private void insertRows(

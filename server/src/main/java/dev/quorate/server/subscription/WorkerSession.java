@@ -1,12 +1,11 @@
 package dev.quorate.server.subscription;
 
-import java.util.HashMap;
-import dev.quorate.sql.catalog.SettingDefaults;
-import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.server.session.BackgroundProcessIds;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
@@ -32,6 +31,7 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.locks.LockGroup;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,7 +63,8 @@ final class WorkerSession implements AutoCloseable {
           Map.entry("session_replication_role", "replica"));
 
   /** The {@code settings} of a table's owner, which derive from the other two. */
-  private record OwnerSettings(Catalog catalog, SessionSettings original, SessionSettings settings) {}
+  private record OwnerSettings(
+      Catalog catalog, SessionSettings original, SessionSettings settings) {}
 
   private final Map<Integer, OwnerSettings> ownerSettingsByOid = new HashMap<>();
   private final Scope scope;
@@ -120,10 +121,14 @@ final class WorkerSession implements AutoCloseable {
       ownerSettingsByOid.put(ownerOid, cached);
     }
     SessionSettings ownerSettings = cached.settings();
-    context.getSecurity().runRestrictedAction(table, () -> {
-      session.setSessionSettings(ownerSettings);
-      task.run();
-    });
+    context
+        .getSecurity()
+        .runRestrictedAction(
+            table,
+            () -> {
+              session.setSessionSettings(ownerSettings);
+              task.run();
+            });
   }
 
   Coordinator getCoordinator() {
@@ -189,7 +194,8 @@ final class WorkerSession implements AutoCloseable {
 
   /** It begins a transaction. */
   boolean hasClusterVersion(ClusterVersion version) {
-    return evaluateStatement(context -> context.getCatalog().getClusterVersion().isAtLeast(version));
+    return evaluateStatement(
+        context -> context.getCatalog().getClusterVersion().isAtLeast(version));
   }
 
   boolean hasDeferredWork() {

@@ -1,16 +1,16 @@
 package dev.quorate.server.subscription;
 
-import org.junit.jupiter.api.Test;
-import dev.quorate.sql.catalog.SubscriptionState.Phase;
-import dev.quorate.sql.catalog.SubscriptionState.TableState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.catalog.SubscriptionState.Phase;
 import dev.quorate.sql.catalog.SubscriptionState.Progress;
+import dev.quorate.sql.catalog.SubscriptionState.TableState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

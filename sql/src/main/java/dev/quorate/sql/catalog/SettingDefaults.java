@@ -90,7 +90,8 @@ public record SettingDefaults(int oid, int roleOid, int databaseOid, Map<String,
   public static String resolvePrivateSearchPath(Catalog catalog, int ownerOid) {
     String ownerName = catalog.get(Role.class, ownerOid).name();
     return Objects.requireNonNullElse(
-            Identifiers.splitIdentifiers(resolveSearchPath(catalog, ownerOid), ','), List.<String>of())
+            Identifiers.splitIdentifiers(resolveSearchPath(catalog, ownerOid), ','),
+            List.<String>of())
         .stream()
         .map(name -> catalog.findSchema(name.equals("$user") ? ownerName : name))
         .filter(Objects::nonNull)

@@ -1,6 +1,5 @@
 package dev.quorate.sql.catalog;
 
-import java.util.Objects;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ColumnMasks;
 import dev.quorate.transaction.KeyCursor;
@@ -9,6 +8,7 @@ import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -101,7 +101,8 @@ public record SubscriptionState(int subscriptionOid) {
 
     /** A marker stays, since the slot may not have passed it. */
     public TableState asReady() {
-      return new TableState(Phase.READY, snapshotLsn, markerLsn == 0 ? 0 : copyTimestamp, markerLsn);
+      return new TableState(
+          Phase.READY, snapshotLsn, markerLsn == 0 ? 0 : copyTimestamp, markerLsn);
     }
   }
 
@@ -151,7 +152,8 @@ public record SubscriptionState(int subscriptionOid) {
 
   /** It needs {@link ClusterVersion#V5}, and a claimed slot. */
   public void writeSenderProcessId(Transaction transaction, int processId) {
-    long clusterId = openValue(Objects.requireNonNull(lockValue(transaction, CONSUMER_ID))).getLong();
+    long clusterId =
+        openValue(Objects.requireNonNull(lockValue(transaction, CONSUMER_ID))).getLong();
     writeValue(
         transaction,
         CONSUMER_ID,
@@ -202,7 +204,10 @@ public record SubscriptionState(int subscriptionOid) {
         allocateValue(1 + (hasTimestamp ? 3 : 1) * Long.BYTES)
             .put((byte) table.phase().ordinal())
             .putLong(table.snapshotLsn());
-    writeValue(transaction, tableOid, hasTimestamp ? value.putLong(table.copyTimestamp()).putLong(table.markerLsn()) : value);
+    writeValue(
+        transaction,
+        tableOid,
+        hasTimestamp ? value.putLong(table.copyTimestamp()).putLong(table.markerLsn()) : value);
   }
 
   public void removeTable(Transaction transaction, int tableOid) {
@@ -226,7 +231,13 @@ public record SubscriptionState(int subscriptionOid) {
     long receiptTimestamp = input.getLong();
     boolean isStreaming = input.get() != 0;
     return new Progress(
-        appliedLsn, resumeLsn, skipLsn, readOptionalLong(input), sendTimestamp, receiptTimestamp, isStreaming);
+        appliedLsn,
+        resumeLsn,
+        skipLsn,
+        readOptionalLong(input),
+        sendTimestamp,
+        receiptTimestamp,
+        isStreaming);
   }
 
   private static Errors decodeErrors(byte @Nullable [] value) {
@@ -244,7 +255,10 @@ public record SubscriptionState(int subscriptionOid) {
   private static TableState decodeTable(byte[] value) {
     ByteBuffer input = openValue(value);
     return new TableState(
-        Phase.values()[input.get()], input.getLong(), readOptionalLong(input), readOptionalLong(input));
+        Phase.values()[input.get()],
+        input.getLong(),
+        readOptionalLong(input),
+        readOptionalLong(input));
   }
 
   private static long readOptionalLong(ByteBuffer input) {

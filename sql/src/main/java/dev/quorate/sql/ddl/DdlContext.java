@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.runtime.SecurityContext;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Acl;
@@ -25,6 +24,7 @@ import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.Notice;
+import dev.quorate.sql.runtime.SecurityContext;
 import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.TableLockMode;
 import dev.quorate.transaction.Transaction;

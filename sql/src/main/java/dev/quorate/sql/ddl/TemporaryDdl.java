@@ -80,7 +80,9 @@ public final class TemporaryDdl {
       case DdlStatement.CreateSequence create ->
           createsTemporary(context, create.name(), create.persistence());
       case DdlStatement.CreateIndex create -> areTemporary(context, List.of(create.table()));
-      case DdlStatement.Truncate truncate -> !context.getSecurity().isReplicatedStatement() && areTemporary(context, truncate.tables());
+      case DdlStatement.Truncate truncate ->
+          !context.getSecurity().isReplicatedStatement()
+              && areTemporary(context, truncate.tables());
       case DdlStatement.Alter alter when RELATION_KINDS.contains(alter.kind()) ->
           areTemporary(context, List.of(alter.name()));
       case DdlStatement.Comment comment when RELATION_KINDS.contains(comment.kind()) ->

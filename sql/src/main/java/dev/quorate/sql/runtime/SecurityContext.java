@@ -1,9 +1,8 @@
 package dev.quorate.sql.runtime;
 
-import java.util.List;
-import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SettingDefaults;
 import dev.quorate.sql.catalog.Table;
@@ -13,6 +12,7 @@ import dev.quorate.sql.settings.RoleReference;
 import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.settings.Settings;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +41,8 @@ public final class SecurityContext {
   }
 
   /**
-   * Declares that this statement repeats a publisher's, so its caller resolves the tables,
-   * and no policy refuses its COPY. Nested statements are not affected.
+   * Declares that this statement repeats a publisher's, so its caller resolves the tables, and no
+   * policy refuses its COPY. Nested statements are not affected.
    */
   public void markAsReplicatedStatement() {
     isReplicatedStatement = true;

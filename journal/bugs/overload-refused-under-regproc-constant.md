@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The stored text would have become ambiguous.
 
-**Fix.** `NameTranslator` rewrites such a constant as a cast from `regprocedure`.
+**Fix.** `NameTranslator` rewrites such a constant as a cast from `regprocedure`. Arrays and `RETURN` or `BEGIN ATOMIC` bodies were added later.
 
-**Cost.** The first overload of a name reads every stored definition. A `RETURN` or `BEGIN ATOMIC` body, or an array constant, still gives 2BP01.
+**Cost.** The first overload of a name reads every stored definition. In a body, a literal without a cast still gives 2BP01.
 
 **Test.** `DefinitionMeaningTest.regprocConstantKeepsItsRoutineBesideAnOverload`.

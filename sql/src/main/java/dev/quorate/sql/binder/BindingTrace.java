@@ -1,5 +1,7 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.ast.QualifiedName;
+import java.util.Optional;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
@@ -58,6 +60,7 @@ public final class BindingTrace {
   private final List<Object> entries = new ArrayList<>();
   private final Map<Integer, List<String>> starColumnsByOffset = new HashMap<>();
   private final Set<Integer> parameterOffsets = new HashSet<>();
+  private final Map<Integer, QualifiedName> qualifiedColumnsByOffset = new HashMap<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
   private final Set<Integer> keyOids = new TreeSet<>();
   private boolean hasCollatedCall;
@@ -100,6 +103,11 @@ public final class BindingTrace {
   /** Returns the offsets of the names that denote a routine's parameters. */
   public Set<Integer> getParameterOffsets() {
     return parameterOffsets;
+  }
+
+  /** Returns each column name without a qualifier, with one that keeps its meaning. */
+  public Map<Integer, QualifiedName> getQualifiedColumnsByOffset() {
+    return qualifiedColumnsByOffset;
   }
 
   /** Returns whether the text names the column at {@code position} of {@code relationOid}. */
@@ -146,12 +154,21 @@ public final class BindingTrace {
   /** The depth of its query tells apart the columns of two references to one relation. */
   void recordColumn(Expr.ColumnRef reference, BoundColumn column, Scope scope) {
     int depth = 0;
-    for (Scope level = scope;
-        reference.names().size() == 1
-            && level != null
-            && level.findLocalColumn(reference.getColumnName()) == null;
-        level = level.parent) {
-      depth++;
+    if (reference.names().size() == 1) {
+      String name = reference.getColumnName();
+      Set<String> innerSourceNames = new HashSet<>();
+      Scope level = scope;
+      for (; level != null && level.findLocalColumn(name) == null; level = level.parent) {
+        level.sources.stream()
+            .flatMap(source -> Stream.ofNullable(source.name()))
+            .forEach(innerSourceNames::add);
+        depth++;
+      }
+      String qualifier = level == null ? null : findSourceName(level.findLocalColumn(name), level);
+      if (qualifier != null && !innerSourceNames.contains(qualifier)) {
+        qualifiedColumnsByOffset.put(
+            reference.position().offset(), QualifiedName.of(qualifier, name));
+      }
     }
     recordNamedColumn(column.relationOid(), column.position());
     entries.add(List.of(depth, column.relationOid(), column.position()));
@@ -171,14 +188,18 @@ public final class BindingTrace {
   }
 
   @SuppressWarnings("ReferenceEquality") // The columns of two sources can have equal values.
+  private static @Nullable String findSourceName(@Nullable BoundColumn column, Scope scope) {
+    return scope.sources.stream()
+        .filter(source -> source.columns().stream().anyMatch(member -> member == column))
+        .flatMap(source -> Stream.ofNullable(source.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
   private static String formatReference(Expr.Star star, BoundColumn column, Scope scope) {
     List<String> names = new ArrayList<>(star.qualifier());
     if (names.isEmpty()) {
-      scope.sources.stream()
-          .filter(source -> source.columns().stream().anyMatch(member -> member == column))
-          .flatMap(source -> Stream.ofNullable(source.name()))
-          .findFirst()
-          .ifPresent(names::add);
+      Optional.ofNullable(findSourceName(column, scope)).ifPresent(names::add);
     }
     names.add(column.name());
     return names.stream().map(Identifiers::quote).collect(Collectors.joining("."));

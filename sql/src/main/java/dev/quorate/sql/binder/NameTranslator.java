@@ -1,5 +1,7 @@
 package dev.quorate.sql.binder;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
@@ -174,7 +176,8 @@ public final class NameTranslator {
       // Only a use of the expression reports it, so that other objects can be renamed and dumped.
       return cast;
     }
-    for (Object oid : value instanceof ArrayValue array ? array.elements() : new Object[] {value}) {
+    Object[] oids = value instanceof ArrayValue array ? array.elements() : new Object[] {value};
+    for (Object oid : oids) {
       if (oid != null) {
         namedOids.add(((Long) oid).intValue());
         DataType named =
@@ -189,14 +192,31 @@ public final class NameTranslator {
         }
       }
     }
-    if (value instanceof Long oid && type.is(Types.REGPROC) && isOverloaded(oid.intValue())) {
-      return createCast(createConstant(Types.REGPROCEDURE, oid, literal, cast), type, cast);
+    if (aliasType.is(Types.REGPROC)
+        && Arrays.stream(oids).anyMatch(oid -> oid instanceof Long id && isOverloaded(id))) {
+      DataType signatureType =
+          type.isArray() ? Types.REGPROCEDURE.getArrayType() : Types.REGPROCEDURE;
+      return createCast(createConstant(signatureType, value, literal, cast), type, cast);
     }
     return createConstant(type, value, literal, cast);
   }
 
-  private boolean isOverloaded(int routineOid) {
-    RoutineDefinition routine = target.getCatalog().find(RoutineDefinition.class, routineOid);
+  /**
+   * Returns the SQL of a {@code regprocedure} constant that must replace the operand of {@code
+   * cast}, if that is a {@code regproc} constant which is ambiguous in the target.
+   */
+  public @Nullable String findUnambiguousOperand(Expr.Cast cast) {
+    return cast.operand() instanceof Expr.Literal
+            && translateConstant(cast) instanceof Expr.Cast translated
+            && translated.operand() instanceof Expr.Cast signature
+            && signature.operand() instanceof Expr.Literal literal
+        ? "('%s'::pg_catalog.regprocedure%s)"
+            .formatted(literal.text().replace("'", "''"), signature.type().isArray() ? "[]" : "")
+        : null;
+  }
+
+  private boolean isOverloaded(long routineOid) {
+    RoutineDefinition routine = target.getCatalog().find(RoutineDefinition.class, (int) routineOid);
     return routine != null
         && target.getCatalog().findRoutines(routine.schemaOid(), routine.name()).size() > 1;
   }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.BindingTrace;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -230,6 +231,9 @@ final class MeaningCheck {
     }
     if (object instanceof RoutineDefinition routine && old.part().equals(StoredDefinitions.BODY)) {
       RoutineDefinition adapted = isValid ? null : adaptBody(routine);
+      if (adapted == null && !isValid) {
+        adapted = disambiguateBody(routine, expected);
+      }
       if (adapted == null) {
         adapted = adaptBody(StandardBodies.expandChangedStars(routine, expected, actual));
       }
@@ -252,6 +256,41 @@ final class MeaningCheck {
             error == null
                 ? "A name or a literal in it would get another meaning."
                 : String.valueOf(error.getMessage()));
+  }
+
+  /** Is {@link #adaptBody} after {@link StandardBodies#disambiguateNames}. */
+  private @Nullable RoutineDefinition disambiguateBody(
+      RoutineDefinition routine, BindingTrace meaning) {
+    RoutineDefinition rewritten =
+        StandardBodies.disambiguateNames(
+            routine,
+            meaning,
+            listNewColumnNames(),
+            new NameTranslator(before.forStoredExpressions(), after.forStoredExpressions()));
+    BindingTrace expected = new BindingTrace();
+    if (rewritten.body().equals(routine.body()) || !bindsBody(before, rewritten, expected)) {
+      return null;
+    }
+    BindingTrace actual = new BindingTrace();
+    var _ = bindsBody(after, rewritten, actual);
+    RoutineDefinition expanded =
+        adaptBody(StandardBodies.expandChangedStars(rewritten, expected, actual));
+    return expanded != null ? expanded : adaptBody(rewritten);
+  }
+
+  private Set<String> listNewColumnNames() {
+    Set<String> names = new HashSet<>();
+    for (int oid : alteredOids) {
+      Relation old = before.getCatalog().find(Relation.class, oid);
+      Relation relation = after.getCatalog().find(Relation.class, oid);
+      if (old != null && relation != null) {
+        relation.getLivePositions().stream()
+            .map(position -> relation.columns().get(position).name())
+            .filter(name -> old.findColumn(name) < 0)
+            .forEach(names::add);
+      }
+    }
+    return names;
   }
 
   /** Returns {@code routine} with a body that means what its text did before, or null. */

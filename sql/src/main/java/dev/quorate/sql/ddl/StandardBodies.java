@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.binder.NameTranslator;
+import java.util.Objects;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -54,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 final class StandardBodies {
   private static final Pattern QUALIFIER =
       Pattern.compile("(\"(?:[^\"]|\"\")++\"|[\\w$\\P{ASCII}]++)\\s*\\.\\s*");
+  private static final Pattern STRING = Pattern.compile("(?:'[^']*+')++");
   private static final Pattern STAR = Pattern.compile("(?:" + QUALIFIER + ")*\\*");
   private static final Pattern TABLE_KEYWORD =
       Pattern.compile("table\\b", Pattern.CASE_INSENSITIVE);
@@ -131,6 +134,43 @@ final class StandardBodies {
             source.replace(offset, star.end(), "SELECT" + list + "FROM");
           }
         });
+    return replaceSource(routine, source.toString());
+  }
+
+  /**
+   * Returns {@code routine} with a body of equal meaning that neither a new column nor a new
+   * overload makes ambiguous. It qualifies the columns of {@code expected} that have one of {@code
+   * newColumnNames}, and gives a signature to the {@code regproc} constants that need one.
+   */
+  static RoutineDefinition disambiguateNames(
+      RoutineDefinition routine,
+      BindingTrace expected,
+      Set<String> newColumnNames,
+      NameTranslator translator) {
+    String text = routine.body().source();
+    StringBuilder source = new StringBuilder(text);
+    SortedMap<Integer, Runnable> editsByOffset = new TreeMap<>(Comparator.reverseOrder());
+    expected
+        .getQualifiedColumnsByOffset()
+        .forEach((offset, column) -> {
+          if (newColumnNames.contains(column.name())) {
+            String prefix = " " + Identifiers.quote(Objects.requireNonNull(column.schema())) + ".";
+            editsByOffset.put(offset, () -> source.insert(offset, prefix));
+          }
+        });
+    for (var parsed : Parser.parseStandardBody(text)) {
+      for (Expr.Cast cast : Trees.findAll(parsed.statement(), Expr.Cast.class)) {
+        String operand = translator.findUnambiguousOperand(cast);
+        if (operand != null) {
+          int offset = cast.operand().position().offset();
+          Matcher literal = STRING.matcher(text).region(offset, text.length());
+          if (literal.lookingAt()) {
+            editsByOffset.put(offset, () -> source.replace(offset, literal.end(), operand));
+          }
+        }
+      }
+    }
+    editsByOffset.values().forEach(Runnable::run);
     return replaceSource(routine, source.toString());
   }
 

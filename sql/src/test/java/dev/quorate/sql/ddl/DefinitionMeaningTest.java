@@ -184,24 +184,54 @@ class DefinitionMeaningTest extends DatabaseTest {
     }
   }
 
-  @Test
-  void regprocConstantKeepsItsRoutineBesideAnOverload() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT code FROM item, tag",
+        "SELECT code FROM item JOIN tag \"Other\" ON code > id ORDER BY code",
+        "SELECT(code)FROM item, tag WHERE\"code\" > 0",
+        "SELECT (SELECT code FROM item) FROM tag",
+        "SELECT 14 - code AS code FROM item, (VALUES (7), (1)) AS v (code) ORDER BY code LIMIT 1",
+        "SELECT DISTINCT ON (code) 14 - code AS code FROM item, (VALUES (7), (1)) AS v (code) ORDER BY code LIMIT 1",
+        "SELECT code FROM item, tag UNION SELECT 8 ORDER BY code LIMIT 1",
+        "SELECT first_value(code) OVER (ORDER BY code) AS code FROM item, (VALUES (8), (7)) AS v (code)",
+        "SELECT 7 FROM tag WHERE EXISTS (SELECT FROM item WHERE id + 6 = code)",
+        "SELECT (SELECT (SELECT code) FROM item) FROM (SELECT 7 AS code) AS source",
+        "SELECT code FROM (SELECT * FROM item) AS source, tag",
+        "WITH source AS (TABLE tag) SELECT sum(code)::int FROM source, item GROUP BY code",
+        "UPDATE item SET id = code FROM tag WHERE code > 0 RETURNING id",
+        "DELETE FROM item USING tag WHERE code = 7 RETURNING code"
+      })
+  void columnOfABodyIsNotCapturedByAnAddedColumn(String statement) {
+    session.execute(
+        """
+        CREATE TABLE item AS SELECT 1 AS id;
+        CREATE TABLE tag AS SELECT 7 AS code;
+        CREATE FUNCTION compute() RETURNS int BEGIN ATOMIC %s; END
+        """
+            .formatted(statement));
+    session.execute("ALTER TABLE item ADD code int DEFAULT 9");
+    session.execute(session.query("SELECT pg_get_functiondef('compute'::regproc)").getFirst());
+
+    assertThat(session.query("SELECT compute()")).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'fee'::regproc", "CAST('fee' AS regproc)", "('{fee}'::regproc[])[1]"})
+  void regprocConstantKeepsItsRoutineBesideAnOverload(String constant) {
     session.execute(SETUP + "; CREATE FUNCTION fee(int) RETURNS int RETURN 0");
     String oid = session.query("SELECT 'fee'::regproc::oid").getFirst();
     for (Holder holder : HOLDERS) {
       String definition =
           holder
               .definition()
-              .formatted("('fee'::regproc::oid::bigint - %s + 2)::int".formatted(oid));
+              .formatted("(%s::oid::bigint - %s + 2)::int".formatted(constant, oid));
       session.execute("BEGIN; " + definition);
-      boolean isBody = definition.contains("int RETURN ") || definition.contains("BEGIN ATOMIC");
       assertThat(session.getSqlState("CREATE FUNCTION fee(text) RETURNS int RETURN 0"))
           .as(definition)
-          .isEqualTo(isBody ? "2BP01" : "00000");
-      if (!isBody) {
-        assertThat(session.query(holder.query())).as(definition).containsExactly("2");
-        assertThat(session.getSqlState("DROP FUNCTION fee(int)")).as(definition).isEqualTo("2BP01");
-      }
+          .isEqualTo("00000");
+      assertThat(session.query(holder.query())).as(definition).containsExactly("2");
+      assertThat(session.getSqlState("DROP FUNCTION fee(int)")).as(definition).isEqualTo("2BP01");
       session.execute("ROLLBACK");
     }
   }
@@ -438,7 +468,7 @@ class DefinitionMeaningTest extends DatabaseTest {
       delimiter = '|',
       textBlock =
           """
-          SELECT 1 FROM item WHERE EXISTS (SELECT FROM tag WHERE tag_id = id) | ALTER TABLE tag ADD id int
+          SELECT 1 FROM item WHERE EXISTS (SELECT FROM tag item WHERE tag_id = id) | ALTER TABLE tag ADD id int
           SELECT 1 FROM item NATURAL JOIN tag | ALTER TABLE tag ADD id int
           SELECT 1 FROM item WHERE item IS NULL | ALTER TABLE item ADD item int
           SELECT max(id) FROM (SELECT 1 AS id, 1 AS bucket FROM tag GROUP BY bucket) rows | ALTER TABLE tag ADD bucket int

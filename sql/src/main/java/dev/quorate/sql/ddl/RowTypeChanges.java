@@ -53,7 +53,8 @@ final class RowTypeChanges {
         catalog.listTypeUsers(object).forEach(RowTypeChanges::checkSize);
       }
     }
-    for (Relation relation : listChangedRelations(context)) {
+    List<Relation> changedRelations = listChangedRelations(context);
+    for (Relation relation : changedRelations) {
       Relation old = context.editor.getOriginal().get(Relation.class, relation.oid());
       if (!relation.isTemporary() && !listFieldTypes(old).equals(listFieldTypes(relation))) {
         TemporaryDependencies.checkFieldChange(context, relation);
@@ -67,10 +68,12 @@ final class RowTypeChanges {
         }
       }
       checkConstructedRows(context, old, relation);
-      checkDefinitions(context, relation, users);
       if (!relation.getLivePositions().containsAll(old.getLivePositions())) {
         StandardBodies.checkDroppedColumn(context, relation, users);
       }
+    }
+    if (!changedRelations.isEmpty()) {
+      checkDefinitions(context, changedRelations);
     }
   }
 
@@ -235,13 +238,19 @@ final class RowTypeChanges {
     }
   }
 
-  /** Stored text selects fields by name, and a view maps the columns of a star by position. */
-  private static void checkDefinitions(
-      DdlContext context, Relation relation, List<CatalogObject> users) {
+  /**
+   * Stored text selects fields by name, and a view maps the columns of a star by position. One pass
+   * serves all {@code relations}, which can be thousands of partitions.
+   */
+  private static void checkDefinitions(DdlContext context, List<Relation> relations) {
+    List<CatalogObject> users =
+        relations.stream()
+            .flatMap(relation -> context.getCatalog().listTypeUsers(relation).stream())
+            .toList();
     Set<Integer> userOids =
         users.stream().map(CatalogObject::oid).collect(Collectors.toCollection(HashSet::new));
     List<String> typeNames =
-        Stream.concat(Stream.of(relation), users.stream()).map(CatalogObject::name).toList();
+        Stream.concat(relations.stream(), users.stream()).map(CatalogObject::name).toList();
     ExecutionContext after = context.createExecutionContext();
     ExecutionContext before =
         after.withTransaction(context.transaction, context.editor.getOriginal());
@@ -255,8 +264,8 @@ final class RowTypeChanges {
                   && view.references().stream().anyMatch(used -> userOids.contains(used.oid())))
               || StoredExpressions.listTexts(definition).stream()
                   .anyMatch(RoutineDefinition::mayBeCalledBy)
-              || (StoredExpressions.mayNameAny(definition, typeNames)
-                  && StoredExpressions.mayNameAny(definition, List.of("::")));
+              || (StoredExpressions.mayNameAny(definition, List.of("::"))
+                  && StoredExpressions.mayNameAny(definition, typeNames));
       if (old == null || !mayUseType || DefinitionCheck.findError(old, before) != null) {
         continue;
       }
@@ -268,7 +277,7 @@ final class RowTypeChanges {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
             "cannot change the fields of type %s because the definition of \"%s\" depends on them"
-                .formatted(relation.name(), definition.name()));
+                .formatted(relations.getFirst().name(), definition.name()));
       }
     }
   }

@@ -9,7 +9,6 @@ import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.error.SqlException;
 import java.lang.management.ManagementFactory;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,17 +42,18 @@ class LargeDropTest extends DatabaseTest {
   }
 
   /** Allocation measures the work independently of the host's load. */
-  @Test
-  void workIsLinearInThePartitionCount() {
-    long smallBytes = measureDropAllocationBytes(100);
-    assertThat(measureDropAllocationBytes(800)).isLessThan(2 * 8 * smallBytes);
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE event", "ALTER TABLE event ADD note text; DROP TABLE event"})
+  void workIsLinearInThePartitionCount(String script) {
+    long smallBytes = measureDropAllocationBytes(100, script);
+    assertThat(measureDropAllocationBytes(800, script)).isLessThan(2 * 8 * smallBytes);
   }
 
-  private long measureDropAllocationBytes(int partitionCount) {
+  private long measureDropAllocationBytes(int partitionCount, String script) {
     createPartitionedTable(partitionCount);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    session.execute("DROP TABLE event");
+    session.execute(script);
     return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 

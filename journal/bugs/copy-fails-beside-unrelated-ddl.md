@@ -8,8 +8,14 @@ Status: fixed
 
 **Cause.** A lock that is first taken after a schema change reruns the statement, which `COPY` cannot do. It locked only its own table and partitions ahead of its input.
 
-**Fix.** It also locks the referenced tables, and the sequences that the table owns. **Still open** for any other sequence, and, by reading, for a table that a trigger writes. To let every first lock of an unchanged object pass would cover those, and was not tried.
+**Fix.** It also locks the referenced tables, and the sequences that the table owns.
+
+That left other sequences, the tables of triggers, and other statements that cannot rerun, as after `setval`. For all of those, a first write lock, a first read of a table
+and a locked row now fail only if the object has been altered, as for a partition. **Still open** after a change that may withdraw a privilege, which is any
+change of a table's ACL or of an existing object that is no table: a plan does not record the privileges that it needs.
+
+**Rejected.** To give such a statement the rule of DDL, which no schema change makes stale. Temporary DDL and `LOCK` rely on a stale snapshot to resolve their names again.
 
 **Cost.** DDL on a referenced table waits from the start of the `COPY`.
 
-**Test.** `ObsoletePlanTest.copyOutlastsAnUnrelatedSchemaChange`, and `copyThatUsesAnotherSequenceOutlastsAnUnrelatedSchemaChange`, which is expected to fail.
+**Test.** `ObsoletePlanTest.copyOutlastsAnUnrelatedSchemaChange`, `copyThatUsesAnotherSequenceOutlastsAnUnrelatedSchemaChange` and `copyWithAWritingTriggerFailsOnlyForARelatedChange`. `copyOutlastsAnUnrelatedGrant` is expected to fail.

@@ -151,8 +151,12 @@ public final class TestSession implements AutoCloseable {
 
   /** Executes {@code script} and returns its SQLSTATE, which is 00000 if it succeeds. */
   public String getSqlState(String script) {
+    return getSqlStateOf(() -> execute(script));
+  }
+
+  public static String getSqlStateOf(Runnable statements) {
     try {
-      execute(script);
+      statements.run();
       return "00000";
     } catch (SqlException e) {
       return e.getCode();

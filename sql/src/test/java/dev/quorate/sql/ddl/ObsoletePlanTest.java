@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
@@ -19,7 +20,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another transaction changes the schema between a statement's planning and its last row. */
 class ObsoletePlanTest extends DatabaseTest {
@@ -253,13 +253,79 @@ class ObsoletePlanTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("COPY locks ahead only its foreign keys' parents and its table's own sequences")
   void copyThatUsesAnotherSequenceOutlastsAnUnrelatedSchemaChange() {
     session.execute("CREATE SEQUENCE counter");
     assertCopyOutlastsAnUnrelatedSchemaChange("depot_id int, id int DEFAULT nextval('counter')");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SERIALIZABLE | CREATE TABLE unrelated () | 00000
+          SERIALIZABLE | CREATE TABLE unrelated (); UPDATE total SET amount = 10 | 00000
+          SERIALIZABLE | CREATE INDEX ON audit (id) | 40001
+          SERIALIZABLE | ALTER TABLE audit ADD CHECK (id > 1) | 40001
+          SERIALIZABLE | TRUNCATE audit | 40001
+          SERIALIZABLE | ALTER SEQUENCE counter RESTART 5 | 40001
+          SERIALIZABLE | REVOKE INSERT ON audit FROM PUBLIC | 40001
+          READ COMMITTED | CREATE TABLE unrelated (); UPDATE total SET amount = 10 | 00000
+          READ COMMITTED | ALTER TABLE audit ADD CHECK (id > 1) | 23514
+          READ COMMITTED | ALTER SEQUENCE counter RESTART 5 | 40001
+          """)
+  void copyWithAWritingTriggerFailsOnlyForARelatedChange(
+      String level, String change, String expectedState) {
+    session.execute(
+        """
+        CREATE SEQUENCE counter;
+        CREATE TABLE gate AS SELECT 1 AS id;
+        CREATE FUNCTION pass_gate() RETURNS int LANGUAGE sql AS 'SELECT id FROM gate FOR UPDATE';
+        CREATE TABLE parcel (note text, id int DEFAULT pass_gate() * nextval('counter'));
+        CREATE TABLE audit (id int);
+        GRANT INSERT ON audit TO PUBLIC;
+        CREATE TABLE total (id int PRIMARY KEY, amount int);
+        INSERT INTO total VALUES (1, 0);
+        CREATE FUNCTION record_parcel() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          INSERT INTO audit VALUES (NEW.id);
+          UPDATE total SET amount = amount + 1 WHERE id = 1;
+          RETURN NEW;
+        END$$;
+        CREATE TRIGGER recorder BEFORE INSERT ON parcel FOR EACH ROW EXECUTE FUNCTION record_parcel()
+        """);
+    try (TestSession holder = database.connect()) {
+      holder.execute("BEGIN; SELECT pass_gate()");
+      other.execute("BEGIN ISOLATION LEVEL " + level);
+      CompletableFuture<String> state =
+          runInBackground(() -> TestSession.getSqlStateOf(() -> {
+              var _ = other.copyIn("COPY parcel (note) FROM STDIN", new byte[] {'x', '\n'});
+              other.execute("COMMIT");
+          }));
+      waitUntilBlocked(state);
+      session.execute(change);
+      holder.execute("ROLLBACK");
+
+      assertThat(state.join()).isEqualTo(expectedState);
+    }
+    if (expectedState.equals("00000")) {
+      assertThat(session.query("SELECT audit.id, amount FROM audit, total"))
+          .containsExactly(change.contains("UPDATE") ? "1|11" : "1|1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A plan does not record the privileges that it needs")
+  void copyOutlastsAnUnrelatedGrant() {
+    session.execute("CREATE SEQUENCE counter");
+    assertCopyOutlastsChange(
+        "depot_id int, id int DEFAULT nextval('counter')", "GRANT SELECT ON depot TO PUBLIC");
+  }
+
   private void assertCopyOutlastsAnUnrelatedSchemaChange(String columns) {
+    assertCopyOutlastsChange(columns, "CREATE TABLE unrelated ()");
+  }
+
+  private void assertCopyOutlastsChange(String columns, String change) {
     session.execute("CREATE TABLE depot (id int PRIMARY KEY); INSERT INTO depot VALUES (1)");
     session.execute(
         "CREATE TABLE parcel (note text DEFAULT pg_advisory_xact_lock(1)::text, " + columns + ")");
@@ -268,7 +334,7 @@ class ObsoletePlanTest extends DatabaseTest {
         runInBackground(
             () -> other.copyIn("COPY parcel (depot_id) FROM STDIN", new byte[] {'1', '\n'}).tag);
     waitUntilBlocked(tag);
-    session.execute("CREATE TABLE unrelated ()");
+    session.execute(change);
     session.execute("SELECT pg_advisory_unlock(1)");
 
     assertThat(tag.join()).isEqualTo("COPY 1");

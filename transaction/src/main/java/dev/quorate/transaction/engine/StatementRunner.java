@@ -360,6 +360,7 @@ final class StatementRunner {
     control.requireBlocking();
     checkNotStale();
     attempt.state = State.FINAL;
+    Objects.requireNonNull(snapshot).markFinal();
   }
 
   <T extends @Nullable Object> T runNestedStatement(Supplier<T> statement) {

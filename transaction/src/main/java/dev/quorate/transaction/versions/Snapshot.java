@@ -70,6 +70,9 @@ public final class Snapshot {
   /** Whether the running attempt is a schema change, which outlasts unrelated ones. */
   private boolean keepsPlan;
 
+  /** Whether the running attempt cannot be rerun, so that it fails if it becomes stale. */
+  private boolean isFinal;
+
   /** Whether the running attempt may have a privilege that was withdrawn before it began. */
   private boolean hasObsoletePrivileges;
 
@@ -207,6 +210,7 @@ public final class Snapshot {
       catchUpIfValid();
     }
     keepsPlan = false;
+    isFinal = false;
     requireView(loadSequence);
     stale = false;
     followsMoves = false;
@@ -402,7 +406,7 @@ public final class Snapshot {
     boolean isNew = attemptReads.addTable(tableId);
     // A nested statement with a later plan may have recorded the table first.
     if (position.schemaVersion != attemptSchemaVersion
-        && ((isNew && !keepsPlan && !isFixed)
+        && ((isNew && !outlastsUnrelatedChanges() && !isFixed)
             || history.mayBeAlteredAfter(planSequence, tableId))) {
       if (isFixed) {
         throw createSerializationFailure();
@@ -438,6 +442,20 @@ public final class Snapshot {
   public void advanceIfReadCommitted() {
     if (isolation == Isolation.READ_COMMITTED) {
       advance();
+    }
+  }
+
+  /** Is {@link #advance} for a locked row, which needs no newer plan. */
+  private void advanceForRows() {
+    long oldSchemaVersion = position.schemaVersion;
+    advancePastSchemaChanges();
+    if (position.schemaVersion != oldSchemaVersion && !keepsPlan) {
+      if (outlastsUnrelatedChanges()) {
+        // The new schema can name storage that only a later view has.
+        requireView(0);
+      } else {
+        stale = true;
+      }
     }
   }
 
@@ -491,7 +509,7 @@ public final class Snapshot {
 
       Version version = entry.findCommitted(history.getLast());
       if (version != null && version.commit.sequence > position.sequence) {
-        advance();
+        advanceForRows();
         // Under a KEY_SHARE lock, the row may have changed again before the new position.
         version = entry.findCommitted(position);
       }
@@ -636,6 +654,23 @@ public final class Snapshot {
 
   public boolean keepsPlan() {
     return keepsPlan;
+  }
+
+  public void markFinal() {
+    isFinal = true;
+  }
+
+  /**
+   * Returns whether a further table or row makes the running attempt stale only if what it uses has
+   * been altered. An attempt that can be rerun takes the newest schema instead. So does one that
+   * may have lost a privilege, since its plan does not record those that it needs.
+   */
+  public boolean outlastsUnrelatedChanges() {
+    return keepsPlan || (isInFinalAttempt() && !precedesAlteration(AlterationIds.PRIVILEGES));
+  }
+
+  private boolean isInFinalAttempt() {
+    return enclosing == null ? isFinal : enclosing.isInFinalAttempt();
   }
 
   public void advanceIfSchemaIsNewer() {

@@ -170,8 +170,11 @@ public final class TemporaryStorage {
     return kindsById;
   }
 
-  /** Replaces the claims of a session on permanent objects. It needs {@link ClusterVersion#V3}. */
-  public static void updateUses(
+  /**
+   * Replaces the claims of a session on permanent objects, and returns the IDs of the new ones. It
+   * needs {@link ClusterVersion#V3}.
+   */
+  public static Set<Integer> updateUses(
       Transaction transaction, int processId, Map<Integer, Use> usesByOid) {
     Map<Integer, Use> added = new TreeMap<>(usesByOid);
     readKinds(transaction, processId, processId + 1)
@@ -190,6 +193,13 @@ public final class TemporaryStorage {
       }
       transaction.put(new Claim(processId, oid).toKey(), new byte[] {use.kind}, ColumnMasks.ALL);
     });
+    return added.keySet();
+  }
+
+  /** Returns whether the newest commit lacks the object {@code oid}. The snapshot does not move. */
+  public static boolean isDropped(Transaction transaction, int oid) {
+    return transaction.readLaterSchema(
+        () -> CatalogStore.readValue(transaction, KeySpace.CATALOG, oid) == null);
   }
 
   /**

@@ -26,6 +26,7 @@ final class OwnedObjects {
     Set<Integer> roleOids = resolveRoles(context, statement.roles());
     Role newOwner = context.resolveOwnerOrGrantee(statement.newOwner());
     context.requireMember(newOwner);
+    roleOids.forEach(oid -> TemporaryDependencies.releaseRole(context, oid));
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
       Acl acl = Acl.findFor(object);
       if (acl != null
@@ -48,6 +49,7 @@ final class OwnedObjects {
 
   static void drop(DdlContext context, DdlStatement.DropOwned statement) {
     Set<Integer> roleOids = resolveRoles(context, statement.roles());
+    roleOids.forEach(oid -> TemporaryDependencies.releaseRole(context, oid));
     List<Item> targets = new ArrayList<>();
     for (CatalogObject object : context.getCatalog().list(CatalogObject.class)) {
       if (object instanceof Policy policy && !PolicyDdl.tryRemoveRoles(context, policy, roleOids)) {

@@ -82,6 +82,7 @@ final class RoleDdl {
         throw createInUseError(role, "objects in database " + other.getDatabase().name());
       }
     }
+    TemporaryDependencies.checkRoleDrop(context, role);
     for (Role member : context.getCatalog().list(Role.class)) {
       if (member.memberOf().contains(role.oid())) {
         setMembership(context, role, member, false);

@@ -1,5 +1,12 @@
 package dev.quorate.sql.ddl;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.Optional;
+import java.time.Duration;
+import dev.quorate.transaction.Transaction;
+import java.util.stream.Stream;
+import dev.quorate.sql.catalog.Role;
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -30,6 +37,11 @@ import java.util.TreeMap;
  * tables, so their session claims the objects in {@link TemporaryStorage}.
  */
 final class TemporaryDependencies {
+  /** A node frees the claims of a closed session only after its client has gone on. */
+  private static final Duration CLAIM_RELEASE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration CLAIM_POLL_INTERVAL = Duration.ofMillis(10);
+
   private TemporaryDependencies() {}
 
   /** Claims what the session's temporary tables use, and nothing else. */
@@ -37,6 +49,8 @@ final class TemporaryDependencies {
     Catalog catalog = execution.getCatalog();
     Map<Integer, Use> usesByOid = new TreeMap<>();
     for (Relation relation : catalog.listTemporaryRelations()) {
+      listRoleOids(relation, catalog)
+          .forEach(oid -> usesByOid.put(toStoredUseId(oid), Use.COLUMN_TYPE));
       List<String> texts = StoredExpressions.listTexts(relation);
       Catalog.listUserTypes(relation).forEach(type -> claimType(relation, type, usesByOid));
       if (relation instanceof Table table) {
@@ -57,8 +71,51 @@ final class TemporaryDependencies {
         }
       }
     }
-    TemporaryStorage.updateUses(
-        execution.getTransaction(), execution.getSession().getProcessId(), usesByOid);
+    Transaction transaction = execution.getTransaction();
+    for (int id :
+        TemporaryStorage.updateUses(
+            transaction, execution.getSession().getProcessId(), usesByOid)) {
+      // The claim may have waited for DROP ROLE.
+      Role role = catalog.find(Role.class, toStoredUseId(id));
+      if (role != null && TemporaryStorage.isDropped(transaction, role.oid())) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "role \"" + role.name() + "\" was concurrently dropped");
+      }
+    }
+  }
+
+  /**
+   * Returns the owner and the grantees of {@code relation}. Their claims are not on their own OIDs,
+   * whose locks would make a change of a membership wait.
+   */
+  private static List<Integer> listRoleOids(Relation relation, Catalog catalog) {
+    Acl acl = Acl.findFor(relation);
+    return acl == null
+        ? List.of()
+        : Stream.concat(Stream.of(acl.ownerOid()), acl.listGranteeOids().stream())
+            .filter(oid -> oid >= Catalog.FIRST_USER_OID && catalog.find(Role.class, oid) != null)
+            .toList();
+  }
+
+  /** Refuses to drop {@code role} while another session's temporary relation has it in its ACL. */
+  static void checkRoleDrop(DdlContext context, Role role) {
+    int id = toStoredUseId(role.oid());
+    Set<Use> uses = EnumSet.allOf(Use.class);
+    long deadlineNanos = System.nanoTime() + CLAIM_RELEASE_TIMEOUT.toNanos();
+    while (findOtherUser(context, id, uses).isPresent() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(CLAIM_POLL_INTERVAL.toNanos());
+      context.checkInterrupt();
+    }
+    checkUses(context, role, id, uses, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop");
+  }
+
+  /** Lets {@code roleOid} be dropped. Other sessions keep their tables, which no one can edit. */
+  static void releaseRole(DdlContext context, int roleOid) {
+    int id = toStoredUseId(roleOid);
+    for (int processId :
+        TemporaryStorage.lockAndListUsers(context.transaction, id, EnumSet.allOf(Use.class))) {
+      TemporaryStorage.free(context.transaction, new TemporaryStorage.Claim(processId, id));
+    }
   }
 
   private static void claimType(Relation relation, DataType type, Map<Integer, Use> usesByOid) {
@@ -154,14 +211,19 @@ final class TemporaryDependencies {
       Set<Use> uses,
       SqlState state,
       String verb) {
-    int ownProcessId = context.createExecutionContext().getSession().getProcessId();
-    for (int processId : TemporaryStorage.lockAndListUsers(context.transaction, claimedOid, uses)) {
-      if (processId != ownProcessId) {
-        throw new SqlException(
-            state,
-            "cannot %s \"%s\" because a temporary table of process %d depends on it"
-                .formatted(verb, object.name(), processId));
-      }
+    Optional<Integer> processId = findOtherUser(context, claimedOid, uses);
+    if (processId.isPresent()) {
+      throw new SqlException(
+          state,
+          "cannot %s \"%s\" because a temporary table of process %d depends on it"
+              .formatted(verb, object.name(), processId.get()));
     }
+  }
+
+  private static Optional<Integer> findOtherUser(DdlContext context, int claimedOid, Set<Use> uses) {
+    int ownProcessId = context.createExecutionContext().getSession().getProcessId();
+    return TemporaryStorage.lockAndListUsers(context.transaction, claimedOid, uses).stream()
+        .filter(processId -> processId != ownProcessId)
+        .findFirst();
   }
 }

@@ -26,8 +26,7 @@ A review of the manual and the journal (by a model) listed losses and security l
 ## Options that were not built
 
 - **KS3.** A refusal would break the revival of soft-deleted rows. `security_barrier` refuses it here, unlike in PostgreSQL. The manual claimed that for every view, and is corrected.
-- **KS5.** The schema lock itself has no precedent: in PostgreSQL, a serializable migration that reads `pg_class` did not delay another database. A lock for each
-  database would need a second level for roles, databases and upgrades, and a tenant could still fill the shared memory budget or log. The manual promises no isolation of load.
+- **KS5.** Each database [now has its own schema lock](bugs/schema-lock-spans-databases.md). A tenant can still fill the shared memory budget or log. The manual promises no isolation of load.
 - **KS8, the commands.** A new cluster has a self-signed certificate, so checking it by default would stop every command. `--sslrootcert` checks it.
 - **KS8, the peers.** After the third pass, a member's connections are as old as an intruder's, and were authenticated by the same key. Closing them all causes an election and ends
   forwarded sessions, whereas a rotation promises to keep them. Telling them apart needs a new peer exchange in which a member vouches for each TLS session.

@@ -157,6 +157,24 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  void commentOnABuiltInTypeIsUnsupported() {
+    assertThat(session.getSqlState("COMMENT ON TYPE int4 IS 'x'")).isEqualTo("0A000");
+  }
+
+  @Test
+  @ExpectedToFail("The stored text does not record the columns that it joins")
+  void bodyPermitsANewColumnOfANaturalJoin() {
+    session.execute(
+        """
+        CREATE TABLE item (id int);
+        CREATE FUNCTION compute() RETURNS int
+          RETURN (SELECT 1 FROM item NATURAL JOIN (SELECT 1 AS code) AS tag)
+        """);
+
+    assertThat(session.getSqlState("ALTER TABLE item ADD code int")).isEqualTo("00000");
+  }
+
+  @Test
   void stableFunctionCanNotify() {
     session.execute(
         "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");
@@ -218,7 +236,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("The temporary tables of other sessions are not in the shared catalog")
   void ownerOfATemporaryTableCannotBeDropped() {
     other.execute("CREATE ROLE importer");
     session.execute("SET ROLE importer; CREATE TEMP TABLE scratch (id int)");
@@ -226,7 +243,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("pg_shdepend lists only the objects of the current database")
   void sharedDependenciesIncludeOtherDatabases() {
     session.execute("CREATE ROLE biller");
     session.execute("CREATE DATABASE billing OWNER biller");
@@ -239,7 +255,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("A publication change takes the cluster's schema lock exclusively")
   void publicationChangeDoesNotBlockTheDdlOfAnotherDatabase() {
     session.execute("CREATE DATABASE billing");
     try (TestSession billing = database.connectTo("billing", "quorate")) {

@@ -64,6 +64,11 @@ public final class ReservedKeys {
     return encode('S', sequenceId);
   }
 
+  /** Names the lock of the definitions of one database, and is never stored. */
+  public static byte[] forDatabaseLock(long databaseId) {
+    return encode('D', databaseId);
+  }
+
   /** Names a lock, and is never stored. */
   public static byte[] forTableLock(long tableId) {
     return encode('T', tableId);

@@ -58,6 +58,21 @@ public interface SchemaOperations {
    */
   void lockSchemaShared();
 
+  /**
+   * Is {@link #lockSchemaShared} for a change that is made from the database {@code databaseId}.
+   *
+   * @param isExclusive whether to exclude that database's other changes until the transaction ends
+   */
+  default void lockDatabaseSchema(long databaseId, boolean isExclusive) {
+    lockSchemaShared();
+  }
+
+  /**
+   * Precedes a change of an object that all databases share, and follows {@link
+   * #lockDatabaseSchema}. It waits only for {@link #protectCatalogReads}.
+   */
+  default void lockSharedObjects() {}
+
   /** Orders this commit among those that change the schema, and moves to the newest schema. */
   void lockSchemaForCommit();
 
@@ -65,10 +80,13 @@ public interface SchemaOperations {
   void advanceToNewestSchema();
 
   /**
-   * Declares a read that any schema change invalidates. If a serializable transaction also changes
-   * the schema, and no other does, it then keeps the others waiting instead of losing to them.
+   * Declares a read that any schema change in its database invalidates. If a serializable
+   * transaction also changes the schema, and no other does, it then keeps the others waiting
+   * instead of losing to them.
+   *
+   * @param includesSharedObjects whether a change of a shared object invalidates it too
    */
-  default void protectCatalogReads() {}
+  default void protectCatalogReads(boolean includesSharedObjects) {}
 
   /** Returns whether this transaction holds the schema lock. It needs no running statement. */
   default boolean holdsSchemaLock() {

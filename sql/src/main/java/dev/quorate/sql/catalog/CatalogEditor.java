@@ -218,6 +218,7 @@ public final class CatalogEditor {
   /** Sets a comment, or removes it if {@code text} is null. */
   public void setComment(int objectOid, int columnNumber, @Nullable String text) {
     // Also if the text is unchanged.
+    lockIfShared(objectOid);
     lock(new ChangeFootprint().addComments(permanent, objectOid));
     List<Comment> comments = new ArrayList<>(catalog.getComments(objectOid));
     comments.removeIf(comment -> comment.columnNumber() == columnNumber);
@@ -229,6 +230,7 @@ public final class CatalogEditor {
 
   /** Waits for other changes of the object {@code oid} and of its users, and keeps them out. */
   public void lockObject(int oid) {
+    lockIfShared(oid);
     lock(new ChangeFootprint().addObject(oid, LockMode.EXCLUSIVE));
   }
 
@@ -241,10 +243,18 @@ public final class CatalogEditor {
 
   /** Takes the locks of the changes so far. Call it before work that a rerun must not repeat. */
   public void lockChanges() {
+    changedOids.forEach(this::lockIfShared);
     ChangeFootprint footprint = new ChangeFootprint();
     changedOids.forEach(oid -> footprint.addChange(published, permanent, oid));
     commentedOids.forEach(oid -> footprint.addComments(permanent, oid));
     lock(footprint);
+  }
+
+  /** It precedes the lock of the object, which a reader of the catalog may come to need. */
+  private void lockIfShared(int oid) {
+    if (holdsSchemaLock && (published.isShared(oid) || permanent.isShared(oid))) {
+      transaction.lockSharedObjects();
+    }
   }
 
   public boolean hasLocks() {

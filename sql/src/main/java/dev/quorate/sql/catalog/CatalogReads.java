@@ -29,7 +29,7 @@ public final class CatalogReads {
   /** No schema has this name, so it can stand for all of them. */
   private static final String ANY_SCHEMA = "";
 
-  /** A pseudo-schema whose one name is {@link #WHOLE_CATALOG_ID} for another database. */
+  /** A pseudo-schema for the IDs of whole databases. */
   private static final String DATABASE = "pg_database";
 
   /** A pseudo-schema for a row's other columns, such as its privileges and its row count. */
@@ -56,8 +56,24 @@ public final class CatalogReads {
   public static void recordWholeCatalog(Transaction transaction, Catalog catalog) {
     synchronized (transaction) {
       record(transaction, getWholeCatalogId(catalog));
-      transaction.protectCatalogReads();
+      transaction.protectCatalogReads(true);
     }
+  }
+
+  /** Is {@link #recordWholeCatalog} without the objects that all databases share. */
+  public static void recordDatabaseObjects(Transaction transaction, Catalog catalog) {
+    record(transaction, getDatabaseObjectsId(catalog));
+    transaction.protectCatalogReads(false);
+  }
+
+  private static long getDatabaseObjectsId(Catalog catalog) {
+    return getNameId(catalog, DATABASE, "objects");
+  }
+
+  /** Records a read that a schema change in any database may alter. */
+  public static void recordAllDatabases(Transaction transaction, Catalog catalog) {
+    recordWholeCatalog(transaction, catalog);
+    catalog.listDatabaseCatalogs().forEach(each -> record(transaction, getWholeCatalogId(each)));
   }
 
   /** Records a read of the OID and name in the row of {@code pg_namespace} with {@code name}. */
@@ -141,6 +157,9 @@ public final class CatalogReads {
     for (int oid : changedOids) {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
+      if (!before.isShared(oid) && !after.isShared(oid)) {
+        transaction.markAltered(getDatabaseObjectsId(before));
+      }
       markIfRenamed(transaction, before, after, oid);
       markObsoletePlans(transaction, oldObject, newObject);
       if ((oldObject == null ? newObject : oldObject) instanceof Trigger trigger) {

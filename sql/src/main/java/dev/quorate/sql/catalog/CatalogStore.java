@@ -189,7 +189,7 @@ public final class CatalogStore {
    */
   public CatalogEditor startEditing(Transaction transaction, TemporaryObjectOwner session) {
     CommittedLocks lastCommit = newestLocks;
-    transaction.lockSchemaShared();
+    transaction.lockDatabaseSchema(session.getDatabaseOid(), false);
     Stamped current = loadCatalog(transaction);
     Catalog catalog = current.catalog();
     String stamp = current.stamp();

@@ -39,10 +39,6 @@ final class ChangeFootprint {
   private static final Set<String> OPAQUE_FIELDS =
       Set.of("name", "storageId", "estimatedRowCount", "passwordVerifier");
 
-  /** Publications decide what every other change logs for replication slots. */
-  private static final ByteBuffer PUBLICATIONS_KEY =
-      ByteBuffer.wrap(KeySpace.CATALOG_HISTORY.getEnd());
-
   private static final JsonPointer OWNER = JsonPointer.compile("/acl/ownerOid");
   private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]+");
   private static final Pattern OID = Pattern.compile("(?<!\\d)\\d{1,10}(?!\\d)");
@@ -173,11 +169,13 @@ final class ChangeFootprint {
             || affectsDependents(old, object, changedFields);
     addObject(oid, affectsDependents ? LockMode.EXCLUSIVE : LockMode.UPDATE);
     CatalogObject changed = object == null ? old : object;
-    addLock(
-        PUBLICATIONS_KEY,
-        changed instanceof Publication || changed instanceof PublicationMember
-            ? LockMode.EXCLUSIVE
-            : LockMode.KEY_SHARE);
+    if (!isShared) {
+      addPublications(
+          after.getDatabaseOid(),
+          changed instanceof Publication || changed instanceof PublicationMember
+              ? LockMode.EXCLUSIVE
+              : LockMode.KEY_SHARE);
+    }
 
     // A parent's partitions and triggers must agree with one another, so they count as its parts.
     for (CatalogObject version : Arrays.asList(old, object)) {
@@ -230,9 +228,19 @@ final class ChangeFootprint {
   }
 
   private void addSubtree(Table root, LockMode mode) {
+    addMembers(root.oid(), mode);
+  }
+
+  /** Publications decide what every other change in their database logs for replication slots. */
+  private void addPublications(int databaseOid, LockMode mode) {
+    addMembers(databaseOid, mode);
+  }
+
+  /** Adds a lock for a set of objects that belong to {@code oid}, apart from its own lock. */
+  private void addMembers(int oid, LockMode mode) {
     addLock(
         ByteBuffer.allocate(KeySpace.PREFIX_LENGTH + 1)
-            .put(KeySpace.CATALOG.getPrefix(root.oid()))
+            .put(KeySpace.CATALOG.getPrefix(oid))
             .put((byte) 0)
             .flip(),
         mode);

@@ -88,7 +88,7 @@ public final class BulkLoad {
 
     Transaction transaction = context.getTransaction();
     try {
-      transaction.lockSchemaShared();
+      transaction.lockDatabaseSchema(context.getCatalog().getDatabaseOid(), false);
       transaction.lockTable(table.oid(), TableLockMode.EXCLUSIVE);
     } catch (TransactionException e) {
       if (e.getReason() != TransactionException.Reason.DEADLOCK) {

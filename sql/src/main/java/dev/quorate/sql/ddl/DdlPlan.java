@@ -74,14 +74,18 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     }
     if (statement instanceof PublicationStatement) {
       // It decides what the changes of any table must log, and which are allowed.
-      execution.getTransaction().lockSchema();
+      execution.getTransaction().lockDatabaseSchema(execution.getSession().getDatabaseOid(), true);
     }
     DdlContext context =
         new DdlContext(execution, execution.getTransaction(), store, isTemporaryOnly);
+    if (dropsRole()) {
+      // Otherwise two transactions that found no role would deadlock when each created one.
+      context.transaction.lockSharedObjects();
+    }
     try {
       CommandResult result = changeSchema(context, execution);
       if (!releaseUnusedLock(context, false) && !isTemporaryOnly && hasUnlockedReads(context)) {
-        CatalogReads.recordWholeCatalog(context.transaction, context.editor.getOriginal());
+        recordUnlockedReads(context);
       }
       return result;
     } catch (SqlException e) {
@@ -92,6 +96,30 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
         CatalogReads.recordWholeCatalog(context.transaction, context.editor.getOriginal());
       }
       throw e;
+    }
+  }
+
+  private boolean dropsRole() {
+    return statement instanceof DdlStatement.Drop drop && drop.kind() == ObjectKind.ROLE;
+  }
+
+  /** That a DROP has found nothing in its database does not depend on roles or other databases. */
+  private void recordUnlockedReads(DdlContext context) {
+    boolean readsSharedObjects =
+        switch (statement) {
+          case DdlStatement.Drop drop -> dropsRole() || drop.kind() == ObjectKind.DATABASE;
+          case RoutineStatement.Drop _,
+              TriggerStatement.Drop _,
+              PolicyStatement.Drop _,
+              PublicationStatement.Drop _,
+              SubscriptionStatement.Drop _ ->
+              false;
+          default -> true;
+        };
+    if (readsSharedObjects) {
+      CatalogReads.recordWholeCatalog(context.transaction, context.editor.getOriginal());
+    } else {
+      CatalogReads.recordDatabaseObjects(context.transaction, context.editor.getOriginal());
     }
   }
 

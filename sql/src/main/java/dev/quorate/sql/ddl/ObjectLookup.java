@@ -1,5 +1,7 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.type.Types;
+import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
@@ -101,6 +103,9 @@ final class ObjectLookup {
       if (name.schema() != null && !ifExists) {
         resolver.resolveSchema(name.schema());
       }
+      if (kind == ObjectKind.TYPE && !ifExists && isBuiltInType(resolver, name)) {
+        throw SqlException.unsupported("changing the built-in type \"" + name + "\"");
+      }
       context.skipOrThrow(
           ifExists,
           new SqlException(
@@ -118,6 +123,11 @@ final class ObjectLookup {
           "\"" + name.name() + "\" is not " + (kind == ObjectKind.INDEX ? "an " : "a ") + kindName);
     }
     return object;
+  }
+
+  private static boolean isBuiltInType(NameResolver resolver, QualifiedName name) {
+    DataType type = resolver.findType(name);
+    return type != null && Types.isBuiltIn(type);
   }
 
   /** Returns the kind of the relation {@code name}, for statements in which TABLE means any. */

@@ -109,7 +109,17 @@ final class DependencyRows {
 
   /** Writes {@code pg_shdepend}: each object's owner and grantees, except the built-in roles. */
   static void writeRoleDependencies(Catalog catalog, CatalogRowBuilder rows) {
-    for (CatalogObject object : catalog.list(CatalogObject.class)) {
+    writeRoleDependencies(catalog, catalog.list(CatalogObject.class), rows);
+    for (Catalog other : catalog.listDatabaseCatalogs()) {
+      if (other.getDatabaseOid() != catalog.getDatabaseOid()) {
+        writeRoleDependencies(other, other.listOwnObjects(), rows);
+      }
+    }
+  }
+
+  private static void writeRoleDependencies(
+      Catalog catalog, List<CatalogObject> objects, CatalogRowBuilder rows) {
+    for (CatalogObject object : objects) {
       Acl acl = Acl.findFor(object);
       if (acl != null) {
         NavigableSet<Integer> roleOids = new TreeSet<>(acl.listGranteeOids());

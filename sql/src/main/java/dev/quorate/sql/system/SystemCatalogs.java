@@ -110,6 +110,11 @@ public final class SystemCatalogs implements Extension {
       return switch (tableName) {
         case "pg_class" -> new NamedRows(cached, layout, false, findPropertyColumns(layout));
         case "pg_namespace" -> new NamedRows(cached, layout, true, findPropertyColumns(layout));
+        case "pg_shdepend" ->
+            context -> {
+              CatalogReads.recordAllDatabases(context.getTransaction(), context.getCatalog());
+              return cached.getRows(context);
+            };
         default -> recordWholeCatalog(cached);
       };
     }

@@ -56,7 +56,6 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
 
   volatile boolean hasBulkLoad;
   private @Nullable Object schemaEdits;
-  private boolean hasReadWholeCatalog;
   private boolean idRevealed;
   private boolean ended;
   private @Nullable Throwable commitFailure;
@@ -356,7 +355,19 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   @Override
   public void lockSchemaShared() {
     lockSchemaKeepingPlan(LockModes.KEY_SHARE);
-    protectCatalogReadsOfSchemaChange();
+  }
+
+  @Override
+  public void lockDatabaseSchema(long databaseId, boolean isExclusive) {
+    int mode = isExclusive ? LockModes.EXCLUSIVE : LockModes.KEY_SHARE;
+    replies.noteLock(schema.lockDatabase(databaseId, mode).key);
+    lockSchemaShared();
+    schema.tryExcludeOtherChanges();
+  }
+
+  @Override
+  public void lockSharedObjects() {
+    replies.noteLock(schema.lockSharedObjects().key);
   }
 
   @Override
@@ -377,15 +388,9 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   }
 
   @Override
-  public void protectCatalogReads() {
-    hasReadWholeCatalog = !rechecksChangedRows();
-    protectCatalogReadsOfSchemaChange();
-  }
-
-  /** A wait would be in vain, since the other change's commit invalidates the reads. */
-  private void protectCatalogReadsOfSchemaChange() {
-    if (hasReadWholeCatalog && schema.holdsSchemaLock()) {
-      schema.tryExcludeOtherChanges();
+  public void protectCatalogReads(boolean includesSharedObjects) {
+    if (!rechecksChangedRows()) {
+      schema.protectCatalogReads(includesSharedObjects);
     }
   }
 

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** The table locks of one read-write transaction, and the schema version that it sees. */
 final class SchemaAccess {
   private static final Key SCHEMA_KEY = new Key(ReservedKeys.SCHEMA_VERSION);
+
+  /** A change of a shared object holds INTENT_WRITE, and a protected read of them FAIR_SHARE. */
+  private static final Key SHARED_OBJECTS_KEY = new Key(ReservedKeys.forDatabaseLock(0));
+
   private static final AtomicLong LAST_PRIVATE_VERSION = new AtomicLong();
 
   private final RowTable rows;
@@ -43,6 +47,13 @@ final class SchemaAccess {
   private boolean hasUncheckedIntentLock;
 
   private boolean holdsSchemaLock;
+
+  /** The keys that are locked below the schema lock: of a database, or of the shared objects. */
+  private @Nullable Set<Key> scopeKeys;
+
+  private @Nullable Key databaseKey;
+  private boolean hasReadDatabaseObjects;
+  private boolean hasReadSharedObjects;
 
   /**
    * For a table that was redefined during the transaction and before its intent lock, the commit
@@ -82,7 +93,7 @@ final class SchemaAccess {
         return false;
       }
       case WRITE -> {
-        return lockForWrite(statements, tableId, !snapshot.keepsPlan());
+        return lockForWrite(statements, tableId, true);
       }
       case ACCESS_SHARE -> lockWeakly(snapshot, tableId, LockModes.ACCESS_SHARE);
       case ROW_SHARE -> lockWeakly(snapshot, tableId, LockModes.ROW_SHARE);
@@ -104,6 +115,7 @@ final class SchemaAccess {
    * its plan precedes a redefinition of the table, whichever statement has taken the lock.
    *
    * @param needsNewestSchema whether any other schema change makes it stale too, if the lock is new
+   *     and it can be rerun
    */
   boolean lockForWrite(StatementRunner statements, long tableId, boolean needsNewestSchema) {
     Snapshot snapshot = statements.getMovingSnapshot();
@@ -122,7 +134,7 @@ final class SchemaAccess {
         // As in PostgreSQL, a statement sees the writes of the table lock's previous holder.
         snapshot.advanceIfReadCommitted();
       }
-      if (needsNewestSchema) {
+      if (needsNewestSchema && !snapshot.outlastsUnrelatedChanges()) {
         snapshot.advanceIfSchemaChanged();
       }
       hasUncheckedIntentLock = false;
@@ -146,8 +158,44 @@ final class SchemaAccess {
     return entry;
   }
 
+  /** Every change that is made from a database holds KEY_SHARE. */
+  RowEntry lockDatabase(long databaseId, int mode) {
+    var _ = lockSchema(LockModes.KEY_SHARE);
+    Key key = new Key(ReservedKeys.forDatabaseLock(databaseId));
+    RowEntry entry = rows.acquire(locks, key, mode);
+    addScopeKey(key);
+    databaseKey = key;
+    return entry;
+  }
+
+  RowEntry lockSharedObjects() {
+    RowEntry entry = rows.acquire(locks, SHARED_OBJECTS_KEY, LockModes.INTENT_WRITE);
+    addScopeKey(SHARED_OBJECTS_KEY);
+    return entry;
+  }
+
+  private void addScopeKey(Key key) {
+    if (scopeKeys == null) {
+      scopeKeys = new HashSet<>();
+    }
+    scopeKeys.add(key);
+  }
+
+  void protectCatalogReads(boolean includesSharedObjects) {
+    hasReadDatabaseObjects = true;
+    hasReadSharedObjects |= includesSharedObjects;
+    tryExcludeOtherChanges();
+  }
+
+  /** A wait would be in vain, since the other change's commit invalidates the reads. */
   void tryExcludeOtherChanges() {
-    var _ = locks.tryAcquire(SCHEMA_KEY, LockModes.EXCLUSIVE);
+    if (databaseKey != null
+        && hasReadDatabaseObjects
+        && locks.tryAcquire(databaseKey, LockModes.EXCLUSIVE)
+        && hasReadSharedObjects
+        && locks.tryAcquire(SHARED_OBJECTS_KEY, LockModes.FAIR_SHARE)) {
+      addScopeKey(SHARED_OBJECTS_KEY);
+    }
   }
 
   boolean holdsSchemaLock() {
@@ -158,6 +206,11 @@ final class SchemaAccess {
     if (!holdsSchemaLock || isChanged()) {
       return false;
     }
+    if (scopeKeys != null) {
+      scopeKeys.forEach(key -> locks.downgrade(key, 0));
+    }
+    scopeKeys = null;
+    databaseKey = null;
     locks.downgrade(SCHEMA_KEY, 0);
     holdsSchemaLock = false;
     return true;

@@ -1,8 +1,7 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.ast.QualifiedName;
-import java.util.Optional;
 import dev.quorate.sql.ast.Expr;
+import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Relation;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;

@@ -1,7 +1,5 @@
 package dev.quorate.sql.binder;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.Trees;
@@ -18,9 +16,11 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.ArrayValue;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites the names of catalog objects in a tree for another search path or catalog. */
 public final class NameTranslator {

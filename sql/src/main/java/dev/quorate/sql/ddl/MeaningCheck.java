@@ -1,7 +1,7 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.BindingTrace;
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.EnumType;

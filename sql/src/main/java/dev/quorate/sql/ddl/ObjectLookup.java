@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.type.Types;
-import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
@@ -18,6 +16,8 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.catalog.UserType;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.type.DataType;
+import dev.quorate.sql.type.Types;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

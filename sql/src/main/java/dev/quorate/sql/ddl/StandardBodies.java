@@ -1,7 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import dev.quorate.sql.binder.NameTranslator;
-import java.util.Objects;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -11,6 +9,7 @@ import dev.quorate.sql.ast.TypeName;
 import dev.quorate.sql.ast.With;
 import dev.quorate.sql.binder.Binder;
 import dev.quorate.sql.binder.BindingTrace;
+import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
@@ -40,6 +39,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;

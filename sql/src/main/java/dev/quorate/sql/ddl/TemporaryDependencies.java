@@ -1,19 +1,14 @@
 package dev.quorate.sql.ddl;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.Optional;
-import java.time.Duration;
-import dev.quorate.transaction.Transaction;
-import java.util.stream.Stream;
-import dev.quorate.sql.catalog.Role;
-import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.binder.NameTranslator;
+import dev.quorate.sql.catalog.Acl;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
 import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.EnumType;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Relation;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryStorage;
@@ -25,12 +20,17 @@ import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.EnumLabel;
 import dev.quorate.sql.type.Types;
+import dev.quorate.transaction.Transaction;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * The permanent objects that temporary tables use. No other session can see or rewrite those
@@ -220,7 +220,8 @@ final class TemporaryDependencies {
     }
   }
 
-  private static Optional<Integer> findOtherUser(DdlContext context, int claimedOid, Set<Use> uses) {
+  private static Optional<Integer> findOtherUser(
+      DdlContext context, int claimedOid, Set<Use> uses) {
     int ownProcessId = context.createExecutionContext().getSession().getProcessId();
     return TemporaryStorage.lockAndListUsers(context.transaction, claimedOid, uses).stream()
         .filter(processId -> processId != ownProcessId)

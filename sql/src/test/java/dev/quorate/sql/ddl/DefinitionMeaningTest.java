@@ -223,9 +223,7 @@ class DefinitionMeaningTest extends DatabaseTest {
     String oid = session.query("SELECT 'fee'::regproc::oid").getFirst();
     for (Holder holder : HOLDERS) {
       String definition =
-          holder
-              .definition()
-              .formatted("(%s::oid::bigint - %s + 2)::int".formatted(constant, oid));
+          holder.definition().formatted("(%s::oid::bigint - %s + 2)::int".formatted(constant, oid));
       session.execute("BEGIN; " + definition);
       assertThat(session.getSqlState("CREATE FUNCTION fee(text) RETURNS int RETURN 0"))
           .as(definition)

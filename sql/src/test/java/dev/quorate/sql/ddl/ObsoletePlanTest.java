@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another transaction changes the schema between a statement's planning and its last row. */
 class ObsoletePlanTest extends DatabaseTest {
@@ -297,10 +297,11 @@ class ObsoletePlanTest extends DatabaseTest {
       holder.execute("BEGIN; SELECT pass_gate()");
       other.execute("BEGIN ISOLATION LEVEL " + level);
       CompletableFuture<String> state =
-          runInBackground(() -> TestSession.getSqlStateOf(() -> {
-              var _ = other.copyIn("COPY parcel (note) FROM STDIN", new byte[] {'x', '\n'});
-              other.execute("COMMIT");
-          }));
+          runInBackground(() ->
+              TestSession.getSqlStateOf(() -> {
+                var _ = other.copyIn("COPY parcel (note) FROM STDIN", new byte[] {'x', '\n'});
+                other.execute("COMMIT");
+              }));
       waitUntilBlocked(state);
       session.execute(change);
       holder.execute("ROLLBACK");

@@ -10,7 +10,7 @@ Conversely, any deleted row, or any changed row in the range of a spilled commit
 **Cause.** Without versions, only an absent key was taken for a possible move.
 
 **Fix.** `MoveLog` keeps the hashes of the keys that rows have left, beyond their versions. The statement runs again only for such a key. Past 4,096 moves in one commit,
-any changed row of that table counts. `SpillTest` had modelled a move as plain writes, which no SQL statement makes; it now marks them as moves, and expects the same row.
+[any row of that table counts](spilled-move-of-many-equal-rows.md). `SpillTest` had modelled a move as plain writes, which no SQL statement makes; it now marks them as moves, and expects the same row.
 
 **Cost.** Up to about 3 MB on a coordinator whose rows change their keys.
 

@@ -165,7 +165,10 @@ record ConflictHandler(
       if (value != null && arbiter.getIndex().isPrimary()) {
         return entry.key();
       }
-      if (value != null && !transaction.awaitWriter(layout.toRowKey(value))) {
+      while (value != null && transaction.awaitWriter(layout.toRowKey(value))) {
+        value = transaction.awaitConflictingValue(entry.key());
+      }
+      if (value != null) {
         return layout.toRowKey(value);
       }
     }

@@ -118,6 +118,53 @@ class LockWaitVariantsTest extends DatabaseTest {
     assertThat(session.query("SELECT quantity FROM stock WHERE id = 1")).containsExactly("11");
   }
 
+  @Test
+  void insertDoesNotWaitForItsOwnUndoneSpilledWrite() {
+    session.execute(LockWaitScenario.SCHEMA);
+    session.execute("INSERT INTO stock SELECT n, 0, 0, n FROM generate_series(1, 1000) n");
+    session.execute(
+        """
+        BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM stock WHERE id = 1 FOR UPDATE;
+        SAVEPOINT locked; UPDATE stock SET quantity = 1; ROLLBACK TO locked
+        """);
+
+    assertThat(
+            session.query(
+                "INSERT INTO stock VALUES (0, 0, 0, 1) ON CONFLICT DO NOTHING RETURNING id"))
+        .isEmpty();
+    assertThat(session.getSqlState("INSERT INTO stock VALUES (0, 0, 0, 1)")).isEqualTo("23505");
+  }
+
+  /** The commit has more moves than are recorded by key. */
+  @Test
+  void updateReachesAMovedRowWhoseKeyHasAnEqualRow() {
+    session.execute(
+        """
+        CREATE TABLE item (id int PRIMARY KEY, price int);
+        INSERT INTO item SELECT generate_series(0, 5000), 10
+        """);
+    session.execute("BEGIN; SELECT FROM item WHERE id = 0 FOR UPDATE");
+    other.startStatementsBlocking();
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            UPDATE item SET price = 11 WHERE id % 10000 IN (0, 5000); COMMIT
+            """);
+    try (TestSession writer = database.connect()) {
+      writer.execute(
+          """
+          BEGIN ISOLATION LEVEL READ COMMITTED;
+          UPDATE item SET id = id + 10000 WHERE id > 0;
+          INSERT INTO item SELECT generate_series(1, 5000), 10; COMMIT
+          """);
+    }
+    session.execute("COMMIT");
+
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("SELECT id FROM item WHERE price = 11")).contains("0", "15000");
+  }
+
   /** A spilled commit leaves no versions, which show moves, lock modes and equal updates. */
   private static boolean needsRowVersions(LockWaitScenario scenario) {
     return scenario.first().contains("SET id")

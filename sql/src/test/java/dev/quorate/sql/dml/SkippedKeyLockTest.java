@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.TestSession;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The locks of keys for which a statement has found no row, or has skipped one. */
 class SkippedKeyLockTest extends DatabaseTest {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED;";
+  private static final int WAITER_COUNT = 4;
 
   @ParameterizedTest
   @CsvSource(
@@ -37,6 +40,53 @@ class SkippedKeyLockTest extends DatabaseTest {
       assertThat(second.getSqlState(laterWrite + "; COMMIT")).isEqualTo("00000");
       assertThat(sqlState.join()).isEqualTo("00000");
     }
+  }
+
+  /** All waiters are granted the lock together, and then each needs it exclusively. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          INSERT INTO item VALUES (5, 5, 0) ! ROLLBACK ! INSERT INTO item VALUES (5, 5, 0) ON CONFLICT DO NOTHING ! 2|0
+          DELETE FROM item ! COMMIT ! INSERT INTO item VALUES (#, 1, 0) ON CONFLICT DO NOTHING ! 1|0
+          UPDATE item SET n = 1 ! COMMIT ! SELECT ensure_and_count(#) ! 1|5
+          UPDATE item SET n = 1 ! COMMIT ! SELECT insert_or_count(#) ! 1|5
+          UPDATE item SET n = 1 ! COMMIT ! SELECT count_in_block(#) ! 1|5
+          """)
+  void insertsThatWaitedForOneWriterDoNotDeadlock(
+      String write, String end, String statement, String expectedTotals) {
+    session.execute(
+        """
+        CREATE TABLE item (id int PRIMARY KEY, code int UNIQUE, n int);
+        INSERT INTO item VALUES (1, 1, 0);
+        CREATE FUNCTION ensure_and_count(new_id int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO item VALUES (new_id, 1, 0) ON CONFLICT (code) DO NOTHING;
+          UPDATE item SET n = n + 1 WHERE code = 1; END $$;
+        CREATE FUNCTION insert_or_count(new_id int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO item VALUES (new_id, 1, 0);
+          EXCEPTION WHEN unique_violation THEN UPDATE item SET n = n + 1 WHERE code = 1; END $$;
+        CREATE FUNCTION count_in_block(new_id int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO item VALUES (new_id, 1, 0) ON CONFLICT (code) DO NOTHING;
+          BEGIN UPDATE item SET n = n + 1 WHERE code = 1;
+          EXCEPTION WHEN division_by_zero THEN NULL; END; END $$
+        """);
+    session.execute(BEGIN + write);
+    List<CompletableFuture<String>> sqlStates = new ArrayList<>();
+    for (int index = 0; index < WAITER_COUNT; index++) {
+      String sql = BEGIN + statement.replace("#", "10" + index) + "; COMMIT";
+      sqlStates.add(
+          runInBackground(() -> {
+            try (TestSession waiter = database.connect()) {
+              return waiter.getSqlState(sql);
+            }
+          }));
+    }
+    waitUntil(() -> database.countLockWaiters() == WAITER_COUNT);
+    session.execute(end);
+
+    assertThat(sqlStates).map(CompletableFuture::join).containsOnly("00000");
+    assertThat(session.query("SELECT count(*), sum(n) FROM item")).containsExactly(expectedTotals);
   }
 
   @ParameterizedTest

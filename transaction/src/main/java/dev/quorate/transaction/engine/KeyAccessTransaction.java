@@ -180,6 +180,17 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     return readLocked(current, entry, snapshotValue, mode, revealedMask);
   }
 
+  /**
+   * Locks {@code key} for an insertion at READ COMMITTED, and returns its newest value. The attempt
+   * does not record the lock of an existing key, which the caller discards, and which a replay may
+   * not take.
+   */
+  final byte @Nullable [] lockForInsertion(byte[] key) {
+    Snapshot current = startLockingOperation();
+    RowEntry entry = coordinator.rows.acquire(locks, new Key(key), LockModes.UPDATE);
+    return readLocked(current, entry, RowEntry.UNKNOWN, LockMode.UPDATE, ColumnMasks.NONE, false);
+  }
+
   /** Reads {@code key}, which had {@code knownValue} at {@code knownLsn} of this term. */
   byte @Nullable [] repeatRead(
       byte[] key, long columnMask, byte @Nullable [] knownValue, long knownLsn) {
@@ -207,6 +218,16 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
 
   private byte @Nullable [] readLocked(
       Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
+    return readLocked(current, entry, snapshotValue, mode, revealedMask, true);
+  }
+
+  private byte @Nullable [] readLocked(
+      Snapshot current,
+      RowEntry entry,
+      byte[] snapshotValue,
+      LockMode mode,
+      long revealedMask,
+      boolean recordsStoredRow) {
     replies.noteRevealedColumns(revealedMask);
     replies.noteLock(entry.key);
     Change newest = writes.findNewest(entry.key.bytes, entry);
@@ -227,7 +248,7 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     if (mode != LockMode.KEY_SHARE && (value != null || mode != LockMode.UPDATE)) {
       getStatements().draws.markLockTaken(entry.key);
     }
-    if (value != null) {
+    if (value != null && recordsStoredRow) {
       getStatements().attempt.recordStoredRow(entry.key, mode);
       if (isolation == Isolation.READ_COMMITTED) {
         getStatements().attempt.logRowLock(entry, current.isOvertaken(entry));

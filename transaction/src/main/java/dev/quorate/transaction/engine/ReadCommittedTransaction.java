@@ -8,6 +8,7 @@ import dev.quorate.transaction.LockContention;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.locks.LockGroup;
+import dev.quorate.transaction.locks.LockModes;
 import dev.quorate.transaction.versions.LaterVersions;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
@@ -70,7 +71,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     // An equal row that replaces a deleted one is another row.
     return knownValue != null
             && !writes.hasWritten(entry)
-            && LaterVersions.checkRemoval(statements.getSnapshot(), entry, knownValue, value)
+            && LaterVersions.checkRemoval(statements.getSnapshot(), entry, value)
         ? null
         : value;
   }
@@ -84,7 +85,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
       return value;
     }
     Snapshot current = statements.getSnapshot();
-    if (LaterVersions.checkRemoval(current, entry, snapshotValue, value)) {
+    if (LaterVersions.checkRemoval(current, entry, value)) {
       locks.held.discardLastRequest();
       return null;
     }
@@ -176,7 +177,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     // A key with no entry has no lock to wait for, and is read only once.
     byte[] value = findEntry(key) == null ? null : findConflictingValue(key);
     if (value == null) {
-      value = getForUpdate(key, LockMode.UPDATE, ColumnMasks.NONE);
+      value = lockForInsertion(key);
       if (value != null) {
         statements.attempt.hasVolatileRead = true;
         locks.held.discardLastRequest();
@@ -216,27 +217,46 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   @Override
   public byte @Nullable [] awaitConflictingValue(byte[] key) {
     byte[] value = findConflictingValue(key);
-    if (value == null && hasPendingWrite(key, findEntry(key))) {
-      value = getForUpdate(key, LockMode.SHARE, ColumnMasks.NONE);
-      locks.held.discardLastRequest();
+    if (value != null || !hasPendingWrite(key, findEntry(key))) {
+      return value;
     }
-    return value;
+    if (isWrittenByTransaction(key)) {
+      return getForUpdate(key, LockMode.SHARE, ColumnMasks.NONE);
+    }
+    awaitRelease(key);
+    return findConflictingValue(key);
   }
 
   @Override
   public boolean awaitWriter(byte[] key) {
-    if (!hasPendingWrite(key, findEntry(key)) || isWrittenByTransaction(key)) {
+    // Callers repeat this call while it returns true, so only a lock that blocks may count.
+    if (!hasPendingWrite(key, findEntry(key))
+        || isWrittenByTransaction(key)
+        || !(hasResidentWrite(findEntry(key))
+            || locks.isBlockedBySpilledLock(new Key(key), LockModes.SHARE))) {
       return false;
     }
-    var _ = getForUpdate(key, LockMode.SHARE, ColumnMasks.NONE);
-    locks.held.discardLastRequest();
+    awaitRelease(key);
     return true;
+  }
+
+  /**
+   * Waits until no other transaction can write {@code key}. The attempt does not record that lock,
+   * since a replay that has no wait does not take it.
+   */
+  private void awaitRelease(byte[] key) {
+    statements.startOperation();
+    replies.noteLock(locks.acquire(new Key(key), LockModes.SHARE).key);
+    locks.held.discardLastRequest();
   }
 
   private boolean hasPendingWrite(byte[] key, @Nullable RowEntry entry) {
     // In this order, because a write is on disk before it leaves its entry.
-    return (entry != null && entry.hasUncommittedWrite())
-        || coordinator.rows.hasSpilledWrite(key, control);
+    return hasResidentWrite(entry) || coordinator.rows.hasSpilledWrite(key, control);
+  }
+
+  private static boolean hasResidentWrite(@Nullable RowEntry entry) {
+    return entry != null && entry.hasUncommittedWrite();
   }
 
   @Override

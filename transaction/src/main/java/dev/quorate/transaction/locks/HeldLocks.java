@@ -6,9 +6,11 @@ import dev.quorate.transaction.control.MemoryAccount;
 import dev.quorate.transaction.spill.SpillOffsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -103,12 +105,14 @@ public final class HeldLocks {
     target
         .copyRestoredAddresses()
         .forEach((entry, address) -> locks.add(new RowLock(entry, getModes(entry), address, true)));
+    // An entry is listed twice if it was released in place and then requested again.
+    Set<Lock> listed = new HashSet<>();
     for (int index = entryOffsets.toListIndex(entryOffsets.getEnd());
         index < entries.size();
         index++) {
       Lock entry = entries.get(index);
       int modes = isSpillable(entry) ? getModes(entry) : 0;
-      if (modes != 0) {
+      if (modes != 0 && listed.add(entry)) {
         long address = target.keys.createLockAddress(entryOffsets.toPosition(index));
         locks.add(new RowLock(entry, modes, address, false));
       }
@@ -204,6 +208,11 @@ public final class HeldLocks {
     }
   }
 
+  /** Returns whether {@link #releaseDiscardedLocks} would release or weaken {@code entry}. */
+  boolean isDiscarded(Lock entry) {
+    return neededModes != null && neededModes.containsKey(entry) && isRowLock(entry);
+  }
+
   /** Releases or weakens the row locks of the statement that its last attempt did not need. */
   public void endStatement() {
     releaseDiscardedLocks(statementStart.lockCount());
@@ -215,7 +224,7 @@ public final class HeldLocks {
 
   /**
    * Is {@link #endStatement} in the middle of an attempt, and returns whether it may have released
-   * a lock. Those before a savepoint stay, since its position counts them.
+   * a lock. Those before a savepoint stay in {@link #entries}, since its position counts them.
    */
   boolean releaseDiscardedLocks() {
     return releaseDiscardedLocks(Math.max(statementStart.lockCount(), savepointLockCount));
@@ -226,19 +235,16 @@ public final class HeldLocks {
     if (needed == null || needed.isEmpty()) {
       return false;
     }
-    List<Lock> released = new ArrayList<>();
-    needed.forEach((entry, modes) -> {
-      if (modes != 0 && isRowLock(entry)) {
-        table.downgrade(entry, owner, modes);
-        released.add(entry);
-      }
-    });
     releaseRowLocks(
         Math.max(firstPosition, entryOffsets.getEnd()),
         entry -> needed.getOrDefault(entry, -1) == 0,
-        released::add);
-    released.forEach(needed::remove);
-    return !released.isEmpty();
+        _ -> {});
+    needed.forEach((entry, modes) -> {
+      if (isRowLock(entry)) {
+        table.downgrade(entry, owner, modes);
+      }
+    });
+    return needed.keySet().removeIf(HeldLocks::isRowLock);
   }
 
   /** See {@link LockOwner#releaseDiscardedTableLocks}. */

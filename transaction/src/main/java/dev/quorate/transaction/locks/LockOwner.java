@@ -253,6 +253,12 @@ public final class LockOwner {
     held.spilled = new SpilledLocks(this, keys);
   }
 
+  /** Returns whether a spilled lock of another transaction on {@code key} blocks {@code mode}. */
+  public boolean isBlockedBySpilledLock(Key key, int mode) {
+    return findSpilledHolders(table.spilledLocks, key, mode).stream()
+        .anyMatch(holder -> !holder.locks().owner.equals(this));
+  }
+
   /** Returns this owner's spilled lock on {@code key}, and the others' that block {@code mode}. */
   private List<SpilledHolder> findSpilledHolders(SpilledLocks[] spilled, Key key, int mode) {
     int heldModes = 0;
@@ -293,6 +299,7 @@ public final class LockOwner {
       }
       Lock entry = table.findOrCreate(key);
       LockOwner holder;
+      boolean hasDiscardedMode;
       synchronized (entry) {
         if (entry.removed || table.spilledLocks != spilled) {
           table.removeIfUnused(entry);
@@ -308,7 +315,9 @@ public final class LockOwner {
         int heldModes = entry.getHeldModes(this);
         boolean granted = entry.tryGrant(this, mode);
         holder = granted || !maySpin ? null : entry.findCommittingHolder(this);
-        if (holder == null) {
+        hasDiscardedMode =
+            !granted && heldModes != 0 && releaseListener != null && held.isDiscarded(entry);
+        if (holder == null && !hasDiscardedMode) {
           boolean waits = !granted && (mayWait || entry.alwaysWaits(mode));
           if (waits) {
             waitGuard.run();
@@ -320,8 +329,19 @@ public final class LockOwner {
           return granted ? entry : null;
         }
       }
-      spinDeadline = spinDeadline == 0 ? System.nanoTime() + MAX_SPIN_NANOS : spinDeadline;
-      maySpin = holder.spinUntilReleased(spinDeadline);
+      if (hasDiscardedMode) {
+        // The upgrades of two holders of a shared mode that neither needs would deadlock.
+        releaseDiscardedLocks();
+      } else if (holder != null) {
+        spinDeadline = spinDeadline == 0 ? System.nanoTime() + MAX_SPIN_NANOS : spinDeadline;
+        maySpin = holder.spinUntilReleased(spinDeadline);
+      }
+    }
+  }
+
+  private void releaseDiscardedLocks() {
+    if (releaseListener != null && held.releaseDiscardedLocks()) {
+      releaseListener.run();
     }
   }
 
@@ -359,9 +379,7 @@ public final class LockOwner {
     if (queued == null) {
       return;
     }
-    if (releaseListener != null && held.releaseDiscardedLocks()) {
-      releaseListener.run();
-    }
+    releaseDiscardedLocks();
     if (contestedEntry != null) {
       // The rerun may not have asked for it, or lost it to a holder that blocks no other waiter.
       // No deadlock check would see such a wait.

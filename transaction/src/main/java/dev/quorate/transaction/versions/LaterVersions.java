@@ -2,7 +2,6 @@ package dev.quorate.transaction.versions;
 
 import dev.quorate.transaction.Key;
 import dev.quorate.transaction.RowPredicate;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** What the commits after a snapshot's position have done to one row. */
@@ -30,22 +29,21 @@ public final class LaterVersions {
    * attempt becomes stale, so that its rerun finds the row there.
    */
   public static boolean checkRemoval(
-      Snapshot snapshot, RowEntry entry, byte[] snapshotValue, byte @Nullable [] newestValue) {
+      Snapshot snapshot, RowEntry entry, byte @Nullable [] newestValue) {
     Version removal = findRemoval(snapshot, entry, null);
     snapshot.followsMoves |= removal != null && removal.isMove;
-    if (removal == null
-        && mayHaveLostMove(snapshot, entry.key, !Arrays.equals(snapshotValue, newestValue))) {
+    if (removal == null && mayHaveLostMove(snapshot, entry.key)) {
       snapshot.markStale();
     }
     return removal != null || newestValue == null;
   }
 
   /** Returns false if the chain of {@code key} has every move of its row after the position. */
-  private static boolean mayHaveLostMove(Snapshot snapshot, Key key, boolean hasChanged) {
+  private static boolean mayHaveLostMove(Snapshot snapshot, Key key) {
     Commit position = snapshot.getPosition();
     return (snapshot.history.isPrunedAfter(position)
             || snapshot.rows.spilledCommits.findWriter(key.bytes, position.sequence) != 0)
-        && snapshot.history.moves.mayBeMovedAfter(position.sequence, key, hasChanged);
+        && snapshot.history.moves.mayBeMovedAfter(position.sequence, key);
   }
 
   /**
@@ -84,7 +82,7 @@ public final class LaterVersions {
     if (removal == null || removal.isMove) {
       return false;
     }
-    if (mayHaveLostMove(snapshot, new Key(key), true)) {
+    if (mayHaveLostMove(snapshot, new Key(key))) {
       // The deleted row may be one that took the key of a moved one.
       snapshot.markStale();
     }

@@ -43,12 +43,12 @@ final class MoveLog {
 
   /**
    * Returns whether a commit after {@code sequence} may have moved a row from {@code key}. Among
-   * very many moves, it assumes so only if the key's value {@code hasChanged}.
+   * very many moves, it assumes so for each key of the table, since an equal row may have taken it.
    */
-  boolean mayBeMovedAfter(long sequence, Key key, boolean hasChanged) {
+  boolean mayBeMovedAfter(long sequence, Key key) {
     long prefix = Keys.getTablePrefix(key.bytes);
     return tables.findLastAlteration(prefix) > sequence
         && (keys.findLastAlteration(key.hashCode()) > sequence
-            || (hasChanged && overflowedTables.findLastAlteration(prefix) > sequence));
+            || overflowedTables.findLastAlteration(prefix) > sequence);
   }
 }

@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** An expression without a query runs inline, with the catalog of the calling statement.
 
-**Fix.** In a volatile routine it runs as a nested statement if the schema may have changed since.
+**Fix.** A volatile routine reads the newer catalog after each statement. The first fix ran every expression as a nested statement, which
+[was slow](routine-loop-slows-after-unrelated-ddl.md).
 
-**Cost.** One comparison for each such expression at READ COMMITTED. After a concurrent schema change, the rest of that statement's expressions are
-slower.
+**Cost.** After a concurrent schema change, the expressions that name a user's routine or type are slower for the rest of that statement.
 
 **Test.** `RoutineStatementTest.expressionAfterALockSeesTheTableOfItsHolder`.

@@ -83,8 +83,9 @@ final class EngineStatements implements NestedStatements {
       return control.runStatement(caller, this::getCatalog);
     }
     Transaction transaction = caller.getTransaction();
-    // The caller's frame does not see the schema changes of the statements nested in it.
-    return transaction.getSchemaVersion() >= 0
+    // The caller's frame does not see the schema changes of the statements nested in it, nor
+    // those that other sessions have committed since it began.
+    return transaction.getSchemaVersion() >= 0 && !caller.mayHaveNewerSchema()
         ? getCatalog(caller)
         : transaction.runNestedStatement(() -> getCatalog(caller));
   }
@@ -240,14 +241,14 @@ final class EngineStatements implements NestedStatements {
       if (!statement.isSingleExpression() || context.getTransactionControl() != null) {
         return null;
       }
-      // A function such as to_regclass would read the catalog of the calling statement.
-      if (!context.isNonVolatileRoutine() && context.getTransaction().mayHaveNewerSchema()) {
-        return null;
-      }
       CompiledStatement compiled = engine.getPlan(statement, context);
       InlineExpression expression = compiled.inlineExpression();
       if (expression != null) {
         for (long readId : compiled.readIds()) {
+          // A positive ID is an OID. The routines behind it would run at the caller's older schema.
+          if (readId > 0 && context.mayHaveNewerSchema()) {
+            return null;
+          }
           context.getTransaction().lockTable(readId, TableLockMode.READ);
         }
       }

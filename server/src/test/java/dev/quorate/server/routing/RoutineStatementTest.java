@@ -252,6 +252,64 @@ class RoutineStatementTest extends ScriptedClusterTest {
     assertThat(session.awaitLastReply(call)).startsWith("D(t)");
   }
 
+  @CartesianTest
+  void resultAfterALockHasTheNameOfANewTable(
+      @CartesianTest.Values(strings = {"READ WRITE", "READ ONLY"}) String mode,
+      @CartesianTest.Values(
+              strings = {
+                "plpgsql AS $$ BEGIN PERFORM wait_for_lock(); RETURN to_regclass('task'); END $$",
+                """
+                plpgsql AS $$ DECLARE name text; BEGIN
+                PERFORM wait_for_lock(); SELECT to_regclass('task') INTO name; RETURN name; END $$
+                """,
+                "plpgsql AS $$ BEGIN PERFORM wait_for_lock(); RETURN get_name(); END $$",
+                "sql AS $$ SELECT wait_for_lock(); SELECT to_regclass('task') $$"
+              })
+          String body) {
+    String change =
+        """
+        CREATE TABLE task ();
+        CREATE FUNCTION get_constant() RETURNS text IMMUTABLE RETURN 'task';
+        CREATE FUNCTION get_name() RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT get_constant() FROM (VALUES (1)) one'
+        """;
+
+    assertThat(callDuringChange(mode, body, change)).startsWith("D(task)");
+  }
+
+  @Test
+  void rowVariableAfterALockHasTheNewColumnType() {
+    String body =
+        """
+        plpgsql AS $$ DECLARE found_job job%ROWTYPE; BEGIN
+        PERFORM wait_for_lock(); SELECT * INTO found_job FROM job; RETURN found_job.version; END $$
+        """;
+
+    assertThat(
+            callDuringChange(
+                "READ ONLY", body, "ALTER TABLE job ALTER version TYPE numeric USING 0.25"))
+        .startsWith("D(0.25)");
+  }
+
+  /** Commits {@code change} while a function with {@code body} waits in wait_for_lock(). */
+  private String callDuringChange(String mode, String body, String change) {
+    openSession(FOLLOWER);
+    run("CREATE FUNCTION wait_for_lock() RETURNS void RETURN pg_advisory_xact_lock(1)");
+    run("CREATE FUNCTION get_result() RETURNS text LANGUAGE " + body);
+    run("BEGIN ISOLATION LEVEL READ COMMITTED " + mode + "; SELECT 1");
+    ClientConnection holder = connect(2);
+    assertThat(holder.query("BEGIN; SELECT pg_advisory_xact_lock(1); " + change))
+        .doesNotContain("E(");
+    if (mode.equals("READ WRITE")) {
+      run("INSERT INTO job VALUES (2)");
+    }
+    // pg_sleep makes the attempt blocking, so that it does not start again after the wait.
+    var call = session.sendQuery("SELECT get_result() FROM pg_sleep(0)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    holder.query("COMMIT");
+    return session.awaitLastReply(call);
+  }
+
   @Test
   void handlerSeesNoErrorOfAPlaceholder() {
     openSession(FOLLOWER);

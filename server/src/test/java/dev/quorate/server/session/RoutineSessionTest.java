@@ -35,6 +35,29 @@ class RoutineSessionTest extends WireSessionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LOCK item NOWAIT",
+        "PERFORM set_config('lock_timeout', '20', true), pg_advisory_xact_lock(1)"
+      })
+  void handlerCatchesALockTimeoutThatItsStatementHasSet(String lock) throws IOException {
+    client.query(
+        """
+        CREATE FUNCTION try_lock() RETURNS text LANGUAGE plpgsql AS $$
+        BEGIN %s; RETURN 'locked'; EXCEPTION WHEN lock_not_available THEN RETURN 'busy'; END $$
+        """
+            .formatted(lock));
+    assertThat(client.query("SELECT try_lock()")).contains("D(locked)");
+    try (WireClient holder = connect()) {
+      holder.query("BEGIN; SELECT pg_advisory_xact_lock(1); LOCK item");
+
+      for (int count = 0; count < 3; count++) {
+        assertThat(client.query("SELECT try_lock()")).contains("D(busy)");
+      }
+    }
+  }
+
   @Test
   void deferredTriggerFollowsEarlierNotices() throws IOException {
     createDeferredTrigger();

@@ -152,6 +152,7 @@ public final class SessionFunctions implements Extension {
     session.getSettings().requireSupported(context.getCatalog());
     context.getSecurity().applyRoleSettings();
     context.getTransaction().setLockTimeout(session.getSettings().getLockTimeoutMillis());
+    session.getActiveStatements().prepareForLockTimeout(context);
     return session.getSettings().get(name);
   }
 

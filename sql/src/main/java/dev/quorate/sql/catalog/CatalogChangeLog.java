@@ -82,6 +82,16 @@ final class CatalogChangeLog {
     return new Entry(previousStamp, changedOids);
   }
 
+  /**
+   * Returns whether the entry of {@code stamp} is in the quarter of the ring before the other's.
+   */
+  static boolean isRecentPredecessor(String stamp, String laterStamp) {
+    int index = findIndex(stamp);
+    int laterIndex = findIndex(laterStamp);
+    int distance = Math.floorMod(laterIndex - index, ENTRY_COUNT);
+    return index >= 0 && laterIndex >= 0 && distance > 0 && distance <= ENTRY_COUNT / 4;
+  }
+
   private static int findIndex(String stamp) {
     int colonIndex = stamp.indexOf(':');
     return colonIndex < 0 ? -1 : Integer.parseInt(stamp.substring(colonIndex + 1));

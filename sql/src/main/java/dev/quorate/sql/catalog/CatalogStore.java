@@ -67,6 +67,9 @@ public final class CatalogStore {
           .build();
   private volatile @Nullable Versioned newest;
 
+  /** The last catalog that a reader at an earlier schema than {@link #newest} has loaded. */
+  private volatile @Nullable Versioned older;
+
   /** Only the holder of the lock for the commit of a schema change replaces it. */
   private volatile CommittedLocks newestLocks = new CommittedLocks(NO_STAMP, new ChangeFootprint());
 
@@ -95,11 +98,26 @@ public final class CatalogStore {
     if (cached != null && cached.schemaVersion() == schemaVersion) {
       return cached.catalog();
     }
+    cached = older;
+    if (cached != null && cached.schemaVersion() == schemaVersion) {
+      return cached.catalog();
+    }
     Stamped current = loadCatalog(transaction);
     if (schemaVersion >= 0 && schemaVersion == transaction.getSchemaVersion()) {
-      newest = new Versioned(schemaVersion, current.stamp(), current.catalog());
+      cacheVersion(new Versioned(schemaVersion, current.stamp(), current.catalog()));
     }
     return current.catalog();
+  }
+
+  /** Schema versions have no order, so this compares the stamps. A wrong order costs only time. */
+  private synchronized void cacheVersion(Versioned loaded) {
+    Versioned cached = newest;
+    if (cached != null && CatalogChangeLog.isRecentPredecessor(loaded.stamp(), cached.stamp())) {
+      older = loaded;
+    } else {
+      newest = loaded;
+      older = null;
+    }
   }
 
   private Stamped loadCatalog(Transaction transaction) {

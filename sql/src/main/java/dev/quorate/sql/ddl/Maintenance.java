@@ -166,6 +166,7 @@ public final class Maintenance {
           case ACCESS_EXCLUSIVE -> TableLockMode.EXCLUSIVE;
         };
     if (statement.nowait()) {
+      context.getSession().getActiveStatements().prepareForNoWait(context);
       transaction.setLockTimeout(1);
     }
     try {

@@ -125,7 +125,7 @@ final class SqlBody implements CompiledRoutine {
       NestedStatement statement, RoutineCall call, Object[] values) {
     ExecutionContext context = call.context();
     boolean returnsSet = routine.definition().returnsSet();
-    if (statements.size() == 1 && !returnsSet) {
+    if (statements.size() == 1 && !returnsSet && !context.mayHaveNewerSchema()) {
       ExecutionContext inlined = context.createNested(context.getCatalog(), values);
       NestedStatement.InlineExpression expression = statement.findInlineExpression(inlined);
       if (expression != null) {
@@ -142,7 +142,9 @@ final class SqlBody implements CompiledRoutine {
       }
     }
     SqlResult result = collector.getResult();
-    return collector.firstRow == null ? null : result.convertRow(collector.firstRow, context);
+    return collector.firstRow == null
+        ? null
+        : result.convertRow(collector.firstRow, collector.getConversionContext());
   }
 
   @SuppressWarnings("ReferenceEquality") // A plan keeps its instance.
@@ -171,6 +173,7 @@ final class SqlBody implements CompiledRoutine {
     private final RoutineCall call;
     private final NestedStatement statement;
     private @Nullable SqlResult result;
+    private @Nullable ExecutionContext conversionContext;
     Object @Nullable [] firstRow;
 
     ResultCollector(RoutineCall call, NestedStatement statement) {
@@ -187,6 +190,18 @@ final class SqlBody implements CompiledRoutine {
       return result;
     }
 
+    /** The text of a value such as a regclass needs the catalog that the statement had. */
+    ExecutionContext getConversionContext() {
+      if (conversionContext == null) {
+        ExecutionContext context = call.context();
+        conversionContext =
+            getResult().convertsToText() && !context.isNonVolatileRoutine()
+                ? context.withCatalog(context.getEnvironment().statements().readCatalog(context))
+                : context;
+      }
+      return conversionContext;
+    }
+
     /** The checks of a domain can call functions. */
     @Override
     public boolean runsStatements() {
@@ -196,7 +211,7 @@ final class SqlBody implements CompiledRoutine {
     @Override
     public void addRow(Object[] row) {
       if (routine.definition().returnsSet()) {
-        call.resultRows().accept(getResult().convertRow(row, call.context()));
+        call.resultRows().accept(getResult().convertRow(row, getConversionContext()));
       } else if (firstRow == null) {
         firstRow = row.clone();
         if (statement.isQueryWithoutWrites()) {

@@ -122,6 +122,22 @@ final class SqlResult {
     return expected.isDomain() ? actual.equals(expected) : actual.is(expected);
   }
 
+  /** Returns whether a column that is not text becomes text. */
+  boolean convertsToText() {
+    for (int index = 0; index < columnTypes.size(); index++) {
+      DataType target = buildsRow ? resultType.getFields().get(index).type() : resultType;
+      if (isText(target) && !isText(columnTypes.get(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isText(DataType type) {
+    return type.getRepresentation() == Representation.STRING
+        || type.getRepresentation() == Representation.PADDED_STRING;
+  }
+
   @Nullable Object convertRow(Object[] row, ExecutionContext context) {
     if (!buildsRow) {
       return convertValue(row[0], 0, resultType, context);

@@ -76,7 +76,14 @@ public final class ActiveStatements {
     handlerBlockCount--;
   }
 
-  /** Precedes each nested statement, since a block can set {@code lock_timeout} itself. */
+  /** Precedes a table lock with NOWAIT, which is a short lock timeout. */
+  public void prepareForNoWait(ExecutionContext context) {
+    if (handlerBlockCount > 0) {
+      context.requireBlocking();
+    }
+  }
+
+  /** Precedes each nested statement and follows set_config, which can set {@code lock_timeout}. */
   public void prepareForLockTimeout(ExecutionContext context) {
     if (handlerBlockCount > 0) {
       requireBlockingForLockTimeout(context);

@@ -250,6 +250,11 @@ public final class ExecutionContext implements QueryContext {
     return isNonVolatileRoutine;
   }
 
+  /** Returns whether this is a volatile routine whose next statement may have a newer schema. */
+  public boolean mayHaveNewerSchema() {
+    return isRoutine && !isNonVolatileRoutine && transaction.mayHaveNewerSchema();
+  }
+
   /**
    * Gives the context of a routine to its body, which may change {@code expressionParameters}
    * between evaluations.

@@ -27,7 +27,7 @@ class CatalogStoreTest extends DatabaseTest {
     Transaction third = replaceTable();
     CatalogStore store = new CatalogStore(List.of());
     listTables(store, first);
-    Transaction advancing = advanceAfterScans(second, third, scanCount);
+    Transaction advancing = advanceAfterScans(second, third, scanCount, new AtomicInteger());
 
     Catalog catalog =
         second.runStatement(() -> third.runStatement(() -> store.getCatalog(advancing)));
@@ -36,6 +36,20 @@ class CatalogStoreTest extends DatabaseTest {
     int expectedOid = listTables(new CatalogStore(List.of()), second).getFirst().oid();
     assertThat(listTables(store, second)).extracting(Table::oid).containsExactly(expectedOid);
     List.of(first, second, third).forEach(Transaction::rollback);
+  }
+
+  @Test
+  void readersOfOlderSchemasDoNotEvictTheNewestCatalog() {
+    List<Transaction> readers = List.of(replaceTable(), replaceTable(), replaceTable());
+    CatalogStore store = new CatalogStore(List.of());
+    readers.reversed().forEach(reader -> listTables(store, reader));
+
+    for (Transaction reader : List.of(readers.getLast(), readers.getFirst())) {
+      AtomicInteger scanCount = new AtomicInteger();
+      reader.runStatement(() -> store.getCatalog(countScans(reader, scanCount)));
+      assertThat(scanCount).hasValue(0);
+    }
+    readers.forEach(Transaction::rollback);
   }
 
   @Test
@@ -95,9 +109,12 @@ class CatalogStoreTest extends DatabaseTest {
     return reader;
   }
 
+  private static Transaction countScans(Transaction reader, AtomicInteger startedCount) {
+    return advanceAfterScans(reader, reader, 0, startedCount);
+  }
+
   private static Transaction advanceAfterScans(
-      Transaction before, Transaction after, int scanCount) {
-    AtomicInteger startedCount = new AtomicInteger();
+      Transaction before, Transaction after, int scanCount, AtomicInteger startedCount) {
     return (Transaction)
         Proxy.newProxyInstance(
             Transaction.class.getClassLoader(),

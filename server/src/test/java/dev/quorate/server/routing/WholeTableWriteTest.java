@@ -58,6 +58,8 @@ class WholeTableWriteTest {
         "SELECT run($$UPDATE item SET weight = 1 WHERE %s$$)",
         "SELECT run($$REFRESH MATERIALIZED VIEW total$$)",
         "REFRESH MATERIALIZED VIEW total",
+        "REFRESH MATERIALIZED VIEW report",
+        "CREATE TABLE duplicate AS SELECT * FROM list_items() WHERE %s",
         "DO $$ BEGIN REFRESH MATERIALIZED VIEW total; END $$",
         "CREATE TABLE published.duplicate AS SELECT * FROM item WHERE %s"
       })
@@ -72,6 +74,11 @@ class WholeTableWriteTest {
               CREATE VIEW item_view AS TABLE item;
               CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END';
               CREATE FUNCTION to_cents(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 100';
+              CREATE FUNCTION list_items() RETURNS SETOF item STABLE LANGUAGE sql AS 'TABLE public.item';
+              CREATE ROLE reader;
+              GRANT SELECT ON item TO reader;
+              CREATE MATERIALIZED VIEW report AS SELECT count(*) FROM item%1$s WITH NO DATA;
+              ALTER MATERIALIZED VIEW report OWNER TO reader;
               CREATE SCHEMA published;
               CREATE PUBLICATION changes FOR TABLES IN SCHEMA published;
               CREATE MATERIALIZED VIEW total AS SELECT to_cents(count(*)::int) FROM item%s WITH NO DATA

@@ -33,7 +33,7 @@ final class QueryLoad {
       Binder binder,
       DataPlan plan,
       BulkWriter output) {
-    WriterExclusion.lockSourceTables(execution, binder.getUsedTableOids());
+    WriterExclusion.lockBuildSources(execution, binder.getUsedTableOids());
     keepPartitions(execution, binder.getUsedTableOids());
     long rowCount = plan.run(execution, row -> output.addRow(row, 0));
     // No other session can observe when a temporary table appears, so a transaction that does

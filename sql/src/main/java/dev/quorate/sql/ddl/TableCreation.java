@@ -121,7 +121,7 @@ final class TableCreation {
       return withoutRows;
     }
     if (!PublishedTable.listAll(context.getCatalog(), table).isEmpty()) {
-      WriterExclusion.lockSourceTables(execution, binder.getUsedTableOids());
+      WriterExclusion.lockBuildSources(execution, binder.getUsedTableOids());
       // Decoding needs the table's definition ahead of its rows.
       context.editor.put(table);
       context.editor.publish();

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.FromItem;
 import dev.quorate.sql.ast.Statement;
 import dev.quorate.sql.ast.Trees;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -77,11 +78,28 @@ public final class WriterExclusion {
     return sourceOids;
   }
 
+  /** Locks the sources of a build, and lets {@link #lockNestedSources} lock those of its routines. */
+  public static void lockBuildSources(ExecutionContext context, Set<Integer> sourceOids) {
+    ExcludedTables excluded = context.getSession().findExcludedTables(context.getTransaction());
+    if (excluded != null) {
+      excluded.markBuild();
+      lockSourceTables(context, sourceOids);
+    }
+  }
+
+  /** Locks the tables {@code sourceOids} of a nested query, if a build has called it. */
+  public static void lockNestedSources(ExecutionContext context, Set<Integer> sourceOids) {
+    ExcludedTables excluded = context.getSession().findExcludedTables(context.getTransaction());
+    if (excluded != null && excluded.hasBuild()) {
+      lockSourceTables(context, sourceOids);
+    }
+  }
+
   /**
    * If the running attempt excludes writers, tries to lock the tables {@code sourceOids}, which it
    * only reads. It is canceled if it still runs after {@link #MAX_SOURCE_LOCK_MILLIS}.
    */
-  public static void lockSourceTables(ExecutionContext context, Set<Integer> sourceOids) {
+  private static void lockSourceTables(ExecutionContext context, Set<Integer> sourceOids) {
     Transaction transaction = context.getTransaction();
     ExcludedTables excluded = context.getSession().findExcludedTables(transaction);
     // The time limit must not end a long UPDATE for the sake of its triggers.
@@ -101,10 +119,12 @@ public final class WriterExclusion {
     }
   }
 
+  /** A refresh runs as the view's owner, but the role that issued it could lock the table first. */
   private static boolean mayLockTable(ExecutionContext context, Table table) {
+    Catalog catalog = context.getCatalog();
     return Stream.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
         .anyMatch(privilege ->
-            context.getCatalog().hasPrivilege(context.getCurrentRole(), table.acl(), privilege));
+            catalog.hasPrivilege(context.getCurrentRole(), table.acl(), privilege) || catalog.hasPrivilege(context.getSecurity().getCallerRole(), table.acl(), privilege));
   }
 
   /** Returns whether {@code error} ended an attempt that had locked its sources for too long. */

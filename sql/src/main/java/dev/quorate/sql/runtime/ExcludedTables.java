@@ -13,6 +13,7 @@ public final class ExcludedTables {
   private final Set<Integer> tableOids = new HashSet<>();
   private boolean hasTimer;
   private boolean hasChange;
+  private boolean hasBuild;
 
   public ExcludedTables(Transaction transaction) {
     this.transaction = transaction;
@@ -36,6 +37,15 @@ public final class ExcludedTables {
 
   public boolean hasChange() {
     return hasChange;
+  }
+
+  /** Records that the statement fills new storage from a query. */
+  public void markBuild() {
+    hasBuild = true;
+  }
+
+  public boolean hasBuild() {
+    return hasBuild;
   }
 
   /** Returns true only at the first call. */

@@ -9,7 +9,7 @@ Status: fixed
 
 **Cause.** Stored keys and values had those results, so definitions kept the earlier rules.
 
-**Fix.** `Scope.keepsOperandDomain` is false from cluster version 5, whose raise [repairs the stored results](../cluster-version-5.md#the-raise).
+**Fix.** `Scope.keepsOperandDomain` is false from cluster version 5, whose raise [keeps the stored results](../cluster-version-5.md#the-raise).
 An earlier view declares an array of the domain where its query now gives one of the base type, so `coerceToView` omits that cast instead of
 migrating the view.
 

@@ -1,6 +1,6 @@
 # The raise to version 5 changed the results of partition keys
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): `upgrade_changes_partition_key_results.py`.
 
@@ -9,11 +9,10 @@ Status: open
 **Cause.** The rewrite did not override an explicit collation, changed polymorphic calls, and cannot reach into a body or keep a
 domain.
 
-**Fix.** The first two are corrected. Any other affected key becomes `COALESCE(key, key)`, which no query has, so nothing is
-pruned and answers are right. Its rows can still be outside their bounds, which `quorate verify` reports, and a dump fails to
-restore them. Evaluating the key by version 4's rules needs routines that are compiled for either version, and was not attempted.
+**Fix.** A first attempt turned the keys that it could not rewrite into `COALESCE(key, key)`. That ended their pruning, and left rows outside their bounds.
+The raise now [keeps the earlier rules of the routines that stored expressions can reach](../cluster-version-5.md#the-raise).
 
-**Cost.** Such a table, also one whose results did not change, is no longer pruned.
+**Cost.** Those routines keep the results of version 4 until they are replaced or their mark is reset.
+One case is open: `NULLIF` of a `NOT NULL` domain that the key passes to a polymorphic routine. A cast would refuse its null.
 
-**Test.** `Version5ResultsTest.queryFindsTheRowsOfAnAffectedPartitionKey`; `partitionKeyKeepsTheResultOfABody` is expected to
-fail.
+**Test.** `Version5ResultsTest.generatedColumnCheckAndPartitionKeyKeepTheirResults`; `polymorphicCallKeepsTheNotNullDomainOfNullIf` is expected to fail.

@@ -10,10 +10,9 @@ stayed valid, so a dump would have had it before those rows.
 
 **Cause.** The repair skipped every check that calls a user's function, which can depend on its writer's settings.
 
-**Fix.** It evaluates such a check if the function is declared immutable and the raise changes its result. An owner who lacks `EXECUTE`
-proves no violation. The wrong guess was that this error had already made checks `NOT VALID`.
+**Fix.** A first attempt evaluated the checks that the bodies' text made candidates, and marked those of domains `NOT VALID` without a scan.
+The raise now [keeps the earlier rules of the routines that stored expressions can reach](../cluster-version-5.md#the-raise).
 
-**Cost.** One scan of such a table. Such a check of a domain becomes `NOT VALID` without a scan, so also if no value violates it.
+**Cost.** Those routines keep the results of version 4 until they are replaced or their mark is reset.
 
-**Test.** `Version5ResultsTest.checkThatRowsNowViolateBecomesNotValid`, `checkThatItsOwnerCannotEvaluateStaysValid`,
-`affectedCheckOfADomainBecomesNotValid`.
+**Test.** `Version5ResultsTest.generatedColumnCheckAndPartitionKeyKeepTheirResults`, `checksOfDomainsKeepTheirResults` and `printedDefinitionKeepsTheMark`.

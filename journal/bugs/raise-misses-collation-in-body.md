@@ -9,10 +9,10 @@ Status: fixed
 **Cause.** The raise looked for a few spellings of a collation or a domain, and missed a call with a comment before its
 parenthesis.
 
-**Fix.** Any nested or recursive call, and any parameter's default, now counts if a body has a collated operation. Any `NULLIF`
-counts if the database has a domain. Marking every index on a function was rejected, since the repair cannot know its writers'
-search path.
+**Fix.** A first attempt widened the guesses, and still missed dynamic SQL and views. Repairing every index on a function was rejected, since the repair
+cannot know its writers' search path.
+The raise now [keeps the earlier rules of the routines that stored expressions can reach](../cluster-version-5.md#the-raise).
 
-**Cost.** More unchanged indexes are verified.
+**Cost.** Those routines keep the results of version 4 until they are replaced or their mark is reset.
 
-**Test.** `Version5ResultsTest.raiseRepairsOnlyChangedResults`.
+**Test.** `Version5ResultsTest.indexFindsItsRows`.

@@ -9,10 +9,10 @@ to null.
 
 **Cause.** The body's text made the column a candidate, and the repair rewrote each row that differed for any reason.
 
-**Fix.** A column that calls a user's function keeps its values, as in PostgreSQL and in every other raise. Comparing both
-versions' results would be exact, but a routine's statements are bound and cached for the stored version only.
+**Fix.** A first attempt skipped the columns that call a user's function. That left the changed ones stale, and still rewrote a widened column with `NULLIF`
+of a domain. No column is rewritten any more.
+The raise now [keeps the earlier rules of the routines that stored expressions can reach](../cluster-version-5.md#the-raise).
 
-**Cost.** A column whose function does change keeps its earlier values until they are updated. `quorate verify` reports it.
-`raiseRepairsOnlyChangedResults` had required the rewrite.
+**Cost.** Those routines keep the results of version 4 until they are replaced or their mark is reset.
 
-**Test.** `Version5ResultsTest.generatedColumnKeepsTheResultOfItsWritersTimeZone`.
+**Test.** `Version5ResultsTest.generatedColumnKeepsTheResultOfItsWritersTimeZone` and `widenedGeneratedColumnKeepsItsValue`.

@@ -13,4 +13,4 @@ the routines that an expression reaches.
 
 **Cost.** Other routines get PostgreSQL's type only from version 5.
 
-**Test.** `Version5ResultsTest.raiseRepairsOnlyChangedResults`.
+**Test.** `Version5ResultsTest.indexFindsItsRows`.

@@ -1,5 +1,6 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.ast.Query;
 import dev.quorate.sql.ast.TransactionStatement;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.binder.EnumLiterals;
@@ -169,7 +170,7 @@ public final class SqlEngine {
    */
   public void raiseClusterVersion(Transaction transaction, ClusterVersion version) {
     if (version.isAtLeast(ClusterVersion.V5)) {
-      keepPartitionKeys(transaction);
+      keepVersion4Results(transaction);
     }
     transaction.runStatement(() -> {
       ExecutionContext context =
@@ -184,7 +185,7 @@ public final class SqlEngine {
     });
   }
 
-  private void keepPartitionKeys(Transaction transaction) {
+  private void keepVersion4Results(Transaction transaction) {
     List<Integer> databaseOids =
         transaction.runStatement(() -> {
           transaction.lockSchema();
@@ -198,7 +199,7 @@ public final class SqlEngine {
         ExecutionContext context =
             createContext(SessionState.createInternal(databaseOid, 0), transaction);
         CatalogUpgrade.editDatabase(
-            context, catalogStore, editor -> Version5Changes.keepPartitionKeys(editor, context));
+            context, catalogStore, editor -> Version5Changes.keepResults(editor, context));
         return null;
       });
     }
@@ -479,6 +480,9 @@ public final class SqlEngine {
     CompiledStatement compiled = prepareExecution(statement, context);
     if (context.isNested()) {
       excludeWriters(statement, compiled, context);
+      if (statement.getSyntaxTree() instanceof Query) {
+        WriterExclusion.lockNestedSources(context, compiled.tableOids());
+      }
     }
     SessionSettings settingsBefore = session.getSessionSettings();
     boolean hasSucceeded = false;

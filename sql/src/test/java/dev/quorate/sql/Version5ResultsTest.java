@@ -6,15 +6,18 @@ import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.upgrade.CatalogRecords;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The results that cluster version 5 corrects, and the repair of those that were stored. */
+/** The results that cluster version 5 corrects, and how the raise keeps those that were stored. */
 class Version5ResultsTest {
   private static final String DEFINITIONS =
       """
@@ -41,6 +44,19 @@ class Version5ResultsTest {
       CREATE FUNCTION fold_any(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
       CREATE FUNCTION fold_standard(text) RETURNS text IMMUTABLE RETURN lower($1);
       CREATE FUNCTION repeat_twice(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || $1';
+      CREATE SCHEMA hidden;
+      CREATE FUNCTION hidden."Fold It"(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+      CREATE FUNCTION fold_dynamic(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+        DECLARE result text;
+        BEGIN EXECUTE 'SELECT public.fo' || 'ld($1 COLLATE "C")' INTO result USING $1; RETURN result; END $$;
+      CREATE FUNCTION fold_quoted(text) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT hidden."Fold It"(CAST($1 AS name))';
+      CREATE VIEW folded AS SELECT fold('ÉA' COLLATE "C") AS value;
+      CREATE FUNCTION fold_view(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'TABLE public.folded';
+      CREATE DOMAIN quantity AS numeric;
+      CREATE FUNCTION get_kind(quantity) RETURNS text IMMUTABLE RETURN 'domain';
+      CREATE FUNCTION wrap_any(anyelement) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT public.get_kind($1)';
       CREATE TABLE item (
         id int PRIMARY KEY, code text COLLATE "C", title text, price amount, sizes measurements);
       INSERT INTO item SELECT id, id, id, id, '{}' FROM generate_series(2, 600) id;
@@ -63,50 +79,149 @@ class Version5ResultsTest {
     database.close();
   }
 
+  /** Each case has an expression, its result at version 4, and that at version 5. */
+  static Stream<Arguments> listExpressions() {
+    return """
+    fold(code)                    | éa     | Éa
+    fold_variable(code)           | éa     | Éa
+    fold_name(title)              | éa     | Éa
+    fold(title COLLATE "C")       | éa     | Éa
+    fold_ascii(title)             | éa     | Éa
+    fold(fold(code))              | éa     | Éa
+    fold_dynamic(title)           | éa     | Éa
+    fold_quoted(title)            | éa     | Éa
+    fold_view(id)                 | éa     | Éa
+    wrap(price)                   | domain | base
+    wrap_stable(price)            | domain | base
+    wrap_result(id)               | domain | base
+    wrap_any(NULLIF(id::quantity, 0)) | domain | base
+    (sizes = '{1.54}')::text      | true   | false
+    fold(title)                   | éa     | éa
+    fold(code COLLATE "default")  | éa     | éa
+    fold_any(code)                | Éa     | Éa
+    fold_standard(code)           | éa     | éa
+    repeat_twice(code)            | ÉAÉA   | ÉAÉA
+    lower(code)                   | Éa     | Éa
+    """
+        .lines()
+        .map(line -> Arguments.of((Object[]) line.split(" *\\| *")));
+  }
+
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          fold(code)                    | éa     | Éa
-          fold_variable(code)           | éa     | Éa
-          fold_name(title)              | éa     | Éa
-          fold(title COLLATE "C")       | éa     | Éa
-          fold_ascii(title)             | éa     | Éa
-          CASE id WHEN 1 THEN wrap(price) END | domain | base
-          CASE id WHEN 1 THEN wrap_stable(price) END | domain | base
-          CASE id WHEN 1 THEN wrap_result(id) END | domain | base
-          (sizes = '{1.54}')::text      | true   | false
-          fold(title)                   | éa     | éa
-          fold(code COLLATE "default")  | éa     | éa
-          fold_standard(code)           | éa     | éa
-          repeat_twice(code)            | ÉAÉA   | ÉAÉA
-          lower(code)                   | Éa     | Éa
-          """)
-  void raiseRepairsOnlyChangedResults(String expression, String oldResult, String newResult) {
+  @MethodSource("listExpressions")
+  void resultThatIsNotStoredChanges(String expression, String oldResult, String newResult) {
+    String query = "SELECT value FROM result";
+    session.execute(
+        "CREATE VIEW result AS SELECT " + expression + " AS value FROM item WHERE id = 1");
+    assertThat(session.query(query)).containsExactly(oldResult);
+    database.raiseClusterVersion();
+    assertThat(session.query(query)).containsExactly(newResult);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExpressions")
+  void generatedColumnCheckAndPartitionKeyKeepTheirResults(String expression, String oldResult) {
     session.execute(
         """
-        CREATE INDEX item_key ON item ((%1$s));
-        ALTER TABLE item ADD result text GENERATED ALWAYS AS (%1$s) STORED;
-        ALTER TABLE item ADD tax numeric(10, 2) GENERATED ALWAYS AS (id / 3.0) STORED;
-        ALTER TABLE item ALTER tax TYPE numeric(12, 4)
+        CREATE TABLE part (
+          LIKE item, result text GENERATED ALWAYS AS (%1$s) STORED, CHECK (%1$s = '%2$s'))
+          PARTITION BY LIST ((%1$s));
+        CREATE TABLE earlier PARTITION OF part FOR VALUES IN ('%2$s');
+        CREATE TABLE other PARTITION OF part DEFAULT;
+        INSERT INTO part SELECT * FROM item WHERE id = 1
         """
-            .formatted(expression));
-    String valueQuery = "SELECT " + expression + ", result, tax FROM item WHERE id = 1";
-    String lookup = "SELECT 1 FROM item WHERE (%s) = '%s'".formatted(expression, newResult);
-    assertThat(session.query("SELECT result FROM item WHERE id = 1")).containsExactly(oldResult);
+            .formatted(expression, oldResult));
+    database.raiseClusterVersion();
+    assertThat(database.migrate()).isEmpty();
+
+    assertThat(CatalogRecords.findProblems(database, "earlier")).isEmpty();
+    session.execute("INSERT INTO part SELECT * FROM item WHERE id = 1");
+    assertThat(session.query("SELECT result FROM earlier")).containsExactly(oldResult, oldResult);
+    String value = session.query("SELECT " + expression + " FROM part").getFirst();
+    assertThat(session.query("SELECT id FROM part WHERE %s = '%s'".formatted(expression, value)))
+        .containsExactly("1", "1");
+    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExpressions")
+  void indexFindsItsRows(String expression, String oldResult, String newResult) {
+    // The planner ignores an index in which all rows have one key.
+    String key = "CASE id WHEN 1 THEN " + expression + " END";
+    session.execute("CREATE INDEX item_key ON item ((%s))".formatted(key));
+    boolean isRepaired = expression.contains("NULLIF") || expression.contains("sizes");
+    String lookup =
+        "SELECT 1 FROM item WHERE (%s) = '%s'".formatted(key, isRepaired ? newResult : oldResult);
 
     database.raiseClusterVersion();
-    assertThat(usesIndex(lookup)).isEqualTo(oldResult.equals(newResult));
+    assertThat(usesIndex(lookup)).isEqualTo(!isRepaired);
     database.migrate();
 
     assertThat(usesIndex(lookup)).isTrue();
     assertThat(session.query(lookup + " AND id + 0 = 1")).containsExactly("1");
-    // A column that calls a user's function keeps its values.
-    String storedResult = expression.matches(".*(fold|wrap).*") ? oldResult : newResult;
-    assertThat(session.query(valueQuery))
-        .containsExactly(newResult + "|" + storedResult + "|0.3300");
+    assertThat(CatalogRecords.findProblems(database, "item")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cast to a NOT NULL domain would refuse the null, so the raise adds none",
+      withExceptions = AssertionError.class)
+  void polymorphicCallKeepsTheNotNullDomainOfNullIf() {
+    generatedColumnCheckAndPartitionKeyKeepTheirResults("wrap_any(NULLIF(price, 0))", "domain");
+  }
+
+  @Test
+  void widenedGeneratedColumnKeepsItsValue() {
+    session.execute(
+        """
+        ALTER TABLE item ADD tax numeric(10, 2) GENERATED ALWAYS AS (id / NULLIF(price, 0) / 1.5) STORED;
+        ALTER TABLE item ALTER tax TYPE numeric(12, 4)
+        """);
+    database.raiseClusterVersion();
+    database.migrate();
+    assertThat(session.query("SELECT tax FROM item WHERE id = 1")).containsExactly("0.3300");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER FUNCTION fold RESET quorate.rules_version",
+        "CREATE OR REPLACE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)'"
+      })
+  void removalOfTheMarkRebuildsIndexes(String removal) {
+    session.execute("CREATE INDEX item_key ON item (fold(code))");
+    database.raiseClusterVersion();
+    assertThat(session.query("SELECT proname, proconfig FROM pg_proc WHERE proconfig IS NOT NULL"))
+        .containsExactly("fold|{quorate.rules_version=4}");
+
+    session.execute(removal);
+    String lookup = "SELECT id FROM item WHERE fold(code) = 'Éa'";
+    assertThat(usesIndex(lookup)).isTrue();
+    assertThat(session.query(lookup)).containsExactly("1");
+  }
+
+  @Test
+  void printedDefinitionKeepsTheMark() {
+    session.execute("CREATE INDEX ON item (fold(code))");
+    database.raiseClusterVersion();
+    String definition = session.query("SELECT pg_get_functiondef('fold'::regproc)").getFirst();
+    session.execute(definition.replace("public.fold", "public.restored"));
+    assertThat(session.query("SELECT restored(code) FROM item WHERE id = 1")).containsExactly("éa");
+  }
+
+  @Test
+  void markedRoutineEvaluatesATablesExpressionsByTheirOwnRules() {
+    session.execute(
+        """
+        CREATE INDEX ON item (fold_dynamic(title));
+        CREATE PROCEDURE add_item() LANGUAGE plpgsql
+          AS $$BEGIN INSERT INTO box VALUES ('{1.5}'); COMMIT; END$$
+        """);
+    database.raiseClusterVersion();
+    session.execute(
+        "CREATE TABLE box (sizes measurements, matches bool GENERATED ALWAYS AS (sizes = '{1.54}') STORED)");
+    session.execute("CALL add_item()");
+    assertThat(session.query("SELECT matches::text FROM box")).containsExactly("false");
   }
 
   @Test
@@ -114,15 +229,15 @@ class Version5ResultsTest {
     session.execute(
         """
         CREATE EXTENSION btree_gist;
-        CREATE TABLE booking (
-          code text COLLATE "C", days int4range, EXCLUDE USING gist (fold(code) WITH =, days WITH &&));
-        INSERT INTO booking VALUES ('ÉA', '[1,5)')
+        CREATE TABLE booking (sizes measurements, days int4range,
+          EXCLUDE USING gist ((sizes = '{1.54}') WITH =, days WITH &&));
+        INSERT INTO booking VALUES ('{1.5}', '[1,5)')
         """);
     database.raiseClusterVersion();
-    String conflictingInsert = "INSERT INTO booking VALUES ('Éa', '[4,6)')";
+    String conflictingInsert = "INSERT INTO booking VALUES ('{2}', '[4,6)')";
     assertThat(session.getSqlState(conflictingInsert)).isEqualTo("23P01");
     session.execute(
-        "INSERT INTO booking VALUES ('éa', '[1,5)'), ('Éa', '[6,7)'); UPDATE booking SET days = days * '[2,9)'");
+        "INSERT INTO booking VALUES (NULL, '[1,5)'), ('{2}', '[6,7)'); UPDATE booking SET days = days * '[2,9)'");
     database.migrate();
     assertThat(session.getSqlState(conflictingInsert)).isEqualTo("23P01");
     assertThat(CatalogRecords.findProblems(database, "booking")).isEmpty();
@@ -133,40 +248,27 @@ class Version5ResultsTest {
     session.execute(
         """
         CREATE EXTENSION btree_gist;
-        CREATE TABLE booking (
-          code text COLLATE "C", days int4range, EXCLUDE USING gist (
-            (fold(code) = 'éa' OR code = 'x') WITH =, days WITH &&));
-        INSERT INTO booking VALUES ('ÉA', '[1,9)'), ('b', '[2,3)')
+        CREATE TABLE booking (sizes measurements, days int4range,
+          EXCLUDE USING gist ((sizes = '{1.54}') WITH =, days WITH &&));
+        INSERT INTO booking VALUES ('{1.5}', '[1,9)'), ('{2}', '[2,3)')
         """);
     database.raiseClusterVersion();
     database.migrate();
     assertThat(CatalogRecords.findProblems(database, "booking")).asString().contains("conflicts");
-    assertThat(session.getSqlState("INSERT INTO booking VALUES ('b', '[5,6)')")).isEqualTo("23P01");
+    assertThat(session.getSqlState("INSERT INTO booking VALUES ('{2}', '[5,6)')"))
+        .isEqualTo("23P01");
   }
 
   @Test
-  void checkThatRowsNowViolateBecomesNotValid() {
+  void checksOfDomainsKeepTheirResults() {
     session.execute(
         """
-        ALTER TABLE item ADD CONSTRAINT broken CHECK (fold(code) = fold(title));
-        ALTER TABLE item ADD CONSTRAINT kept CHECK (fold(code) <> '')
+        CREATE DOMAIN word AS text COLLATE "C" CHECK (fold(VALUE) = 'éa');
+        CREATE DOMAIN single AS measurements CHECK (VALUE = '{1.54}')
         """);
     database.raiseClusterVersion();
-    database.migrate();
-    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
-        .containsExactly("broken");
-  }
-
-  @Test
-  void affectedCheckOfADomainBecomesNotValid() {
-    session.execute(
-        """
-        CREATE DOMAIN word AS text COLLATE "C"
-          CONSTRAINT changed CHECK (fold(VALUE) <> '') CONSTRAINT kept CHECK (VALUE <> '')
-        """);
-    database.raiseClusterVersion();
-    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
-        .containsExactly("changed");
+    assertThat(session.query("SELECT 'ÉA'::word, '{1.5}'::single")).containsExactly("ÉA|{1.5}");
+    assertThat(session.query("SELECT conname FROM pg_constraint WHERE NOT convalidated")).isEmpty();
   }
 
   @Test
@@ -186,47 +288,6 @@ class Version5ResultsTest {
     assertThat(session.query("SELECT day FROM invoice")).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          fold(title COLLATE "C")  | true
-          fold_any(code)           | true
-          fold(fold_standard(code)) | true
-          fold(fold(code))         | true
-          fold_ascii(title)        | false
-          wrap(price)              | false
-          (sizes = '{1.54}')::text | false
-          """)
-  void queryFindsTheRowsOfAnAffectedPartitionKey(String key, boolean keepsResults) {
-    session.execute(
-        """
-        CREATE TABLE part (LIKE item) PARTITION BY LIST ((%s));
-        CREATE TABLE earlier PARTITION OF part FOR VALUES IN ('éa', 'domain', 'true');
-        CREATE TABLE later PARTITION OF part FOR VALUES IN ('Éa', 'base', 'false');
-        INSERT INTO part SELECT * FROM item WHERE id = 1
-        """
-            .formatted(key));
-    database.raiseClusterVersion();
-    database.migrate();
-
-    String value = session.query("SELECT " + key + " FROM part").getFirst();
-    assertThat(session.query("SELECT id FROM part WHERE %s = '%s'".formatted(key, value)))
-        .containsExactly("1");
-    assertThat(CatalogRecords.findProblems(database, "earlier").isEmpty()).isEqualTo(keepsResults);
-    assertThat(CatalogRecords.findProblems(database, "later")).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The raise cannot rewrite the collation within a body",
-      withExceptions = AssertionError.class)
-  void partitionKeyKeepsTheResultOfABody() {
-    queryFindsTheRowsOfAnAffectedPartitionKey("fold_ascii(title)", true);
-  }
-
   @Test
   void checkThatItsOwnerCannotEvaluateStaysValid() {
     session.execute(
@@ -244,11 +305,11 @@ class Version5ResultsTest {
   void callsWithTwoCollationsDiffer() {
     session.execute(
         """
-        CREATE INDEX ON item (fold(title));
         CREATE FUNCTION append(text, text) RETURNS text LANGUAGE sql AS 'SELECT $1 || lower($2)';
         CREATE AGGREGATE fold_all (text) (sfunc = append, stype = text, initcond = '')
         """);
     database.raiseClusterVersion();
+    session.execute("CREATE INDEX ON item (fold(title))");
     assertThat(session.query("SELECT id FROM item WHERE fold(title COLLATE \"C\") = 'Éa'"))
         .containsExactly("1");
     assertThat(
@@ -275,9 +336,9 @@ class Version5ResultsTest {
 
       tenant.execute("INSERT INTO tag VALUES ('ÉA')");
       assertThat(tenant.query("SELECT count(*) FROM accented")).containsExactly("2");
-      assertThat(tenant.query("SELECT count(*) FROM tag WHERE fold(code) = 'Éa'"))
+      assertThat(tenant.query("SELECT count(*) FROM tag WHERE fold(code) = 'éa'"))
           .containsExactly("2");
-      assertThat(tenant.query("SELECT id FROM item WHERE fold(code) = 'Éa'")).containsExactly("1");
+      assertThat(tenant.query("SELECT id FROM item WHERE fold(code) = 'éa'")).containsExactly("1");
     }
   }
 

@@ -101,6 +101,10 @@ class SessionValueTest extends WireSessionTest {
   void compositeValueCanBeBetweenRows() throws IOException {
     client.query("CREATE TYPE pair AS (first int, second int)");
     assertThat(client.query("SELECT (1, 2)::pair BETWEEN (1, 2) AND (3, 2)")).contains("D(t)");
+    assertThat(
+            client.query(
+                "SELECT ROW(p) BETWEEN ROW(p) AND ROW(p) FROM (SELECT (1, 2)::pair AS p) item"))
+        .contains("D(t)");
   }
 
   @Test

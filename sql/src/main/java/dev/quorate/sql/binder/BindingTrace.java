@@ -63,8 +63,7 @@ public final class BindingTrace {
   private final Map<Integer, QualifiedName> qualifiedColumnsByOffset = new HashMap<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
   private final Set<Integer> keyOids = new TreeSet<>();
-  private boolean hasCollatedCall;
-  private boolean hasOperandWithoutDomain;
+  private final OperandDomains operandDomains = new OperandDomains();
 
   /** Binds the query of {@code view}, and records its meaning. */
   public void bindView(ViewDefinition view, ExecutionContext context) {
@@ -120,22 +119,8 @@ public final class BindingTrace {
     return keyOids;
   }
 
-  /** Returns whether the text passes a value with the collation C to a user's routine. */
-  public boolean hasCollatedCall() {
-    return hasCollatedCall;
-  }
-
-  /** Returns whether an operand has a base type where cluster version 4 gives it a domain. */
-  public boolean hasOperandWithoutDomain() {
-    return hasOperandWithoutDomain;
-  }
-
-  void recordCollatedCall() {
-    hasCollatedCall = true;
-  }
-
-  void recordOperandWithoutDomain() {
-    hasOperandWithoutDomain = true;
+  public OperandDomains getOperandDomains() {
+    return operandDomains;
   }
 
   void recordKey(Constraint.Unique key) {

@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Derives the collation of an expression from those of its columns and COLLATE clauses. */
-public final class Collations {
+final class Collations {
   private Collations() {}
 
   /** Returns the type for a slot that holds {@code value}. */
-  public static DataType deriveType(Scalar value) {
+  static DataType deriveType(Scalar value) {
     return applyTo(value.type(), List.of(value));
   }
 

@@ -100,6 +100,13 @@ final class OperatorBinder {
     if (!isVector(otherType) || !operand.type().is(Types.UNKNOWN)) {
       return operand;
     }
+    BindingTrace trace = scope.statement.findTrace();
+    if (trace != null
+        && otherType.isDomain()
+        && operand instanceof Constant literal
+        && literal.value() != null) {
+      trace.getOperandDomains().recordLiteral(literal.value(), otherType, scope.statement);
+    }
     boolean keepsDomain =
         otherType.isDomain() && !(operand instanceof Parameter) && scope.keepsOperandDomain();
     return coercions.coerceArgument(operand, keepsDomain ? otherType : otherType.getBaseType());
@@ -148,8 +155,12 @@ final class OperatorBinder {
 
   Scalar bindBetween(Expr.Between expr) {
     List<Scalar> operand = bindComparand(expr.operand());
-    List<Scalar> lower = bindBound(expr.lower(), operand);
-    List<Scalar> upper = bindBound(expr.upper(), operand);
+    boolean isComposite =
+        !(expr.operand() instanceof Expr.Row)
+            && operand.size() == 1
+            && operand.getFirst().type().isComposite();
+    List<Scalar> lower = bindBound(expr.lower(), isComposite);
+    List<Scalar> upper = bindBound(expr.upper(), isComposite);
     Scalar test = testRange(operand, lower, upper);
     if (expr.symmetric()) {
       test = Junction.or(List.of(test, testRange(operand, upper, lower)));
@@ -158,10 +169,9 @@ final class OperatorBinder {
   }
 
   /** A composite value is compared with a whole row, not with its fields. */
-  private List<Scalar> bindBound(Expr bound, List<Scalar> operand) {
+  private List<Scalar> bindBound(Expr bound, boolean isOperandComposite) {
     // An earlier release could not bind such a definition.
-    return operand.size() == 1
-            && operand.getFirst().type().isComposite()
+    return isOperandComposite
             && bound instanceof Expr.Row
             && scope.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
         ? requireRepeatable(List.of(expressions.bind(bound)))

@@ -182,6 +182,11 @@ final class RoutineBinder {
     if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
       return bindExtensionCall(inputs, parameterTypes);
     }
+    if (trace != null
+        && RoutineTypes.listParameterTypes(catalog, routine).stream()
+            .anyMatch(PolymorphicTypes::isPolymorphic)) {
+      trace.getOperandDomains().recordPolymorphicCall();
+    }
     Collation collation = deriveCollation(inputs);
     parameterTypes.replaceAll(collation::applyToDeclaration);
     RoutineDefinition.Aggregation aggregation = routine.body().aggregation();
@@ -209,11 +214,8 @@ final class RoutineBinder {
     if (routine.body().isStandard() || Collations.derive(inputs) != Collation.C) {
       return Collation.DEFAULT;
     }
-    BindingTrace trace = statement.findTrace();
-    if (trace != null) {
-      trace.recordCollatedCall();
-    }
     return catalog.getClusterVersion().isAtLeast(ClusterVersion.V5)
+            && !routine.attributes().usesVersion4Rules()
         ? Collation.C
         : Collation.DEFAULT;
   }

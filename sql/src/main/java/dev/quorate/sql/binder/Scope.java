@@ -72,16 +72,15 @@ public final class Scope {
 
   /**
    * Returns whether an operand keeps a domain where PostgreSQL gives it the base type. It does in
-   * definitions and routines before cluster version 5, because stored keys and values depend on the
-   * result.
+   * definitions and routines before cluster version 5, and in routines that keep the earlier rules,
+   * because stored keys and values depend on the result.
    */
   boolean keepsOperandDomain() {
-    BindingTrace trace = statement.findTrace();
-    if (trace != null) {
-      trace.recordOperandWithoutDomain();
-    }
     if (resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
-      return false;
+      // A table's expressions have one result, also where such a routine evaluates them.
+      return !clause.isStoredExpression()
+          && statement.variables != null
+          && statement.variables.usesVersion4Rules();
     }
     return clause.isStoredExpression()
         || statement.definesView

@@ -3,6 +3,8 @@ package dev.quorate.sql.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.function.Volatility;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +125,34 @@ public record RoutineDefinition(
       char parallelSafety,
       float cost,
       float rowCount,
-      Map<String, String> settings) {}
+      Map<String, String> settings) {
+    /** This mark has the form of a SET clause, so that a dump keeps it and RESET removes it. */
+    private static final String RULES_VERSION = "quorate.rules_version";
+
+    /** Returns whether the routine keeps the collations and operand types of cluster version 4. */
+    public boolean usesVersion4Rules() {
+      return "4".equals(settings.get(RULES_VERSION));
+    }
+
+    public Attributes withVersion4Rules() {
+      Map<String, String> marked = new LinkedHashMap<>(settings);
+      marked.put(RULES_VERSION, "4");
+      return new Attributes(
+          volatility,
+          isStrict,
+          isSecurityDefiner,
+          isLeakproof,
+          parallelSafety,
+          cost,
+          rowCount,
+          Collections.unmodifiableMap(marked));
+    }
+
+    /** Returns the settings that a call applies. The mark alone must not prevent a COMMIT. */
+    public Map<String, String> listCallSettings() {
+      return settings.size() == 1 && usesVersion4Rules() ? Map.of() : settings;
+    }
+  }
 
   /**
    * Stored text qualifies a call with this prefix and the routine's OID in place of a schema, so

@@ -1,8 +1,6 @@
 package dev.quorate.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,21 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param unverifiedTableOids the tables whose generated columns are yet to be recomputed
  * @param firstStorageId no temporary index with a lower ID was built at this version; 0 before
  *     {@link ClusterVersion#V4}
- * @param version4TableOids the tables in which only the generated columns that version 5 changes
- *     are yet to be recomputed
  */
 public record UpgradeState(
     int clusterVersion,
     Set<Integer> unverifiedStorageIds,
     Map<Integer, String> defectsByStorageId,
     Set<Integer> unverifiedTableOids,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int firstStorageId,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Set<Integer> version4TableOids)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int firstStorageId)
     implements CatalogObject {
   static final int OID = 6;
-  static final UpgradeState UNVERSIONED =
-      new UpgradeState(1, Set.of(), Map.of(), Set.of(), 0, Set.of());
+  static final UpgradeState UNVERSIONED = new UpgradeState(1, Set.of(), Map.of(), Set.of(), 0);
 
   public UpgradeState withClusterVersion(ClusterVersion version, int newFirstStorageId) {
     return new UpgradeState(
@@ -42,8 +35,7 @@ public record UpgradeState(
         unverifiedStorageIds,
         defectsByStorageId,
         unverifiedTableOids,
-        newFirstStorageId,
-        version4TableOids);
+        newFirstStorageId);
   }
 
   /** Records the end of the repair of an index; {@code defect} is null if it is now trusted. */
@@ -57,8 +49,7 @@ public record UpgradeState(
         copyWithout(unverifiedStorageIds, storageId),
         defects,
         unverifiedTableOids,
-        firstStorageId,
-        version4TableOids);
+        firstStorageId);
   }
 
   public UpgradeState withUnverifiedIndex(int storageId) {
@@ -67,24 +58,14 @@ public record UpgradeState(
     Map<Integer, String> defects = new HashMap<>(defectsByStorageId);
     defects.remove(storageId);
     return new UpgradeState(
-        clusterVersion,
-        storageIds,
-        defects,
-        unverifiedTableOids,
-        firstStorageId,
-        version4TableOids);
+        clusterVersion, storageIds, defects, unverifiedTableOids, firstStorageId);
   }
 
   public UpgradeState withUnverifiedTable(int tableOid) {
     Set<Integer> tableOids = new HashSet<>(unverifiedTableOids);
     tableOids.add(tableOid);
     return new UpgradeState(
-        clusterVersion,
-        unverifiedStorageIds,
-        defectsByStorageId,
-        tableOids,
-        firstStorageId,
-        version4TableOids);
+        clusterVersion, unverifiedStorageIds, defectsByStorageId, tableOids, firstStorageId);
   }
 
   public UpgradeState withRepairedTable(int tableOid) {
@@ -93,24 +74,11 @@ public record UpgradeState(
         unverifiedStorageIds,
         defectsByStorageId,
         copyWithout(unverifiedTableOids, tableOid),
-        firstStorageId,
-        copyWithout(version4TableOids, tableOid));
-  }
-
-  public UpgradeState withVersion4Table(int tableOid) {
-    Set<Integer> tableOids = new HashSet<>(version4TableOids);
-    tableOids.add(tableOid);
-    return new UpgradeState(
-        clusterVersion,
-        unverifiedStorageIds,
-        defectsByStorageId,
-        unverifiedTableOids,
-        firstStorageId,
-        tableOids);
+        firstStorageId);
   }
 
   public boolean needsRepair(int tableOid) {
-    return unverifiedTableOids.contains(tableOid) || version4TableOids.contains(tableOid);
+    return unverifiedTableOids.contains(tableOid);
   }
 
   /**

@@ -78,7 +78,9 @@ public final class WriterExclusion {
     return sourceOids;
   }
 
-  /** Locks the sources of a build, and lets {@link #lockNestedSources} lock those of its routines. */
+  /**
+   * Locks the sources of a build, and lets {@link #lockNestedSources} lock those of its routines.
+   */
   public static void lockBuildSources(ExecutionContext context, Set<Integer> sourceOids) {
     ExcludedTables excluded = context.getSession().findExcludedTables(context.getTransaction());
     if (excluded != null) {
@@ -124,7 +126,9 @@ public final class WriterExclusion {
     Catalog catalog = context.getCatalog();
     return Stream.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
         .anyMatch(privilege ->
-            catalog.hasPrivilege(context.getCurrentRole(), table.acl(), privilege) || catalog.hasPrivilege(context.getSecurity().getCallerRole(), table.acl(), privilege));
+            catalog.hasPrivilege(context.getCurrentRole(), table.acl(), privilege)
+                || catalog.hasPrivilege(
+                    context.getSecurity().getCallerRole(), table.acl(), privilege));
   }
 
   /** Returns whether {@code error} ended an attempt that had locked its sources for too long. */

@@ -68,6 +68,10 @@ final class Compiler {
     return routine.collation();
   }
 
+  boolean usesVersion4Rules() {
+    return routine.definition().attributes().usesVersion4Rules();
+  }
+
   private boolean isTrigger() {
     return routine.definition().resultTypeOid() == Types.TRIGGER.getOid();
   }

@@ -103,6 +103,11 @@ final class SqlFragment {
     }
 
     @Override
+    public boolean usesVersion4Rules() {
+      return usesVersion4Rules;
+    }
+
+    @Override
     public boolean isVariable(List<String> names, boolean isStar) {
       Integer index = indexesByNames.get(names);
       return index != null
@@ -133,6 +138,7 @@ final class SqlFragment {
   private final String text;
   private final int prefixLength;
   private final VariableResolver.ConflictRule conflictRule;
+  private final boolean usesVersion4Rules;
 
   /** Null if the text is refused, which is an error only when execution reaches it. */
   private final @Nullable ParsedStatement parsed;
@@ -154,6 +160,7 @@ final class SqlFragment {
     this.text = prefix + text;
     prefixLength = prefix.length();
     conflictRule = compiler.conflictRule;
+    usesVersion4Rules = compiler.usesVersion4Rules();
     parsed = parseUnlessRefused(compiler.checksSyntax);
     if (parsed != null && seesVariables(parsed.statement())) {
       findReferences(parsed, compiler.namespace);

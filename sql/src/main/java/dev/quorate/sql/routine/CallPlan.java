@@ -37,7 +37,7 @@ public final class CallPlan implements StatementPlan {
     // As in PostgreSQL, a procedure that changes the role or the settings cannot commit.
     mayEndTransaction =
         !procedure.attributes().isSecurityDefiner()
-            && procedure.attributes().settings().isEmpty()
+            && procedure.attributes().listCallSettings().isEmpty()
             && context
                 .getEnvironment()
                 .routines()

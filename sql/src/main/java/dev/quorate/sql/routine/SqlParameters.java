@@ -27,10 +27,12 @@ public final class SqlParameters implements VariableResolver {
   private final List<FieldSource> fieldSources = new ArrayList<>();
   private final Map<List<String>, Integer> indexesByName = new HashMap<>();
   private final String routineName;
+  private final boolean usesVersion4Rules;
   private final RoutineDefinition.Body body;
 
   public SqlParameters(ResolvedRoutine routine) {
     routineName = routine.definition().name();
+    usesVersion4Rules = routine.definition().attributes().usesVersion4Rules();
     body = routine.definition().body();
     List<RoutineDefinition.Parameter> declared = routine.definition().parameters();
     inputPositions =
@@ -49,6 +51,11 @@ public final class SqlParameters implements VariableResolver {
         fieldSources.add(new FieldSource(index, fieldIndex));
       }
     }
+  }
+
+  @Override
+  public boolean usesVersion4Rules() {
+    return usesVersion4Rules;
   }
 
   public List<DataType> getTypes() {

@@ -144,7 +144,7 @@ public final class RoutineInvoker {
     if (attributes.isSecurityDefiner()) {
       context.getSecurity().assumedRole = catalog.get(Role.class, definition.acl().ownerOid());
     }
-    RoutineSettings settings = RoutineSettings.apply(attributes.settings(), context);
+    RoutineSettings settings = RoutineSettings.apply(attributes.listCallSettings(), context);
     try (var _ = RoutineMemory.open(arguments)) {
       if (last == null) {
         last =

@@ -2,7 +2,6 @@ package dev.quorate.sql.upgrade;
 
 import dev.quorate.sql.catalog.RoutineCalls;
 import dev.quorate.sql.catalog.Table;
-import dev.quorate.sql.catalog.UpgradeState;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.GeneratedColumns;
 import dev.quorate.sql.dml.TableExpressions;
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recomputes the stale generated columns of one table, while others write. A column that calls a
  * user's function keeps its values, as in PostgreSQL: such a function can depend on the time or on
- * its writer's settings, so another result does not show that a rule has changed. Only {@link
- * Version5Changes} overrides that.
+ * its writer's settings, so another result does not show that a rule has changed.
  */
 final class GeneratedColumnRepair {
   private final MigrationTransactions transactions;
@@ -68,14 +66,9 @@ final class GeneratedColumnRepair {
   }
 
   private static GeneratedColumns compileColumns(ExecutionContext context, Table table) {
-    UpgradeState state = context.getCatalog().getUpgradeState();
     return new GeneratedColumns(
         new TableExpressions(context, table),
-        // A user's function can have depended on its writer's settings, or have been replaced.
-        expression ->
-            RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty()
-                && (state.unverifiedTableOids().contains(table.oid())
-                    || Version5Changes.awaitsRepair(context, table, expression)));
+        expression -> RoutineCalls.findReachable(context.getCatalog(), expression).isEmpty());
   }
 
   private void repairRow(byte[] key) {

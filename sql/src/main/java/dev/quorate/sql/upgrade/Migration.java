@@ -48,7 +48,7 @@ public final class Migration {
     if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
       editor.put(catalog.getUpgradeState().withClusterVersion(version, editor.allocateId()));
       // Earlier versions have neither routines nor domains.
-      Version5Changes.markResults(editor, context);
+      Version5Changes.markIndexes(editor, context);
       return;
     }
     Set<Integer> storageIds =
@@ -73,8 +73,7 @@ public final class Migration {
                 .collect(Collectors.toSet()),
             catalog.getClusterVersion().isAtLeast(ClusterVersion.OLDEST_SERVED)
                 ? editor.allocateId()
-                : 0,
-            Set.of()));
+                : 0));
     editor.put(TimeZoneData.LOCAL);
   }
 
@@ -271,9 +270,7 @@ public final class Migration {
               Table current = snapshot.getCatalog().find(Table.class, table.oid());
               return current == null || !mayViolateChecks(current)
                   ? Set.of()
-                  : new TableVerifier(snapshot, current)
-                      .findViolatedChecks(expression ->
-                          Version5Changes.awaitsRepair(snapshot, current, expression));
+                  : new TableVerifier(snapshot, current).findViolatedChecks();
             });
     recordRepair(
         version,

@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +105,7 @@ public final class TableVerifier {
     if (columnProblem != null) {
       problems.add("table " + formatName(context.getCatalog(), table) + ": " + columnProblem);
     }
-    for (Constraint.Check check : findViolatedChecks(_ -> false)) {
+    for (Constraint.Check check : findViolatedChecks()) {
       problems.add(
           "table %s: some rows violate the check constraint %s"
               .formatted(formatName(context.getCatalog(), table), Identifiers.quote(check.name())));
@@ -156,10 +155,9 @@ public final class TableVerifier {
 
   /**
    * Omits a check that depends on the time or on its writer's settings, which a row may violate
-   * without any fault. A user's function can do that too, so its declaration is believed only for
-   * the expressions that {@code hasChanged} accepts.
+   * without any fault.
    */
-  Set<Constraint.Check> findViolatedChecks(Predicate<String> hasChanged) {
+  Set<Constraint.Check> findViolatedChecks() {
     Set<Constraint.Check> violated = new LinkedHashSet<>();
     Map<Constraint.Check, Scalar> conditions = new LinkedHashMap<>();
     TableExpressions expressions = new TableExpressions(context, table);
@@ -176,12 +174,9 @@ public final class TableVerifier {
       }
     }
     conditions
-        .entrySet()
-        .removeIf(entry ->
-            Scalars.mayFormatFloats(entry.getValue())
-                || !(hasChanged.test(entry.getKey().expression())
-                    ? Scalars.isDeclaredImmutable(entry.getValue())
-                    : Scalars.isImmutable(entry.getValue())));
+        .values()
+        .removeIf(
+            condition -> !Scalars.isImmutable(condition) || Scalars.mayFormatFloats(condition));
     if (!conditions.isEmpty()) {
       visitRows((_, value) -> {
         Object[] row = layout.getRowCodec().decode(value);

@@ -14,8 +14,9 @@
 | A damaged event under an open transaction blocks rebuilds | Fixed, except under a bulk load | [damaged-log](../bugs/damaged-log-blocks-rebuild.md) |
 | The watchdog's size allowance covers a hung disk | Fixed | [large-commit](../bugs/large-commit-hides-hung-disk.md) |
 | With only the rows' disk hung, detection takes 2.2 s | Fixed | The same |
+| A large write waits for the backlog of a hung row disk | Fixed | [large-write-waits](../bugs/large-write-waits-for-hung-row-disk.md) |
 | A follower's hung applier slows every batch | Fixed earlier | [hung-follower](../bugs/hung-follower-slows-batches.md) |
-| Writes to scratch stores, and sort files, escape the detection of a hung disk | Open; read, not run | Another commit exposes the disk. Counting these waits as blocked reads would make the kernel's throttling of a large sort cause elections |
+| Writes to scratch stores, and sort files, escape the detection of a hung disk | Fixed for the opening of a scratch store; otherwise open, and not run | Another commit exposes a hang of the whole disk. Counting these waits as blocked reads would make the kernel's throttling of a large sort cause elections |
 | A takeover waits for the appliers' backlog (KT4) | Open, no new attempt | Its test still fails as expected. A successor cannot validate writes before it has applied |
 | Two takeovers between distant zones pass 3 s (KT6) | Open | Seed 300026974 of `zones` still fails: its successor is paused half of the time, and then loses power. No change was tried |
 | Two hung disks in a row on a busy host (KT7) | Open, not run | It needs a load average of about 100 |

@@ -24,7 +24,7 @@
 #include <unistd.h>
 
 /* In the order of FaultShim.DiskState. benchmarks/replicas.sh uses SLOW and the receive delay. */
-enum disk_state { HEALTHY, SYNC_STALLED, STALLED, SYNC_FAILING, FULL, SLOW };
+enum disk_state { HEALTHY, SYNC_STALLED, STALLED, SYNC_FAILING, FULL, SLOW, ROW_SYNC_STALLED };
 
 struct control {
     int32_t disk_state;
@@ -78,7 +78,15 @@ static void wait_while_path_stalled(const char *path) {
     while (control->disk_state == STALLED && realpath(path, resolved) && is_data_path(resolved)) usleep(1000);
 }
 
-static bool admit_sync(void) {
+static bool is_row_file(int fd) {
+    char link[32], path[PATH_MAX] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && is_data_path(path)
+        && strncmp(path + strlen(data_directory), "rows/", strlen("rows/")) == 0;
+}
+
+static bool admit_sync(int fd) {
+    while (control->disk_state == ROW_SYNC_STALLED && is_row_file(fd)) usleep(1000);
     while (control->disk_state == STALLED || control->disk_state == SYNC_STALLED) usleep(1000);
     if (control->disk_state == SLOW) usleep(200000);
     if (control->disk_state != SYNC_FAILING) return true;
@@ -98,11 +106,11 @@ static bool admit_write(int fd, off_t offset, size_t count) {
 }
 
 int fsync(int fd) {
-    return admit_sync() ? CALL_NEXT(fsync, fd) : -1;
+    return admit_sync(fd) ? CALL_NEXT(fsync, fd) : -1;
 }
 
 int fdatasync(int fd) {
-    return admit_sync() ? CALL_NEXT(fdatasync, fd) : -1;
+    return admit_sync(fd) ? CALL_NEXT(fdatasync, fd) : -1;
 }
 
 ssize_t write(int fd, const void *buffer, size_t count) {

@@ -24,7 +24,8 @@ final class FaultShim {
     SYNC_STALLED(1),
     STALLED(2),
     SYNC_FAILING(3),
-    FULL(4);
+    FULL(4),
+    ROW_SYNC_STALLED(6);
 
     private final int code;
 

@@ -47,9 +47,14 @@ final class StorageWaitMonitor {
     lastSampleNanos = nowNanos;
     long stallMillis = database.getReadMonitor().sampleStallMillis(elapsedMillis);
     isReadStalled = stallMillis >= READ_STALL_MILLIS;
-    long rowDiskWaitMillis = rowDiskProbe.sampleWaitMillis(elapsedMillis, isCoordinatorApplySlow());
+    boolean isCapacityAwaited = database.isStoreCapacityAwaited();
+    boolean isApplySlow = isCoordinatorApplySlow();
+    long rowDiskWaitMillis =
+        rowDiskProbe.sampleWaitMillis(elapsedMillis, isApplySlow || isCapacityAwaited);
+    // Such a write has logged nothing, and the applier still advances, as with a blocked read.
+    long blockedMillis = Math.max(stallMillis, isCapacityAwaited ? rowDiskWaitMillis : 0);
     protocolThread.submitInput(replica -> {
-      replica.onStorageWaits(stallMillis, database.hasApplierWaiters());
+      replica.onStorageWaits(blockedMillis, database.hasApplierWaiters());
       replica.onRowDiskWait(rowDiskWaitMillis);
     });
   }

@@ -53,7 +53,8 @@ public final class ScratchStore implements AutoCloseable {
 
   /** Takes the ownership of {@code options}. */
   static ScratchStore open(RowStore parent, Path directory, Options options) {
-    try {
+    // Its syncs block the statement as a read would.
+    try (var _ = parent.getReadMonitor().startRead()) {
       Files.createDirectories(directory);
       return new ScratchStore(
           parent, directory, options, RocksDB.open(options, directory.toString()));

@@ -95,6 +95,9 @@ public final class Coordinator implements AutoCloseable {
   @GuardedBy("commitMutex")
   private long internalCommitCount;
 
+  private volatile CompletableFuture<?> awaitedStoreBackpressure =
+      CompletableFuture.completedFuture(null);
+
   private volatile long transactionCommitCount;
 
   private volatile @Nullable Drain drain;
@@ -416,7 +419,16 @@ public final class Coordinator implements AutoCloseable {
 
   /** Waits while the row store drains earlier large commits, so that the applier does not. */
   void awaitStoreCapacity(StatementControl control) {
-    awaitBackpressure(control, store.getBackpressure());
+    CompletableFuture<?> backpressure = store.getBackpressure();
+    if (backpressure != null) {
+      awaitedStoreBackpressure = backpressure;
+    }
+    awaitBackpressure(control, backpressure);
+  }
+
+  /** Returns whether a statement has begun to wait for a backlog that the row store still has. */
+  boolean isStoreCapacityAwaited() {
+    return !awaitedStoreBackpressure.isDone();
   }
 
   private void awaitBackpressure(

@@ -322,6 +322,12 @@ public final class Database implements AutoCloseable {
     return current != null && current.history.hasViewWaiters();
   }
 
+  /** Returns whether a large write of this node's coordinator waits for the row store's backlog. */
+  public boolean isStoreCapacityAwaited() {
+    Coordinator current = coordinator;
+    return current != null && current.isStoreCapacityAwaited();
+  }
+
   /** See {@link RowStore#getProbeFile}. */
   public Path getProbeFile() {
     return store.getProbeFile();

@@ -18,7 +18,7 @@ Each was run on a follower of a real three-node cluster and on PostgreSQL 15, un
 | `setval` and settings of a deferred trigger in a failover | Fixed earlier | `DeferredTriggerFailoverTest` |
 | `DISABLE TRIGGER` succeeds with pending events | Fixed earlier | 55006, as in PostgreSQL |
 | With pending events, `RENAME COLUMN` gets 55006 and `CREATE INDEX` succeeds | Open | PostgreSQL does the opposite; `RoutineKnownIssuesTest` |
-| A materialized view without data answers `LIMIT 0` | Open | `RoutineKnownIssuesTest` |
+| A materialized view without data answers `LIMIT 0` | [Fixed](../bugs/unpopulated-view-answers-limit-0.md) | `materialized-views.sql` |
 | `textsend` ignores `client_encoding` | [Fixed](../bugs/send-function-ignores-client-encoding.md) | `SessionValueTest` |
 | `inet_server_port()` gets 0A000 | Confirmed; it is unsupported | 0A000 |
 | 55006 for DDL in a trigger on a table that a foreign key reaches | Not run; docs/routines.md lists it | |

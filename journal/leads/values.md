@@ -8,7 +8,7 @@
 | A time literal is read again one execution late (KW2) | [Fixed](../bugs/prepared-time-literal-misses-acknowledged-ddl.md) |
 | An enum literal follows its name (KW3) | [Fixed](../bugs/prepared-enum-literal-follows-name.md), but for two narrow cases |
 | A prepared statement uses a later temporary table (KW9) | Run. PostgreSQL 15 and 18 first used the permanent table, and 14 s later, after autovacuum and no other input, the temporary one |
-| In a view, a function's whole row has a later column (KW11) | Run. So it has in PostgreSQL 15 and 18. With an inlined function, 15 gives NULL and 18 gives XX000. Open with `WITH ORDINALITY`, where PostgreSQL omits the column: a view records no columns of functions |
+| In a view, a function's whole row has a later column (KW11) | Run. So it has in PostgreSQL 15 and 18. With an inlined function, 15 gives NULL and 18 gives XX000. [Fixed](../bugs/view-gains-column-with-ordinality.md) with `WITH ORDINALITY`, where PostgreSQL omits the column |
 | A standard body's star follows new columns (KW11) | [Fixed](../bugs/body-star-follows-new-column.md) |
 | An earlier foreign key from text to `regclass` can have orphans (KW17) | Open for those keys, and not tried. Run: a new one is refused, as in PostgreSQL |
 | An update does not check unchanged foreign keys (KW17) | Run. Equal to PostgreSQL for a row that violates a `NOT VALID` key, and for a row of the same transaction |

@@ -21,17 +21,6 @@ class RowTypeKnownIssuesTest extends DatabaseTest {
 
   @Test
   @ExpectedToFail("A view records the columns of its relations, but not those of its functions")
-  void wholeRowWithOrdinalityKeepsItsColumnsInAView() {
-    session.execute(
-        """
-        CREATE VIEW numbered AS SELECT f::text FROM list_parts() WITH ORDINALITY f;
-        ALTER TABLE part ADD weight int DEFAULT 7
-        """);
-    assertThat(session.query("TABLE numbered")).containsExactly("(1,1)");
-  }
-
-  @Test
-  @ExpectedToFail("The same")
   void naturalJoinWithAFunctionAllowsANewColumn() {
     session.execute("CREATE VIEW joined AS SELECT * FROM part NATURAL JOIN list_parts()");
     assertThat(session.getSqlState("ALTER TABLE part ADD weight int")).isEqualTo("00000");

@@ -94,14 +94,6 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("Only reading a row finds that the view has no data")
-  void unpopulatedViewFailsWithoutRows() throws IOException {
-    client.query("CREATE MATERIALIZED VIEW items AS TABLE item WITH NO DATA");
-
-    assertThat(client.query("TABLE items LIMIT 0")).contains("E(55000)");
-  }
-
-  @Test
   @ExpectedToFail("Pending events forbid every change of a column")
   void columnCanBeRenamedWithPendingEvents() throws IOException {
     client.query(

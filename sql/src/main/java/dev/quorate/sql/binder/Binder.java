@@ -164,7 +164,8 @@ public final class Binder {
       statement.modifications.forEach(scan -> modifications.add(planner.plan(scan, List.of())));
       root = new RunModifications(modifications, root);
     }
-    return new QueryPlan(plan.columns(), plan.outputs(), root, getFrameSize());
+    return new QueryPlan(
+        plan.columns(), plan.outputs(), planner.failIfUnreadable(root), getFrameSize());
   }
 
   /**

@@ -145,8 +145,7 @@ final class FromBinder {
     }
     Result result =
         switch (relation) {
-          case Table table
-              when table.materialization() != null && !table.materialization().isPopulated() ->
+          case Table table when isUnpopulated(table) ->
               bindComputed(
                   table,
                   referenceName,
@@ -219,6 +218,12 @@ final class FromBinder {
     return Collections.singletonList(new Object[] {state.value(), 0L, state.called()});
   }
 
+  private static boolean isUnpopulated(Relation relation) {
+    return relation instanceof Table table
+        && table.materialization() != null
+        && !table.materialization().isPopulated();
+  }
+
   private Result bindComputed(Relation relation, String name, VirtualTable.RowSource rowSource) {
     statement.effects.add(Effect.PREVENTS_REPLAY);
     return bindRowSource(relation, name, rowSource, false);
@@ -243,6 +248,7 @@ final class FromBinder {
                   ? named.getRowsNamed(scanContext, (String) key, (String) schemaKey, usedColumns)
                   : rowSource.getRows(scanContext);
             },
+            isUnpopulated(relation),
             new RowLayout(slots),
             rowSource instanceof VirtualTable.NamedRowSource named
                 ? new ComputedScan.KeySlots(

@@ -137,6 +137,15 @@ final class ResolvedNames {
     return references.get(expression.position().offset());
   }
 
+  /** Returns whether the text refers to the whole row of any source called {@code sourceName}. */
+  boolean usesWholeRow(String sourceName) {
+    return references.values().stream()
+        .anyMatch(name ->
+            name.column() == null
+                && name.source() != null
+                && sourceName.equals(name.source().name()));
+  }
+
   /** Returns what {@code column} was bound to. */
   @Nullable Scalar findValue(Expr.ColumnRef column) {
     return columnValues.get(column.position().offset());

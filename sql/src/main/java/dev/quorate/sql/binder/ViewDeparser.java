@@ -213,7 +213,7 @@ public final class ViewDeparser {
   }
 
   /** Returns null if the columns of {@code item} are the same in {@code next}. */
-  private FromItem.@Nullable Functions keepColumns(FromItem.Functions item, Catalog next) {
+  private @Nullable FromItem keepColumns(FromItem.Functions item, Catalog next) {
     ResolvedNames.FunctionSource function = names.getFunction(item);
     int typeOid = function.rowType() == null ? 0 : function.rowType().getOid();
     Relation old = context.getCatalog().find(Relation.class, typeOid);
@@ -247,11 +247,33 @@ public final class ViewDeparser {
                 .formatted(column.name(), old.name(), view.name()));
       }
     }
-    return new FromItem.Functions(
-        item.calls(),
-        item.withOrdinality(),
-        new FromItem.Alias(getReferenceName(function.source()), aliases),
-        item.columnTypes());
+    String referenceName = getReferenceName(function.source());
+    FromItem aliased =
+        new FromItem.Functions(
+            item.calls(),
+            item.withOrdinality(),
+            new FromItem.Alias(referenceName, aliases),
+            item.columnTypes());
+    List<String> keptNames =
+        columns.stream().map(BoundColumn::name).filter(aliases::contains).toList();
+    // That row is a record of the columns that the view was created with, and not the row type.
+    return item.withOrdinality()
+            && names.usesWholeRow(referenceName)
+            && keptNames.size() < aliases.size()
+            && Set.copyOf(aliases).size() == aliases.size()
+        ? selectColumns(aliased, referenceName, keptNames)
+        : aliased;
+  }
+
+  private static FromItem selectColumns(FromItem item, String name, List<String> columnNames) {
+    List<SelectItem> items =
+        columnNames.stream()
+            .map(column ->
+                new SelectItem(new Expr.ColumnRef(List.of(name, column), Position.NONE), null))
+            .toList();
+    Query.Select select =
+        new Query.Select(false, List.of(), items, List.of(item), null, List.of(), null, List.of());
+    return new FromItem.Subquery(Query.of(select), true, new FromItem.Alias(name, List.of()));
   }
 
   private Object rewriteNode(Object node) {

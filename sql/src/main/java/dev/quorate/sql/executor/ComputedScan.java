@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Scans rows that are computed on demand: a system catalog, or the state of a sequence.
  *
+ * @param isUnreadable whether {@code rowSource} always throws
  * @param keySlots the columns by which {@code rowSource} can look rows up, if any
  * @param key the name that a filter above this scan requires of a row, if any
  * @param schemaKey the name that a join above this scan requires of a row's schema, if any
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ComputedScan(
     String name,
     RowSource rowSource,
+    boolean isUnreadable,
     RowLayout layout,
     @Nullable KeySlots keySlots,
     @Nullable Scalar key,
@@ -34,11 +36,13 @@ public record ComputedScan(
   }
 
   public ComputedScan withKey(Scalar newKey, BitSet newUsedColumns) {
-    return new ComputedScan(name, rowSource, layout, keySlots, newKey, schemaKey, newUsedColumns);
+    return new ComputedScan(
+        name, rowSource, isUnreadable, layout, keySlots, newKey, schemaKey, newUsedColumns);
   }
 
   public ComputedScan withSchemaKey(Scalar newSchemaKey) {
-    return new ComputedScan(name, rowSource, layout, keySlots, key, newSchemaKey, usedColumns);
+    return new ComputedScan(
+        name, rowSource, isUnreadable, layout, keySlots, key, newSchemaKey, usedColumns);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.quorate.sql.planner;
 
+import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.Gate;
 import dev.quorate.sql.executor.Join;
 import dev.quorate.sql.expression.OrderKey;
@@ -99,6 +100,7 @@ final class JoinPlanner {
     if (graph.members.size() > 1) {
       planner.access.recordJoin();
     }
+    ComputedScan earlierUnreadableScan = planner.unreadableScan;
     List<Prefix> starts = listExtensions(null);
     starts.sort(Comparator.comparingDouble(this::estimateWork));
     Plan best = null;
@@ -116,6 +118,10 @@ final class JoinPlanner {
       }
     }
     Objects.requireNonNull(best, "no member can start the join");
+    if (planner.unreadableScan != null && gates.stream().anyMatch(Scalars::isImmutable)) {
+      // PostgreSQL plans no scan under a condition such as 1 = 0.
+      planner.unreadableScan = earlierUnreadableScan;
+    }
     return gates.isEmpty()
         ? best
         : best.extend(new Gate(best.operator(), planner.compiler.compileConjuncts(gates)), 1);

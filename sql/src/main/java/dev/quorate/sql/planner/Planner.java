@@ -9,6 +9,7 @@ import dev.quorate.sql.executor.Filter;
 import dev.quorate.sql.executor.FrameCache;
 import dev.quorate.sql.executor.LockRows;
 import dev.quorate.sql.executor.Measured;
+import dev.quorate.sql.executor.OpenUnreadableScan;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.ProjectSet;
 import dev.quorate.sql.executor.QueryContext;
@@ -83,6 +84,10 @@ public final class Planner {
   final QueryContext context;
   private final Map<CommonTable, SharedBody> sharedBodies = new HashMap<>();
   private final List<Slot> pendingRunCounters = new ArrayList<>();
+
+  /** The last planned scan that always fails, unless a constant condition may exclude it. */
+  @Nullable ComputedScan unreadableScan;
+
   private @Nullable CustomPlanOptions customOptions;
   private boolean isMeasured;
   private boolean isLastResultSingleRow;
@@ -108,6 +113,11 @@ public final class Planner {
     Plan plan = planInParallel(node, PlanRequirements.of(Scalars.getSlots(outputs)));
     isLastResultSingleRow = plan.isSingleRow();
     return new Result(plan.operator(), Scalars.mapAll(outputs, compiler::compile));
+  }
+
+  /** Returns {@code root}, or if the plans so far read an unpopulated view, one that fails. */
+  public Operator failIfUnreadable(Operator root) {
+    return unreadableScan == null ? root : new OpenUnreadableScan(unreadableScan, root);
   }
 
   /** Describes the query that the last call of {@link #planOutputs} completed. */
@@ -283,6 +293,9 @@ public final class Planner {
   private Plan planComputedScan(ComputedScan scan, List<Slot> columns, PlanRequirements request) {
     ComputedScan.KeySlots keySlots = scan.keySlots();
     ComputedScan result = scan;
+    if (scan.isUnreadable()) {
+      unreadableScan = scan;
+    }
     if (keySlots != null) {
       BitSet usedSlots =
           SlotSets.unite(request.requiredSlots(), Scalars.getSlots(request.conjuncts()));

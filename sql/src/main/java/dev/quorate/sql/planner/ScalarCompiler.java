@@ -1,10 +1,13 @@
 package dev.quorate.sql.planner;
 
 import dev.quorate.sql.executor.CachedScalar;
+import dev.quorate.sql.executor.ComputedScan;
 import dev.quorate.sql.executor.Operator;
 import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.ArrayCompare;
 import dev.quorate.sql.expression.Call;
+import dev.quorate.sql.expression.Case;
+import dev.quorate.sql.expression.Coalesce;
 import dev.quorate.sql.expression.Compare;
 import dev.quorate.sql.expression.Constant;
 import dev.quorate.sql.expression.Constructs;
@@ -72,8 +75,30 @@ final class ScalarCompiler {
           compileArrayCompare(compare);
       case Call call when call.getOwnVolatility() == Volatility.STABLE && isSameForAllRows(call) ->
           cacheValue(Scalars.mapChildren(call, this::compileSimplified), new BitSet());
+      case Case _, Coalesce _ -> compileConditional(scalar);
       default -> Scalars.mapChildren(scalar, this::compileSimplified);
     };
+  }
+
+  /** PostgreSQL plans no subquery that a constant excludes, so only reaching one may fail. */
+  private Scalar compileConditional(Scalar scalar) {
+    ComputedScan earlierUnreadableScan = planner.unreadableScan;
+    Scalar compiled = Scalars.mapChildren(scalar, this::compileSimplified);
+    if (planner.unreadableScan != null && hasConstantCondition(scalar)) {
+      planner.unreadableScan = earlierUnreadableScan;
+    }
+    return compiled;
+  }
+
+  private static boolean hasConstantCondition(Scalar scalar) {
+    List<Scalar> parts = scalar instanceof Case choice ? choice.branches() : scalar.getChildren();
+    int stride = scalar instanceof Case ? 2 : 1;
+    for (int index = 0; index < parts.size() - 1; index += stride) {
+      if (isSameForAllRows(parts.get(index)) && !Subquery.isPartOf(parts.get(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isSameForAllRows(Scalar scalar) {

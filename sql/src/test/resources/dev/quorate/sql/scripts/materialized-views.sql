@@ -8,6 +8,27 @@ CREATE MATERIALIZED VIEW copied AS SELECT * FROM posting WITH NO DATA
 CREATE VIEW large AS SELECT * FROM balance WHERE total > 4
 SELECT * FROM copied
   ERROR 55000
+-- The error does not depend on whether the scan starts, unless a constant condition excludes it.
+SELECT * FROM copied LIMIT 0
+  ERROR 55000
+SELECT * FROM posting LEFT JOIN copied USING (account) WHERE posting.amount < 0
+  ERROR 55000
+SELECT (SELECT count(*) FROM copied) FROM posting WHERE amount < 0
+  ERROR 55000
+DELETE FROM posting WHERE amount < 0 AND note IN (SELECT note FROM copied)
+  ERROR 55000
+SELECT * FROM copied WHERE 1 = 0
+SELECT * FROM (TABLE copied) AS probe WHERE 1 <> 1 LIMIT 0
+WITH unused AS (TABLE copied) SELECT 1
+  1
+SELECT CASE WHEN false THEN (SELECT count(*) FROM copied) ELSE 1 END
+  1
+SELECT coalesce(1, (SELECT count(*) FROM copied)), false AND EXISTS (TABLE copied)
+  1|f
+SELECT one FROM (SELECT 1 AS one, (SELECT count(*) FROM copied) AS unused) AS pair
+  1
+CREATE MATERIALIZED VIEW recopied AS TABLE copied WITH NO DATA
+DROP MATERIALIZED VIEW recopied
 INSERT INTO posting VALUES ('a', 10)
   INSERT 0 1
 SELECT * FROM balance ORDER BY 1

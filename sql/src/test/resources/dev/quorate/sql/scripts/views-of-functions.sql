@@ -44,3 +44,17 @@ TABLE outer_name
   northdock
 TABLE whole
   {"id":1,"title":"dock","label":"south"}
+-- A whole row WITH ORDINALITY is a record of the columns that the view was created with.
+CREATE TABLE crate (id int)
+INSERT INTO crate VALUES (5)
+  INSERT 0 1
+CREATE FUNCTION list_crates(int) RETURNS SETOF crate LANGUAGE sql AS 'SELECT * FROM crate WHERE id >= $1'
+CREATE VIEW crate_text AS SELECT c::text FROM list_crates(0) WITH ORDINALITY c
+CREATE VIEW crate_json AS SELECT low, to_json(list_crates.*), id FROM (VALUES (1), (9)) AS lows (low) LEFT JOIN list_crates(low) WITH ORDINALITY ON true
+ALTER TABLE crate ADD weight int DEFAULT 7
+ALTER TABLE crate ADD low int, ADD ordinality int
+TABLE crate_text
+  (5,1)
+TABLE crate_json ORDER BY low
+  1|{"id":5,"ordinality":1}|5
+  9|NULL|NULL

@@ -1,6 +1,6 @@
 # A duplicate in a secondary unique index did not wait for the row's writer
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model).
 
@@ -9,9 +9,10 @@ An upsert that assigned a key its present value did not wait for `FOR KEY SHARE`
 
 **Cause.** Only a pending write of the index entry was awaited, and an upsert's lock mode followed the changed values.
 
-**Fix.** `IndexWriter.awaitDuplicate` waits for the row's writer, and reads the entry again. An upsert's mode follows the columns of its `SET`. A serializable insertion still fails at once,
+**Fix.** At READ COMMITTED only. `IndexWriter.awaitDuplicate` waits for the row's writer, and reads the entry again. An upsert's mode follows the columns of its `SET`. A serializable insertion still fails at once,
 as if it preceded the writer: it holds the entry's lock, so a wait would deadlock with a deletion. The test had set `default_transaction_isolation`, which `TestSession` ignores, and now begins a READ COMMITTED transaction.
 
 **Cost.** As in PostgreSQL, an upsert that assigns a unique column blocks foreign key checks of its row.
 
 **Test.** `KnownDifferencesTest.duplicateOfAnUpdatedRowWaitsForItsWriter`, and `LockWaitVariantsTest` and `LockWaitRoutesTest`.
+At SERIALIZABLE, `KnownDifferencesTest.serializableDuplicateOfAnUpdatedRowWaitsForItsWriter` is expected to fail.

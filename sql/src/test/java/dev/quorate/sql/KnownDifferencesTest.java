@@ -219,6 +219,16 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail("A serializable insertion awaits only a pending write of the index entry")
+  void serializableDuplicateOfAnUpdatedRowWaitsForItsWriter() {
+    session.execute(
+        "CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO stop VALUES (1, 1)");
+    session.execute("BEGIN; UPDATE stop SET n = 1");
+    other.execute("SET lock_timeout = 1; BEGIN ISOLATION LEVEL SERIALIZABLE");
+    assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 1)")).isEqualTo("55P03");
+  }
+
+  @Test
   void duplicateOfAnUpdatedRowWaitsForItsWriter() {
     session.execute(
         "CREATE TABLE stop (id int PRIMARY KEY, code int UNIQUE, n int); INSERT INTO stop VALUES (1, 1)");

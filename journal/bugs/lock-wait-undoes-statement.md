@@ -13,6 +13,6 @@ Status: fixed
 continues after the wait. A validated access log that would wait for its second lock is executed instead, since it has its writes last. The first version queued the request
 and then moved; a holder that saw the waiter and committed in between still changed the result. Marking undone writes for other sessions was rejected: it covers only the first symptom.
 
-**Cost.** Such a wait holds a worker. At most 256 do on a node; later ones wait on the loop as before, which the manual lists. A wait at a statement's first lock is unchanged. Throughput was not measured.
+**Cost.** Such a wait holds a worker. At most 256 do on a node; later ones wait on the loop as before, which the manual lists. A wait at a statement's first lock is unchanged. [Throughput](lock-wait-plans-statement-again.md) is lower under contention.
 
 **Test.** `LockWaitVariantsTest` and `LockWaitRoutesTest`.

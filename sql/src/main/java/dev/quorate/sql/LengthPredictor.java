@@ -15,6 +15,7 @@ final class LengthPredictor {
   private static final long MIN_LONG_NESTED_NANOS = 1_000_000;
 
   private boolean wasNestedRunLong = true;
+  private boolean wasLastAttemptShort;
   private int consecutiveLongCount;
   private int remainingSkipCount;
 
@@ -35,7 +36,13 @@ final class LengthPredictor {
     }
   }
 
+  /** Returns false also before the first attempt that has ended or proved too long. */
+  boolean wasLastAttemptShort() {
+    return wasLastAttemptShort;
+  }
+
   void recordLongAttempt() {
+    wasLastAttemptShort = false;
     if (++consecutiveLongCount >= MIN_LONG_ATTEMPT_COUNT) {
       remainingSkipCount = SKIPS_PER_LONG_ATTEMPT;
     }
@@ -43,7 +50,8 @@ final class LengthPredictor {
 
   void recordShortAttempt() {
     // A plan that is always short is never written, so its cache line stays shared.
-    if (consecutiveLongCount != 0) {
+    if (!wasLastAttemptShort || consecutiveLongCount != 0) {
+      wasLastAttemptShort = true;
       consecutiveLongCount = 0;
       remainingSkipCount = 0;
     }

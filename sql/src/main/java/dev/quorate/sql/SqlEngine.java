@@ -723,7 +723,12 @@ public final class SqlEngine {
       CompiledStatement generic,
       ExecutionContext context,
       boolean mayBeLong) {
-    return generic.hasScans() && context.getSession().getSettings().usesCustomPlan(mayBeLong)
+    // A short statement that left it for a lock wait would be planned while it holds hot rows.
+    boolean isLong =
+        mayBeLong
+            && !(context.getTransaction().hasRequestedBlockingForWait()
+                && generic.lengthPredictor().wasLastAttemptShort());
+    return generic.hasScans() && context.getSession().getSettings().usesCustomPlan(isLong)
         ? new StatementCompiler(this, catalogStore, context, statement)
             .compileCustom(generic.description().parameterTypes())
         : generic.plan();

@@ -114,6 +114,11 @@ public interface ConflictOperations extends KeyReader, KeyWriter, StatementOpera
    */
   default void recordVolatileRead() {}
 
+  /** Returns whether the running statement has asked for blocking mode to wait for a lock. */
+  default boolean hasRequestedBlockingForWait() {
+    return false;
+  }
+
   /** Deletes {@code key}. The next write must store the same row under its new key. */
   default void deleteForMove(byte[] key) {
     delete(key);

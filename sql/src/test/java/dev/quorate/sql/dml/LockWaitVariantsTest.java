@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import dev.quorate.sql.LockWaitScenario;
+import dev.quorate.sql.SqlStatement;
 import dev.quorate.sql.TestDatabase;
 import dev.quorate.sql.TestSession;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -133,6 +134,32 @@ class LockWaitVariantsTest extends DatabaseTest {
                 "INSERT INTO stock VALUES (0, 0, 0, 1) ON CONFLICT DO NOTHING RETURNING id"))
         .isEmpty();
     assertThat(session.getSqlState("INSERT INTO stock VALUES (0, 0, 0, 1)")).isEqualTo("23505");
+  }
+
+  /** A custom plan would use the index, and so return the rows in the opposite order. */
+  @Test
+  void shortStatementIsNotPlannedAgainForALockWait() {
+    session.execute(
+        """
+        CREATE TABLE item (id int PRIMARY KEY, rank int, n int);
+        CREATE INDEX ON item (rank);
+        INSERT INTO item SELECT id, 100 - id, 0 FROM generate_series(1, 100) id
+        """);
+    SqlStatement update =
+        database
+            .getEngine()
+            .prepare(
+                "UPDATE item SET n = 1 WHERE $1::int IS NULL OR rank < $1 RETURNING id",
+                new int[0]);
+    other.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+    other.execute(update, 0L);
+    session.execute("BEGIN; SELECT FROM item WHERE id = 100 FOR UPDATE");
+    CompletableFuture<List<String>> rows =
+        runInBackground(() -> other.execute(update, 2L).formatRows());
+    waitUntilBlocked(rows);
+    session.execute("COMMIT");
+
+    assertThat(rows.join()).containsExactly("99", "100");
   }
 
   /** The commit has more moves than are recorded by key. */

@@ -151,6 +151,11 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   }
 
   @Override
+  public boolean hasRequestedBlockingForWait() {
+    return statements.hasRequestedBlocking();
+  }
+
+  @Override
   public void keepSnapshot() {
     statements.keepSnapshot();
   }

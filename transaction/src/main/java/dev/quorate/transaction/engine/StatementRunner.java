@@ -166,6 +166,10 @@ final class StatementRunner {
     }
   }
 
+  boolean hasRequestedBlocking() {
+    return hasRequestedBlocking;
+  }
+
   void postponeSnapshot() {
     if (statementCount == postponingStatementCount) {
       postponingStatementCount++;

@@ -114,7 +114,7 @@ final class AccessLog {
       byte[] key = requireNonNull(readBytes(input));
       byte[] value = readBytes(input);
       switch (operation) {
-        case LOCK_WRITTEN -> transaction.getForUpdate(key, LOCK_MODES[mode], argument);
+        case LOCK_WRITTEN -> transaction.repeatLockOfWrittenKey(key, LOCK_MODES[mode]);
         case WRITE -> {
           if (value == null) {
             transaction.delete(key);

@@ -216,6 +216,15 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     return readLocked(current, entry, RowEntry.UNKNOWN, mode, revealedMask);
   }
 
+  /**
+   * Locks {@code key}, whose write by the same statement comes later in the access log. An
+   * execution sees that write, so the stored row is neither read nor part of a digest.
+   */
+  void repeatLockOfWrittenKey(byte[] key, LockMode mode) {
+    startLockingOperation();
+    replies.noteLock(coordinator.rows.acquire(locks, new Key(key), LockModes.of(mode)).key);
+  }
+
   private byte @Nullable [] readLocked(
       Snapshot current, RowEntry entry, byte[] snapshotValue, LockMode mode, long revealedMask) {
     return readLocked(current, entry, snapshotValue, mode, revealedMask, true);

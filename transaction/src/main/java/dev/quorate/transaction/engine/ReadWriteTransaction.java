@@ -216,7 +216,12 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
   @Override
   public boolean repeatAccesses(
       byte[] accessLog, @Nullable Predicate<LockContention> acceptsContention) {
-    return AccessLog.repeat(accessLog, this, acceptsContention);
+    if (AccessLog.repeat(accessLog, this, acceptsContention)) {
+      return true;
+    }
+    // The statement may now be executed in the same attempt.
+    statements.attempt.clearLockDigests();
+    return false;
   }
 
   @Override

@@ -69,19 +69,24 @@ final class StatementAttempt {
     state = State.RERUNNABLE;
     absentKeyStamp = 0;
     locksAbsentKey = false;
-    rowLockDigest = 0;
-    absentKeyDigest = 0;
-    hasVacatedKey = false;
     excludesWriters = false;
-    if (rowLocks != null) {
-      rowLocks.clear();
-    }
+    clearLockDigests();
     watchedLsn = 0;
     hasAbsentKeyRace = false;
     dependsOnLockHolders = false;
     defersLogging = false;
     hasVolatileRead = false;
     return previous;
+  }
+
+  /** Precedes each execution or validation, since a replay compares the locks of only one. */
+  void clearLockDigests() {
+    rowLockDigest = 0;
+    absentKeyDigest = 0;
+    hasVacatedKey = false;
+    if (rowLocks != null) {
+      rowLocks.clear();
+    }
   }
 
   /** Follows the lock of {@code key}, which has a committed value. */

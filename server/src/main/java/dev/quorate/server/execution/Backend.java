@@ -54,4 +54,12 @@ public interface Backend {
    * resources.
    */
   void close();
+
+  /**
+   * Is {@link #close} while the transaction continues on this node's replica. A backend that shares
+   * the session's state leaves it the cursors of that transaction's routines.
+   */
+  default void closeBesideReader() {
+    close();
+  }
 }

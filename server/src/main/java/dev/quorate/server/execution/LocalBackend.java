@@ -151,17 +151,26 @@ public final class LocalBackend implements Backend {
 
   @Override
   public void close() {
+    close(session::releaseResources);
+  }
+
+  @Override
+  public void closeBesideReader() {
+    close(() -> session.releaseResource(AdvisoryLocks.class));
+  }
+
+  private void close(Runnable resourceRelease) {
     interrupt(new SqlException(SqlState.QUERY_CANCELED, "the session ended"));
     var _ =
         lastReply.thenRun(() -> {
           if (running != null) {
             var _ = submit(Step.STOP);
-            close();
+            close(resourceRelease);
           } else {
             var _ = dispatch(Step.ROLLBACK);
             // The read-only backend shares the state, and may close while a statement runs here.
             if (coordinator != null) {
-              session.releaseResources();
+              resourceRelease.run();
               services.backends().remove(this);
             }
           }

@@ -268,7 +268,12 @@ final class CoordinatorLink {
     if (state == State.OPEN) {
       state = State.ABORTED;
     }
-    if (closing != null) {
+    if (closing == null) {
+      return;
+    }
+    if (!isClosed && session.canForwardCalls()) {
+      closing.closeBesideReader();
+    } else {
       closing.close();
     }
   }

@@ -137,6 +137,32 @@ class RoutineCursorTest extends ScriptedClusterTest {
     assertThat(session.awaitLastReply(session.sendSync())).isEqualTo("D(20) C(FETCH 1)");
   }
 
+  @CartesianTest
+  void cursorOfAReaderOutlivesTheTermOfItsNode(
+      @CartesianTest.Values(strings = {"BEGIN READ ONLY", "BEGIN"}) String begin,
+      @CartesianTest.Values(booleans = {false, true}) boolean isRequestInFlight) {
+    ClientConnection session = openSession(1);
+    session.query(begin + "; TABLE job");
+    queryInOtherSession("UPDATE job SET version = 1");
+    session.query("SELECT open_numbers(10, 0)");
+    if (isRequestInFlight) {
+      connect(FOLLOWER).query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    } else {
+      electSuccessor(true);
+    }
+    var lock = session.sendQuery("SELECT pg_advisory_xact_lock_shared(1)");
+    if (isRequestInFlight) {
+      cluster.loop.runFor(REQUEST_MICROS);
+      assertThat(lock).isNotDone();
+      electSuccessor(true);
+    }
+
+    assertThat(session.awaitLastReply(lock)).endsWith("C(SELECT 1)");
+    assertThat(session.query("FETCH numbers")).isEqualTo("D(10) C(FETCH 1)");
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+    cluster.assertIdle();
+  }
+
   private ClientConnection openSession(int nodeId) {
     ClientConnection session = connect(nodeId);
     session.query(

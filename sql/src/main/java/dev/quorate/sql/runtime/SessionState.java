@@ -439,6 +439,15 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
     resources.clear();
   }
 
+  /** Releases only the resource of class {@code kind}, if the session has one. */
+  public void releaseResource(Class<? extends Resource> kind) {
+    Resource resource = findResource(kind);
+    if (resource != null) {
+      resource.close();
+      resources.remove(resource);
+    }
+  }
+
   @Override
   public ZoneId getTimeZone() {
     return settings.current().getTimeZone();

@@ -191,7 +191,7 @@ final class StatementCompiler {
 
   /** A slot in the output is the result of an aggregate, a window or a set-returning function. */
   private @Nullable InlineExpression findInlineExpression(StatementPlan plan, PlanEffects effects) {
-    if (!statement.isSingleExpression() || !effects.equals(PlanEffects.NONE)) {
+    if (!statement.isSingleExpression() || !effects.onlyComputesValues()) {
       return null;
     }
     QueryPlan query = ((DataPlan) plan).getQueryPlan();

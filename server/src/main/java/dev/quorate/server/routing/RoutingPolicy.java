@@ -49,6 +49,7 @@ final class RoutingPolicy {
       PlanEffects.of(
           Effect.ADMINISTERS_CLUSTER,
           Effect.READS_NODE_STATUS,
+          Effect.GENERATES_VALUES,
           Effect.CALLS_VOLATILE_FUNCTION,
           Effect.PREVENTS_REPLAY,
           Effect.PREVENTS_RETRY);

@@ -85,6 +85,22 @@ class ReadingTransactionTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
   }
 
+  /** The rows after the first chunk use more values than a replay record holds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"random()", "gen_random_uuid()", "clock_timestamp()"})
+  void writeFollowsAStreamedReadOfLateVolatileValues(String expression) {
+    session.query(
+        """
+        BEGIN;
+        SELECT repeat('x', 1000), CASE WHEN id > 900 THEN
+          (SELECT max(%s::text || n) FROM generate_series(1, id) n) END
+        FROM account
+        """
+            .formatted(expression));
+
+    assertThat(session.query(UPDATE + "; COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SERIALIZABLE", "READ COMMITTED"})
   void streamedReadCanFailOrLoseItsClient(String isolation) {

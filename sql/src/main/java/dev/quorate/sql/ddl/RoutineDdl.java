@@ -8,7 +8,6 @@ import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.ddl.Dependencies.Item;
-import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -100,7 +99,7 @@ final class RoutineDdl {
     return RoutineLookup.findMatches(execution.createResolver(), kind, signature).isEmpty()
         && !RoutineLookup.findBuiltIns(execution, signature).isEmpty()
         && execution.getEnvironment().functions().findOverloads(signature.name().name()).stream()
-            .allMatch(function -> function.effects().equals(PlanEffects.NONE));
+            .allMatch(function -> function.effects().onlyComputesValues());
   }
 
   static void rejectAggregate(RoutineDefinition routine) {

@@ -25,6 +25,8 @@ public enum Effect {
   CHANGES_SEQUENCE,
   ASSIGNS_TRANSACTION_ID,
   CHANGES_SETTINGS,
+  /** Calls a function that generates a random or clock value, which a replay must be supplied. */
+  GENERATES_VALUES,
   /** Calls a volatile function that does more than generate a random or clock value. */
   CALLS_VOLATILE_FUNCTION,
   /** Calls a user's STABLE routine, whose queries use the statement's snapshot. */

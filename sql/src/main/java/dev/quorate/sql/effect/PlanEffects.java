@@ -60,6 +60,11 @@ public record PlanEffects(long bits) {
     return containsAny(COORDINATOR_EFFECTS);
   }
 
+  /** Returns whether it has no effect other than {@link Effect#GENERATES_VALUES}. */
+  public boolean onlyComputesValues() {
+    return (bits & ~toBit(Effect.GENERATES_VALUES)) == 0;
+  }
+
   public PlanEffects with(Effect effect) {
     return new PlanEffects(bits | toBit(effect));
   }

@@ -73,12 +73,12 @@ public final class FunctionDeclaration {
 
   /** Declares a volatile function that a replay either repeats or detects as changed. */
   public FunctionDeclaration markReplayableVolatile() {
-    return markValueGenerator().addEffects(Effect.CALLS_VOLATILE_FUNCTION);
+    return withVolatility(Volatility.VOLATILE).addEffects(Effect.CALLS_VOLATILE_FUNCTION);
   }
 
-  /** Declares a volatile function without effects, whose values a replay is supplied with. */
+  /** Declares a volatile function without side effects, whose values a replay is supplied with. */
   public FunctionDeclaration markValueGenerator() {
-    return withVolatility(Volatility.VOLATILE);
+    return withVolatility(Volatility.VOLATILE).addEffects(Effect.GENERATES_VALUES);
   }
 
   /** Declares effects that every statement which may call the function then has. */

@@ -34,7 +34,8 @@ public final class ForwardedFunctionCalls {
   }
 
   private static final PlanEffects DRAWING_EFFECTS =
-      PlanEffects.of(Effect.CHANGES_SEQUENCE, Effect.CALLS_VOLATILE_FUNCTION);
+      PlanEffects.of(
+          Effect.CHANGES_SEQUENCE, Effect.GENERATES_VALUES, Effect.CALLS_VOLATILE_FUNCTION);
 
   private volatile boolean mayForwardStatement;
   private volatile @Nullable Call pendingCall;

@@ -66,6 +66,17 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
         .startsWith("D(2) D(10)");
   }
 
+  @Test
+  @ExpectedToFail("The session's node does not learn the values that the coordinator took instead")
+  void sequenceValueAfterADeferredScanningWriteIsReplayed() {
+    runInSession("CREATE TABLE event (id serial PRIMARY KEY)");
+    runInSession("BEGIN; UPDATE account SET version = 1 WHERE version = 0");
+    runInSession("INSERT INTO event DEFAULT VALUES");
+    runInSession("SELECT FROM account WHERE id = 1 FOR UPDATE");
+    failOver(true);
+    assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
+  }
+
   private void runInSession(String sql) {
     assertThat(session.query(sql)).as(sql).doesNotStartWith("E(");
   }

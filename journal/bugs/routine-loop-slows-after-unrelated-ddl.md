@@ -11,7 +11,7 @@ so each read evicted the other's, and that of the node's other sessions.
 
 **Fix.** The routine moves to the newer catalog after each statement, and again evaluates its expressions inline, except those that name a user's
 routine or type. A reader of an older schema has a cache entry of its own. Schema versions are transaction IDs, which have no commit order, so the
-order comes from the indexes of the stamps in the change log. The loop now takes 0.26 s.
+order comes from the indexes of the stamps in the change log. In two runs on a busy host, the loop took 0.26 s and 0.52 s.
 
 **Cost.** A node can retain one more catalog until its next schema change. A loop that runs no statement keeps its catalog.
 

@@ -66,8 +66,13 @@ enum IntegerFormat implements TypeFormat {
 
   @Override
   public Object parseBinary(ByteBuffer input, TypeContext context) {
-    return wrapUnsigned(
-        byteCount == 8 ? input.getLong() : byteCount == 4 ? input.getInt() : input.getShort());
+    long value =
+        byteCount == 8 ? input.getLong() : byteCount == 4 ? input.getInt() : input.getShort();
+    if (value < minimum) {
+      // Only an xid8 of 2^63 or more, which text input refuses too.
+      throw createRangeError(Long.toUnsignedString(value));
+    }
+    return wrapUnsigned(value);
   }
 
   @Override

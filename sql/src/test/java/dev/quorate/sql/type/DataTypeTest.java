@@ -67,6 +67,17 @@ final class DataTypeTest {
   }
 
   @Test
+  void binaryXid8HasTheRangeOfItsText() {
+    ByteBuffer maximum = ByteBuffer.allocate(Long.BYTES).putLong(0, Long.MAX_VALUE);
+    ByteBuffer excessive = ByteBuffer.allocate(Long.BYTES).putLong(0, Long.MIN_VALUE);
+
+    assertThat(Types.XID8.parseBinary(maximum, CONTEXT)).isEqualTo(Long.MAX_VALUE);
+    assertThatThrownBy(() -> Types.XID8.parseBinary(excessive, CONTEXT))
+        .isInstanceOf(SqlException.class)
+        .hasMessage("value \"9223372036854775808\" is out of range for type xid8");
+  }
+
+  @Test
   void modifiersAreEncodedAndPrintedAsInPostgres() {
     assertThat(
             Stream.of(

@@ -1,6 +1,6 @@
 # The JDBC wrapper reports 40001 after the write of a domain's check in a literal
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `wrapper_reports_40001_for_domain_input.py`.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Failed attempt.** `refuseNestedWrite` tested the session's accumulated plan effects, which include those of nested statements. The test still saw no refusal, for a reason that was not established. Those effects are also not cleared before every statement, so an earlier write could have caused a false refusal.
 
-**Not tried.** Add the effects of `DomainRoutines` to the plan for a literal outside stored text. That changes the routing of every query with such a literal.
+**Fix.** `SqlEngine.refuseInputWrite` refuses a query whose transaction gains its first effect during planning or the input of parameters, which had the same bug. The refusal precedes the caching of the plan, or the wrapper's second attempt would skip the check. That attempt at first [lost the write](cached-plan-skips-domain-check.md) anyway, so a plan whose compilation writes now forbids a replay.
 
-**Test.** `WrapperSessionTest.writeOfADomainCheckInALiteralIsRefused`, expected to fail.
+**Cost.** Two calls of `hasEffects` for each execution. Not measured.
+
+**Test.** `WrapperSessionTest.writeOfADomainCheckInALiteralIsRefused` and `writeOfADomainCheckInAParameterIsRefused`.

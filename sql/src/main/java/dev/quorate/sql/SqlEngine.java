@@ -660,6 +660,21 @@ public final class SqlEngine {
     }
   }
 
+  /**
+   * Follows the input of literals or parameters, which can run a domain's check that writes. No
+   * plan shows that write.
+   *
+   * @param hadEffects {@link Transaction#hasEffects} before the input
+   */
+  public void refuseInputWrite(
+      SqlStatement statement, ExecutionContext context, boolean hadEffects) {
+    if (!hadEffects
+        && context.getTransaction().hasEffects()
+        && forbidsHiddenWrite(statement, context)) {
+      throw createHiddenWriteRefusal();
+    }
+  }
+
   /** Returns whether the text of {@code statement} calls a name that no built-in function has. */
   public boolean callsUserFunction(SqlStatement statement) {
     return classifier.streamUserFunctionNames(statement.getSyntaxTree()).findAny().isPresent();

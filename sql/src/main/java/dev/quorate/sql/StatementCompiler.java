@@ -61,6 +61,7 @@ final class StatementCompiler {
   private final CatalogStore store;
   private final ExecutionContext context;
   private final SqlStatement statement;
+  private final boolean hadEffects;
 
   /** Whether the statement has {@link EnumLiterals} that are not known to be outdated. */
   private boolean usesAnnotations;
@@ -71,12 +72,20 @@ final class StatementCompiler {
     this.store = store;
     this.context = context;
     this.statement = statement;
+    hadEffects = context.getTransaction().hasEffects();
     usesAnnotations = EnumLiterals.hasAnnotations(statement.getText());
   }
 
   CompiledStatement compile() {
     try (CatalogLookups.Recorder recorder = CatalogLookups.startRecording()) {
-      return compile(recorder);
+      CompiledStatement compiled = compile(recorder);
+      // This precedes caching, or the client's next attempt would skip the checks of the literals.
+      engine.refuseInputWrite(statement, context, hadEffects);
+      if (!hadEffects && context.getTransaction().hasEffects()) {
+        // A replay may find the cached plan, and so omit the write.
+        context.forbidReplay();
+      }
+      return compiled;
     }
   }
 
@@ -162,6 +171,7 @@ final class StatementCompiler {
     Binder binder = createBinder(resolver, parameterTypes);
     binder.enableCustomPlans();
     StatementPlan plan = plan(statement.getSyntaxTree(), resolver, binder, store);
+    engine.refuseInputWrite(statement, context, hadEffects);
     return tryDiscardAnnotations(resolver) ? compileCustom(parameterTypes) : plan;
   }
 

@@ -209,6 +209,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
         return createFinalReply(createPortalAttempt(session).resumePortal(engine));
       }
       boolean isTemplate = request.hasFlag(Execute.LITERAL_TEMPLATE);
+      boolean hadEffects = transaction.hasEffects();
       StatementDescription description;
       ExecutionContext context;
       try {
@@ -221,6 +222,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
         }
         throw error;
       }
+      engine.refuseInputWrite(statement, context, hadEffects);
       if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
         return Reply.TEMPLATE_REJECTED;
       }

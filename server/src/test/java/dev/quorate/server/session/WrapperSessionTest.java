@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.Writer;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -100,17 +102,62 @@ class WrapperSessionTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("The input of a literal runs the check during planning, and adds no plan effect")
   void writeOfADomainCheckInALiteralIsRefused() throws IOException, SQLException {
+    createLoggedDomain();
+    client.query("SET quorate.refuse_hidden_writes = on");
+    try (Connection connection = connectAsWrapper()) {
+      for (String sql :
+          List.of(
+              "SELECT '{a}'::logged_text[]",
+              "SELECT '(1,a)'::logged_pair FROM item WHERE id = 1")) {
+        assertSqlState("25P01", () -> execute(connection, sql));
+        // A simple query is first tried with parameters in place of its literals.
+        for (int index = 0; index < 3; index++) {
+          assertThat(client.query(sql)).contains("25P01");
+        }
+        assertThat(queryValue(connection, "SELECT count(*) FROM check_log")).isEqualTo("0");
+
+        // The wrapper's second attempt must not find a plan that has already run the check.
+        execute(connection, "BEGIN");
+        execute(connection, sql);
+        assertThat(queryValue(connection, "SELECT count(*) FROM check_log")).as(sql).isEqualTo("1");
+        execute(connection, "ROLLBACK");
+      }
+    }
+  }
+
+  @Test
+  void writeOfADomainCheckInAParameterIsRefused() throws IOException, SQLException {
+    createLoggedDomain();
+    try (Connection connection = connectAsWrapper();
+        PreparedStatement query = connection.prepareStatement("SELECT ?::logged_text[]")) {
+      query.setObject(1, "{a}", Types.OTHER);
+
+      assertSqlState("25P01", query::execute);
+      assertThat(queryValue(connection, "SELECT count(*) FROM check_log")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A cached plan has the literal's value, so the check does not run again")
+  void eachStatementRunsTheDomainCheckOfItsLiteral() throws IOException, SQLException {
+    createLoggedDomain();
+    try (Connection connection = cluster.connect(nodeId, "user=quorate")) {
+      execute(connection, "SELECT '{a}'::logged_text[]");
+      execute(connection, "SELECT '{a}'::logged_text[]");
+
+      assertThat(queryValue(connection, "SELECT count(*) FROM check_log")).isEqualTo("2");
+    }
+  }
+
+  private void createLoggedDomain() throws IOException {
     client.query(
         """
         CREATE TABLE check_log (id int);
         CREATE FUNCTION log_check() RETURNS bool LANGUAGE sql AS 'INSERT INTO check_log VALUES (1) RETURNING true';
-        CREATE DOMAIN logged_text AS text CHECK (log_check())\
+        CREATE DOMAIN logged_text AS text CHECK (log_check());
+        CREATE TYPE logged_pair AS (id int, name logged_text)\
         """);
-    try (Connection connection = connectAsWrapper()) {
-      assertSqlState("25P01", () -> execute(connection, "SELECT '{a}'::logged_text[]"));
-    }
   }
 
   private Connection connectAsWrapper() throws SQLException {

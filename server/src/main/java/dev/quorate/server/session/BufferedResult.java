@@ -30,6 +30,11 @@ final class BufferedResult implements AutoCloseable {
     default CompletableFuture<?> flushRows() {
       return Steps.DONE;
     }
+
+    /** Follows the last row of a read, which ends when the result has completed. */
+    default CompletableFuture<?> awaitRows() {
+      return Steps.DONE;
+    }
   }
 
   /** Where the rows after the buffered ones are. */
@@ -46,7 +51,8 @@ final class BufferedResult implements AutoCloseable {
     FAILED
   }
 
-  private static final int ROW_BYTES_PER_FLUSH = 256 << 10;
+  /** A row of this size is the last of its batch. */
+  static final int ROW_BYTES_PER_FLUSH = 256 << 10;
 
   private final RoutedTransaction transaction;
   private final ClientOutput output;
@@ -225,7 +231,7 @@ final class BufferedResult implements AutoCloseable {
   CompletableFuture<Long> readForward(long count, RowSink sink) {
     long start = position;
     long target = start + Math.min(count, Long.MAX_VALUE - start - 1);
-    return runRead(() -> advanceTo(target, sink))
+    return runRead(sink, () -> advanceTo(target, sink))
         .thenApply(_ -> Math.max(0, Math.min(position, getRowCount()) - start));
   }
 
@@ -233,7 +239,7 @@ final class BufferedResult implements AutoCloseable {
   CompletableFuture<Long> readBackward(long count, RowSink sink) {
     requireScrollable();
     long start = position;
-    return runRead(() -> retreatTo(Math.max(0, start - count), sink))
+    return runRead(sink, () -> retreatTo(Math.max(0, start - count), sink))
         .thenApply(_ -> Math.max(0, start - Math.max(position, 1)));
   }
 
@@ -242,17 +248,18 @@ final class BufferedResult implements AutoCloseable {
     if (target <= position && position > 0) {
       requireScrollable();
     }
-    return runRead(() -> moveTo(target, sink));
+    return runRead(sink, () -> moveTo(target, sink));
   }
 
   /** Runs {@code read}, unless an earlier one has lost rows. */
-  private <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
+  private <T> CompletableFuture<T> runRead(RowSink sink, Supplier<CompletableFuture<T>> read) {
     if (hasSkippedRows) {
       throw createFailedPortalError();
     }
     long start = position;
     return Steps.DONE
         .thenCompose(_ -> read.get())
+        .thenCompose(result -> sink.awaitRows().thenApply(_ -> result))
         .whenComplete((_, failure) -> hasSkippedRows = failure != null && position != start);
   }
 

@@ -192,12 +192,7 @@ final class RowSpool implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> runOnWorker(Supplier<T> fileAccess) {
-    try {
-      return services.execution().workers().supply(fileAccess, eventLoop);
-    } catch (SqlException _) {
-      // The limit on long statements must not fail a fetch.
-      return Steps.DONE.thenApply(_ -> fileAccess.get());
-    }
+    return services.runFetchTask(fileAccess, eventLoop);
   }
 
   private void reserveLoadedBytes(int sizeBytes) {

@@ -28,7 +28,6 @@ import dev.quorate.sql.system.TemporaryStorageFunctions;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import dev.quorate.transaction.Transaction;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -357,23 +356,13 @@ final class SessionCommands {
     RowSink sink =
         columns == null
             ? _ -> {}
-            : new RowSink() {
-              @Override
-              public void accept(ByteBuffer row) {
-                DataRows.writeConverted(
-                    destination.getBuffer(),
-                    result.reformat(row, formatSource.resultFormats),
-                    columns,
-                    cursor.resultFormats,
-                    formatSource.resultFormats,
-                    session.state);
-              }
-
-              @Override
-              public CompletableFuture<?> flushRows() {
-                return destination.flushRows();
-              }
-            };
+            : new FetchSink(
+                session,
+                result,
+                columns,
+                cursor.resultFormats,
+                formatSource.resultFormats,
+                destination);
     return moveCursor(result, fetch.direction(), fetch.count(), sink)
         .thenCompose(rowCount -> {
           session.meter.setRowCount(rowCount);

@@ -51,6 +51,11 @@ final class ClientOutput implements RowDestination {
   /** The encoded end of the last chunk of COPY TO, which precedes any other output. */
   private @Nullable ByteBuf copyTail;
 
+  private boolean allowsCopyInKeepAlives = true;
+
+  /** Whether a CopyInResponse has been written since the last ReadyForQuery. */
+  private boolean isCopyInStarted;
+
   private long resultByteCount;
   private boolean isFlushRequested;
 
@@ -289,8 +294,28 @@ final class ClientOutput implements RowDestination {
     return !channel.isWritable();
   }
 
+  /** Go's lib/pq fails on a ParameterStatus between CopyInResponse and ReadyForQuery. */
+  void disableCopyInKeepAlives() {
+    allowsCopyInKeepAlives = false;
+  }
+
+  void startCopyIn() {
+    isCopyInStarted = true;
+  }
+
+  /** Follows each ReadyForQuery. A later keep-alive must not overtake that in the buffer. */
+  void endCopyIn() {
+    if (isCopyInStarted && !allowsCopyInKeepAlives) {
+      flush();
+    }
+    isCopyInStarted = false;
+  }
+
   /** Sends a message that is valid at any time and changes nothing, ahead of the buffered ones. */
   void sendKeepAlive() {
+    if (isCopyInStarted && !allowsCopyInKeepAlives) {
+      return;
+    }
     if (copyTail != null) {
       if (copyTail.isReadable()) {
         sendEncoded(Unpooled.buffer(1).writeByte(copyTail.readByte()));

@@ -394,6 +394,9 @@ final class DataStatements {
     if (!reply.isIntermediate()) {
       return completedFuture(reply);
     }
+    if (reply.status() == Reply.Status.AWAITING_COPY_DATA) {
+      session.output.startCopyIn();
+    }
     if (reply.output().length > 0) {
       session.output.writePartialResult(reply.output());
     }

@@ -227,8 +227,13 @@ final class Login implements HandshakeListener {
     if (LoginSettings.avoidsCoordinator(startupValues)) {
       services.registry().countAvoidingSession(channel);
     }
-    return new Session(
-        services, router, channel, state, RANDOM.nextInt(), role.superuser(), isReplication);
+    Session session =
+        new Session(
+            services, router, channel, state, RANDOM.nextInt(), role.superuser(), isReplication);
+    if (StartupParameters.mayBeLibPq(parameters)) {
+      session.output.disableCopyInKeepAlives();
+    }
+    return session;
   }
 
   private CompletableFuture<Catalog> readCatalog() {

@@ -174,6 +174,7 @@ final class MessageHandler {
     session.writeNotifications();
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
     output.requestFlush();
+    output.endCopyIn();
     return Steps.DONE;
   }
 

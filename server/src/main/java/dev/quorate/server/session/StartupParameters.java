@@ -41,6 +41,14 @@ final class StartupParameters {
     }
   }
 
+  /**
+   * Returns whether the client may be Go's lib/pq, which always sends this name and value. libpq
+   * does so only with that value in PGDATESTYLE, and has no read timeout either.
+   */
+  static boolean mayBeLibPq(Map<String, String> parameters) {
+    return "ISO, MDY".equals(parameters.get("datestyle"));
+  }
+
   /** Returns whether the connection is for logical replication. */
   static boolean isReplication(Map<String, String> parameters) {
     String value = parameters.getOrDefault("replication", "off");

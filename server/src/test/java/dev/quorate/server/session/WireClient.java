@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /** A client that sends exactly the messages that a test names, and renders the replies as text. */
 public final class WireClient implements AutoCloseable {
@@ -21,11 +22,17 @@ public final class WireClient implements AutoCloseable {
   private byte[] cancelKey = {};
 
   public WireClient(int port) throws IOException {
+    this(port, "user", "quorate", "");
+  }
+
+  /** {@code startupFields} are the names and values of the startup parameters, and then "". */
+  WireClient(int port, String... startupFields) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    WireMessages.writeBody(pending, PROTOCOL_3_0, "user", "quorate", "");
+    WireMessages.writeBody(
+        pending, Stream.concat(Stream.of(PROTOCOL_3_0), Stream.of(startupFields)).toArray());
     readUntil('Z');
   }
 

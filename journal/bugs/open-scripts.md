@@ -10,5 +10,3 @@ Where a script raced a sleep or a busy writer, its test waits for a lock or writ
 
 | Script | Cause | Test |
 |---|---|---|
-| `binary_fetch_blocks_event_loop.py` | `DataRows.convertValue` parses the text on the event loop | None: it depends on timing |
-| `wrapper_reports_40001_for_domain_input.py` | The check runs in the type's input, of which the plan has no effect | None yet |

@@ -39,7 +39,7 @@ could still miss one node that was not a learner. Now they may miss only a node 
 ## Costs
 
 - A dead voter of three must be rebuilt under its own ID, or removed, before a promotion.
-- After a power loss, three voters wait for a learner that is down, unless it [has no intent](bugs/three-voters-wait-for-learner.md), and for a removed node that `--cluster` still lists.
+- After a power loss, three voters wait for a learner that is down, and for a removed node that `--cluster` still lists.
 - Growth from one or two voters needs a restart, and a single node can move to another machine only with a third entry in `--cluster`.
 
 ## What remains

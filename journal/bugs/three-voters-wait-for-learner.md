@@ -1,6 +1,6 @@
-# After a power loss, three voters waited for their learner
+# After a power loss, three voters wait for their learner
 
-Status: fixed
+Status: open
 
 **Found by** an independent reviewer (a model), as a regression since c8213dc3: KC3 and KX1.
 
@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** [The rules for growth](../evidence-before-growth.md) took the learner's addition as the only record of its promotion, so every learner had to be awaited.
 
-**Fix.** A learner that is added at cluster version 5 has the role `LEARNER_WITHOUT_INTENT`. Three voters first log it as a `LEARNER`, and promote it or make it a spare once all
+**The attempt**, d96a7938, which was undone. A learner that is added at cluster version 5 has the role `LEARNER_WITHOUT_INTENT`. Three voters first log it as a `LEARNER`, and promote it or make it a spare once all
 three have synced that. One of them keeps the intent through two rollbacks, and its log outranks any without it. So the role in the best log shows that those three have not promoted it.
 The mark is on the learner without an intent, and not on the one with it, so that a log from version 4, whose learners are promoted without one, stays awaited.
 
@@ -29,4 +29,10 @@ among four voters would lose commits, which 8459effd prevents. Returning a learn
 No design has both: that promotion and two rollbacks leave the three with the inputs of a power loss. A promotion takes one more commit.
 Spares, learners from version 4, and two learners in `--cluster` are [still awaited](small-cluster-waits-for-learner.md).
 
-**Test.** `GrownClusterTest.votersResumeAfterPowerLossWithoutTheirLearner`, `GrowthRulesTest` at both versions, `GrowthIT.threeVotersResumeWithoutTheirLearnerAndPromoteItInOneCall`, and three mutations.
+**Why it was undone.** An independent tester (a model) lost an acknowledged commit with it, in 3 of 3 runs of `old_disks_ignore_learner_promoted_by_two.py`. Node 3 dies and is removed, and 1 and 2 promote
+learner 4, which needs no intent. Then 1 and 2 reboot with older disks, 3 returns, and 4 is down. The rule took the present `--cluster` as proof of the one at the promotion, but a machine image or the removal of a placeholder changes it.
+The simulator's 23,000 seeds had missed that, since its command lines never return to an earlier value.
+
+**What another attempt needs.** The proof must be in the log: no promotion of a learner whose intent three voters have not synced. A cluster that has shrunk to two would then need a new node ID for its learner.
+
+**Test.** `GrownClusterTest.threeVotersResumeAfterPowerLossWithoutTheirLearner` is expected to fail. `GrowthRulesTest.twoOldDisksDoNotElectTheRemovedVoterWhileThePromotedLearnerIsDown` has the loss.

@@ -2,7 +2,7 @@
 
 | Lead | Verdict | Evidence |
 |---|---|---|
-| Under five voters wait for a learner after a power loss (KC3, KX1) | Fixed for three voters and an ordinary learner; otherwise open | [three-voters](../bugs/three-voters-wait-for-learner.md), [small-cluster](../bugs/small-cluster-waits-for-learner.md) |
+| Under five voters wait for a learner after a power loss (KC3, KX1) | Open. A fix for three voters lost commits, and was undone | [three-voters](../bugs/three-voters-wait-for-learner.md), [small-cluster](../bugs/small-cluster-waits-for-learner.md) |
 | A failover interrupts a promotion before a power loss (KC4) | Fixed | [promotion-interrupted](../bugs/promotion-interrupted-by-failover.md) |
 | The crash vector outgrows its records | Fixed earlier | [node-ids](../bugs/node-ids-outgrow-metadata.md) |
 | Two empty nodes keep their link after joining different clusters | Fixed earlier | [emptied-node](../bugs/emptied-node-joins-old-cluster.md) |

@@ -9,7 +9,7 @@ import java.util.Locale;
  * @param placement what the node last reported, so that it is known while the node is down
  */
 public record Member(int nodeId, String address, Role role, Placement placement) {
-  /** The ordinal is in the disk and peer formats. Spares need cluster version 4. */
+  /** The ordinal is in the disk and peer formats. The last two need cluster version 4. */
   public enum Role {
     /** It receives the log, but counts toward no quorum. */
     LEARNER,
@@ -17,12 +17,7 @@ public record Member(int nodeId, String address, Role role, Placement placement)
     /** A learner that may replace a dead voter. */
     SPARE,
     /** A voter that a spare has replaced, and that the next change removes. */
-    OUTGOING_VOTER,
-    /**
-     * A learner that three voters may promote only after all of them have synced an intent, which
-     * makes it a {@link #LEARNER}. No member returns to this role. It needs cluster version 5.
-     */
-    LEARNER_WITHOUT_INTENT
+    OUTGOING_VOTER
   }
 
   /** Stands for "no node" wherever a node ID is optional. */
@@ -62,9 +57,8 @@ public record Member(int nodeId, String address, Role role, Placement placement)
 
   /** Returns the node ID, and the role unless it is an ordinary voter. */
   public String describe() {
-    Role shownRole = role == Role.LEARNER_WITHOUT_INTENT ? Role.LEARNER : role;
     return role == Role.VOTER
         ? Integer.toString(nodeId)
-        : nodeId + " (" + shownRole.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")";
+        : nodeId + " (" + role.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")";
   }
 }

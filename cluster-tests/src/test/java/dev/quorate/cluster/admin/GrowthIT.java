@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cluster.CommandResult;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -47,29 +46,6 @@ class GrowthIT {
       cluster.kill(1);
       runSql(cluster, 3, "INSERT INTO item VALUES (2)");
       assertThat(runSql(cluster, 2, "SELECT count(*) FROM item")).isEqualTo("2");
-    }
-  }
-
-  @Test
-  void threeVotersResumeWithoutTheirLearnerAndPromoteItInOneCall() throws Exception {
-    try (LocalCluster cluster = AdminCommands.startCluster(directory)) {
-      runSql(cluster, 1, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)");
-      runCommand(cluster, "member", "add", "4", getAddress(cluster, 4)).assertSuccess();
-      cluster.waitUntilCaughtUp();
-      String clusterId = cluster.getStatus(1).orElseThrow().clusterId();
-      for (int nodeId = 1; nodeId <= 3; nodeId++) {
-        cluster.kill(nodeId);
-        Files.delete(Path.of("/dev/shm/quorate-" + clusterId + "-" + nodeId));
-      }
-      for (int nodeId = 1; nodeId <= 3; nodeId++) {
-        cluster.start(nodeId, "--cluster=4=" + getAddress(cluster, 4));
-      }
-      cluster.waitUntilCaughtUp();
-      assertThat(runSql(cluster, 1, "SELECT count(*) FROM item")).isEqualTo("1");
-
-      cluster.start(4);
-      cluster.waitUntilCaughtUp();
-      runSql(cluster, 1, "SELECT quorate_promote_learner(4)");
     }
   }
 

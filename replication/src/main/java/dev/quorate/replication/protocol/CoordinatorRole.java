@@ -4,7 +4,6 @@ import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.IncarnationVector;
-import dev.quorate.replication.IntentPendingException;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
@@ -21,7 +20,6 @@ import dev.quorate.replication.MessageBody.Resignation;
 import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageBody.Vote;
 import dev.quorate.replication.PeerMessage;
-import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaStatus.Takeover;
 import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.TakeoverDecision;
@@ -355,17 +353,6 @@ final class CoordinatorRole implements ReplicaRole {
         && !node.getConfiguration().needsClusterVersion4()
         && node.effects.getClusterVersion() < 4) {
       throw new RequestRefusedException("spares need cluster version 4; upgrade every member");
-    }
-    Configuration intent = GrowthRules.findRequiredIntent(node.getConfiguration(), changed);
-    if (intent != null) {
-      appendConfiguration(intent);
-      throw new IntentPendingException();
-    }
-    if (change instanceof MembershipChange.AddLearner(int nodeId, String address)
-        && node.effects.getClusterVersion() >= 5) {
-      changed =
-          changed.withMember(
-              new Member(nodeId, address, Member.Role.LEARNER_WITHOUT_INTENT, Placement.NONE));
     }
     return appendConfiguration(changed);
   }

@@ -8,7 +8,6 @@ import dev.quorate.replication.RequestRefusedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Permits a promotion only once the learner is recorded where the rollback of two disks cannot
@@ -43,40 +42,6 @@ public final class GrowthRules {
     return configuration.getVoterCount() < MIN_COPY_COUNT;
   }
 
-  /**
-   * Returns the configuration that must precede {@code changed}, if three voters would promote a
-   * learner, or make it a spare, that their elections do not await. {@link #checkChange} then
-   * requires that all three have synced it.
-   */
-  static @Nullable Configuration findRequiredIntent(Configuration current, Configuration changed) {
-    if (current.getVoterCount() != MIN_COPY_COUNT) {
-      return null;
-    }
-    for (Member learner : current.listMembers(Member.Role.LEARNER_WITHOUT_INTENT)) {
-      if (changed.isVoter(learner.nodeId())
-          || changed.hasRole(learner.nodeId(), Member.Role.SPARE)) {
-        return current.withMember(learner.withRole(Member.Role.LEARNER));
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Returns true if these rules have kept {@code nodeId} from becoming a voter without a sign in
-   * the best log of the three voters of {@code configuration}, or in {@code commandLine}.
-   *
-   * <p>Two of the three may have removed the third and promoted the learner. It is then in their
-   * --cluster, which {@link #checkCommandLine} has kept from being the three voters and itself.
-   */
-  static boolean excludesPromotion(
-      Configuration configuration, Configuration commandLine, int nodeId) {
-    return configuration.getVoterCount() == MIN_COPY_COUNT
-        && configuration.hasRole(nodeId, Member.Role.LEARNER_WITHOUT_INTENT)
-        && (commandLine.findMember(nodeId) == null
-            || (commandLine.members().size() == MIN_COPY_COUNT + 1
-                && commandLine.listNodeIds().containsAll(configuration.listVoterIds())));
-  }
-
   static void checkChange(ReplicaContext node, FollowerGroup followers, Configuration changed)
       throws RequestRefusedException {
     Configuration current = node.getConfiguration();
@@ -105,7 +70,7 @@ public final class GrowthRules {
       }
       return;
     }
-    checkCommandLine(node, node.nodeId, node.getCommandLineIds(), learnerId);
+    checkCommandLine(node.nodeId, node.getCommandLineIds(), learnerId);
     for (FollowerStream stream : followers.getVoterStreams()) {
       List<Integer> commandLineIds = stream.findCommandLineIds();
       if (commandLineIds == null) {
@@ -113,7 +78,7 @@ public final class GrowthRules {
             "voter %d has not reported its --cluster; it must be running, at cluster version 4 or later"
                 .formatted(stream.followerId));
       }
-      checkCommandLine(node, stream.followerId, commandLineIds, learnerId);
+      checkCommandLine(stream.followerId, commandLineIds, learnerId);
     }
   }
 
@@ -140,8 +105,7 @@ public final class GrowthRules {
     }
   }
 
-  private static void checkCommandLine(
-      ReplicaContext node, int voterId, List<Integer> commandLineIds, int learnerId)
+  private static void checkCommandLine(int voterId, List<Integer> commandLineIds, int learnerId)
       throws RequestRefusedException {
     if (commandLineIds.size() < MIN_COPY_COUNT || !commandLineIds.contains(learnerId)) {
       throw new RequestRefusedException(
@@ -153,16 +117,6 @@ public final class GrowthRules {
                   voterId,
                   commandLineIds,
                   MembershipChange.Promote.RESTART_HINT));
-    }
-    // The crash vector names every former voter.
-    if (commandLineIds.size() == MIN_COPY_COUNT + 1
-        && commandLineIds.stream().allMatch(id -> node.getIncarnation(id) != 0)) {
-      throw new RequestRefusedException(
-          ("with one or two voters, a --cluster of four nodes that have all run could be that of"
-                  + " three former voters and learner %d, and that of voter %d lists %s; %s and no"
-                  + " former one, and with three nodes or at least five")
-              .formatted(
-                  learnerId, voterId, commandLineIds, MembershipChange.Promote.RESTART_HINT));
     }
   }
 }

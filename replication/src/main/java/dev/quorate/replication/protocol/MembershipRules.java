@@ -57,10 +57,8 @@ final class MembershipRules {
           throw new RequestRefusedException(
               "node " + nodeId + " is a voter; only a learner can be a spare");
         }
-        yield isSpare == (learner.role() == Member.Role.SPARE)
-            ? current
-            : current.withMember(
-                learner.withRole(isSpare ? Member.Role.SPARE : Member.Role.LEARNER));
+        yield current.withMember(
+            learner.withRole(isSpare ? Member.Role.SPARE : Member.Role.LEARNER));
       }
       case MembershipChange.Replace(int voterId, int spareId) -> {
         if (!current.hasRole(voterId, Member.Role.VOTER)

@@ -134,14 +134,7 @@ final class Witnesses {
         && !hasEvidenceOfLoss(logEnd)) {
       return !hasBetterLog(witnessIds.first(), logEnd);
     }
-    return witnessIds.stream()
-        .allMatch(id -> hasConfirmed.test(id) || isDispensable(id, configuration, logEnd));
-  }
-
-  private boolean isDispensable(int witnessId, Configuration configuration, LogPosition logEnd) {
-    return GrowthRules.excludesPromotion(configuration, commandLine, witnessId)
-        && !hasEvidenceOfLoss(logEnd)
-        && !hasBetterLog(witnessId, logEnd);
+    return witnessIds.stream().allMatch(hasConfirmed::test);
   }
 
   /** Returns true if this node has lost events, and they may outrank {@code logEnd}. */

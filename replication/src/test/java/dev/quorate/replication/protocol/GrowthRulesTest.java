@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.MembershipChange.Promote;
-import dev.quorate.replication.MembershipChange.SetSpare;
 import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.RequestRefusedException;
@@ -15,40 +14,23 @@ import dev.quorate.replication.simulation.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator changes no --cluster unless a refusal requires it, and restored nodes reboot. */
-@ParameterizedClass
-@ValueSource(ints = {4, 5})
 class GrowthRulesTest {
-  private final int clusterVersion;
   private Scenario scenario;
   private Growth growth;
 
-  /** The --cluster of the first nodes, if it is not the list of those nodes. */
-  private List<Integer> plannedIds = List.of();
-
-  GrowthRulesTest(int clusterVersion) {
-    this.clusterVersion = clusterVersion;
-  }
-
   private void startCluster(int voterCount) {
     scenario = new Scenario(0, Scenario.SMALL_LIMITS, voterCount);
-    scenario.cluster.setClusterVersions(_ -> clusterVersion);
     growth = new Growth(scenario.cluster);
     scenario.cluster.getNodes().forEach(SimulatedNode::freezeCommandLine);
     scenario.cluster.bootstrap();
     scenario.electAndWaitUntilReady(1);
     scenario.commitTransactions(1, 5);
     scenario.waitForConvergence(IntStream.rangeClosed(1, voterCount).toArray());
-    if (!plannedIds.isEmpty()) {
-      for (int nodeId = voterCount; nodeId >= 1; nodeId--) {
-        restartWithCommandLine(nodeId, plannedIds.toArray(Integer[]::new));
-      }
-    }
   }
 
   @Test
@@ -112,38 +94,23 @@ class GrowthRulesTest {
   }
 
   @Test
-  void twoOldDisksThatListTheLearnerDoNotElectTheRemovedVoter() {
-    plannedIds = List.of(1, 2, 3, 4);
-    assertThat(growAndRestoreTwoDisks("A4 R3 P4 A5 P5 A6 P6".split(" ", -1), 1, 1)).isTrue();
-    assertFirstThreeNodesElectNoOne(false);
-  }
-
-  @Test
-  void threeVotersResumeAfterPowerLossOnceTheirSpareConfirmsTheLog()
-      throws RequestRefusedException {
+  void threeVotersResumeAfterPowerLossOnceTheirLearnerConfirmsTheLog() {
     startCluster(3);
     growth.addLearner();
-    scenario.runFor(100);
-    scenario.changeMembership(1, new SetSpare(4, true));
-    scenario.runFor(100);
-    assertPowerLossAwaitsNode4();
-  }
-
-  @Test
-  void threeVotersResumeAfterPowerLossOnceALearnerOfVersion4ConfirmsTheLog() {
-    startCluster(3);
-    scenario.cluster.setClusterVersions(_ -> 4);
-    growth.addLearner();
-    scenario.cluster.setClusterVersions(_ -> clusterVersion);
-    assertPowerLossAwaitsNode4();
-  }
-
-  private void assertPowerLossAwaitsNode4() {
     scenario.waitForConvergence(1, 2, 3, 4);
     scenario.cluster.getNodes().forEach(SimulatedNode::cutPower);
     scenario.assertNoElectionWithout(4);
     assertThat(scenario.getStatus(1).waitReason()).contains("Nodes [4]");
     scenario.commitTransaction(scenario.waitForCoordinator(1, 2, 3));
+  }
+
+  @Test
+  void twoOldDisksDoNotElectTheRemovedVoterWhileThePromotedLearnerIsDown() {
+    assertThat(growAndRestoreTwoDisks("A4 R3 P4 A5 P5 A6 P6".split(" ", -1), 1, 1)).isTrue();
+    // A machine image has the earlier --cluster too.
+    List.of(1, 2).forEach(nodeId -> scenario.getNode(nodeId).setCommandLine(List.of(1, 2, 3)));
+
+    assertFirstThreeNodesElectNoOne(false);
   }
 
   /** A step adds (A), promotes (P) or removes (R) the node whose ID follows. */
@@ -162,11 +129,7 @@ class GrowthRulesTest {
         }
       }
     }
-    // At version 5, node 3 must run until the first promotion, to sync its intent.
-    int killIndexCount = steps.length - 1 - List.of(steps).indexOf("P4");
-    assertThat(grownCount)
-        .isGreaterThanOrEqualTo(
-            steps.length * (clusterVersion == 4 ? steps.length : 2 * killIndexCount));
+    assertThat(grownCount).isGreaterThanOrEqualTo(steps.length * steps.length);
   }
 
   /**
@@ -254,7 +217,7 @@ class GrowthRulesTest {
   private void promoteLearner(int learnerId) throws RequestRefusedException {
     scenario.waitForConvergence(learnerId);
     Replica coordinator = scenario.cluster.findCoordinator().getProcess().getReplica();
-    long lsn = scenario.changeMembership(coordinator.getStatus().nodeId(), new Promote(learnerId));
+    long lsn = coordinator.changeMembership(new Promote(learnerId));
     scenario.waitUntil(() -> coordinator.getStatus().commitLsn() >= lsn);
   }
 }

@@ -1,10 +1,8 @@
 package dev.quorate.replication.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.replication.EventStatus;
-import dev.quorate.replication.IntentPendingException;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.RequestRefusedException;
@@ -29,8 +27,6 @@ class InterruptedPromotionTest {
     scenario.electAndWaitUntilReady(1);
     new Growth(scenario.cluster).addLearner();
     committed = scenario.commitTransaction(1);
-    assertThatThrownBy(this::promoteLearner).isInstanceOf(IntentPendingException.class);
-    scenario.runFor(100);
     scenario.waitForConvergence(1, 2, 3, 4);
   }
 
@@ -49,7 +45,7 @@ class InterruptedPromotionTest {
     for (int count = 0; count < 30; count++) {
       scenario.begin(1).write().commit();
     }
-    promoteLearner();
+    scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
     scenario.runFor(200);
     if (failsOver) {
       scenario.getNode(1).cutPower();
@@ -61,10 +57,6 @@ class InterruptedPromotionTest {
     scenario.getNode(failsOver ? 2 : 1).wipeDisk();
     scenario.runFor(100);
     scenario.network.heal();
-  }
-
-  private void promoteLearner() throws RequestRefusedException {
-    scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
   }
 
   @Test
@@ -80,7 +72,7 @@ class InterruptedPromotionTest {
     SimulatedNetwork.Cut cut = scenario.blockEventsTo(1, 3, 4);
     scenario.getNode(1).setDiskStalled(true);
     scenario.begin(1).write().commit();
-    promoteLearner();
+    scenario.getProcess(1).getReplica().changeMembership(new MembershipChange.Promote(4));
     scenario.runFor(200);
     scenario.getNode(1).kill();
     scenario.network.removeCut(cut);

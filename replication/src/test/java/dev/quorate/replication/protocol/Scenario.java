@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.EventStatus;
-import dev.quorate.replication.IntentPendingException;
 import dev.quorate.replication.LogEvent;
-import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.ReplicaStatus.Role;
-import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.simulation.Application;
 import dev.quorate.replication.simulation.ModelApplication;
@@ -230,16 +227,6 @@ final class Scenario {
   void commitTransactions(int nodeId, int count) {
     for (int i = 0; i < count; i++) {
       commitTransaction(nodeId);
-    }
-  }
-
-  /** Appends {@code change}, after its intent if it needs one, and returns its LSN. */
-  long changeMembership(int nodeId, MembershipChange change) throws RequestRefusedException {
-    try {
-      return getProcess(nodeId).getReplica().changeMembership(change);
-    } catch (IntentPendingException _) {
-      runFor(200);
-      return getProcess(nodeId).getReplica().changeMembership(change);
     }
   }
 

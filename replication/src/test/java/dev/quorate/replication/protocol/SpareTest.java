@@ -220,7 +220,7 @@ class SpareTest {
 
   private void changeMembership(MembershipChange change) throws RequestRefusedException {
     scenario.runFor(100);
-    scenario.changeMembership(1, change);
+    scenario.getProcess(1).getReplica().changeMembership(change);
     scenario.runFor(100);
   }
 

@@ -3,7 +3,6 @@ package dev.quorate.replication.simulation;
 import static dev.quorate.replication.simulation.SafetyChecker.check;
 
 import dev.quorate.replication.Configuration;
-import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.RequestRefusedException;
@@ -134,14 +133,6 @@ public final class Growth {
     nodeIds.add(learnerId);
     for (int nodeId = 1; nodeIds.size() < 3; nodeId++) {
       nodeIds.add(nodeId);
-    }
-    if (nodeIds.size() == 4 && voter.getProcess().getCommandLineIds().contains(learnerId)) {
-      Configuration configuration = voter.getStatus().configuration();
-      nodeIds.remove(
-          nodeIds.stream()
-              .filter(nodeId -> nodeId != learnerId && !configuration.isVoter(nodeId))
-              .findFirst()
-              .orElse(Member.NO_NODE));
     }
     voter.setCommandLine(nodeIds);
     voter.kill();

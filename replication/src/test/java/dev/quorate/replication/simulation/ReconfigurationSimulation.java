@@ -59,9 +59,6 @@ final class ReconfigurationSimulation implements SeededRun {
         new SimulatedCluster(seed, voterCount, ReplicaSettings.DEFAULTS, new ModelApplication());
     random = cluster.random;
     growth = evidence == Evidence.GROWTH_RULES ? new Growth(cluster) : Growth.ofVersion3(cluster);
-    // Learners are added, and promoted, on either side of the raise.
-    long raiseMillis = seed % 3 == 0 ? new SplittableRandom(seed).nextLong(10_000) : 0;
-    cluster.setClusterVersions(_ -> cluster.getNowMillis() < raiseMillis ? 4 : 5);
   }
 
   @Override
@@ -123,10 +120,6 @@ final class ReconfigurationSimulation implements SeededRun {
         imagesByNode.computeIfAbsent(node.getId(), _ -> new ArrayList<>()).add(node.disk.copy());
         if (evidence == Evidence.GROWTH_RULES && node.commandLineConfiguration == null) {
           node.freezeCommandLine();
-          if (seed % 2 == 0 && cluster.getNodes().size() <= 3) {
-            // The operator has planned a fourth node.
-            node.setCommandLine(List.of(1, 2, 3, 4));
-          }
         }
       }
       if (random.nextBoolean()) {

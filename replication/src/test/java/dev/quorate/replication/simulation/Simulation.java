@@ -164,8 +164,8 @@ public final class Simulation implements SeededRun {
         new SimulatedCluster(
             seed, grows ? 1 : profile.nodeCount(), profile.settings(), application);
     if (seed % 5 == 0) {
-      // The nodes apply the upgrade to version 5 one after another, during the faults.
-      cluster.setClusterVersions(nodeId -> cluster.getNowMillis() < nodeId * 3_000L ? 3 : 5);
+      // The nodes apply the upgrade to version 4 one after another, during the faults.
+      cluster.setClusterVersions(nodeId -> cluster.getNowMillis() < nodeId * 3_000L ? 3 : 4);
     }
   }
 

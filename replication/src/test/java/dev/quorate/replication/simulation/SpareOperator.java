@@ -51,10 +51,7 @@ final class SpareOperator {
 
   private void addSpare(Replica replica) {
     Configuration configuration = replica.getStatus().configuration();
-    List<Member> learners =
-        configuration.members().stream()
-            .filter(member -> !member.voter() && member.role() != Member.Role.SPARE)
-            .toList();
+    List<Member> learners = configuration.listMembers(Member.Role.LEARNER);
     int nodeId = cluster.getNodes().size() + 1;
     try {
       if (!learners.isEmpty()) {

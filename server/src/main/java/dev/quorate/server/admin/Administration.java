@@ -2,10 +2,8 @@ package dev.quorate.server.admin;
 
 import static dev.quorate.server.admin.AdminException.awaitResult;
 
-import dev.quorate.replication.IntentPendingException;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
-import dev.quorate.replication.RequestRefusedException;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeStatus;
 import dev.quorate.server.PlacementRules;
@@ -23,15 +21,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /** One node's part in administration: it carries out the requests that reach it. */
 public final class Administration implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration INTENT_TIMEOUT = Duration.ofSeconds(5);
-  private static final long INTENT_POLL_MILLIS = 20;
 
   /** A replica that makes no progress for this long is left out of a comparison. */
   private static final Duration CHECKSUM_STALL_TIMEOUT = Duration.ofSeconds(30);
@@ -165,28 +159,8 @@ public final class Administration implements AutoCloseable {
 
   private boolean changeMembership(MembershipChange change) {
     awaitLocalCoordinator();
-    awaitResult(
-        replica
-            .changeMembership(change)
-            .exceptionallyCompose(failure ->
-                failure.getCause() instanceof IntentPendingException
-                    ? repeatChange(change, System.nanoTime() + INTENT_TIMEOUT.toNanos())
-                    : CompletableFuture.failedFuture(failure)),
-        TIMEOUT,
-        "the change to commit; it still may");
+    awaitResult(replica.changeMembership(change), TIMEOUT, "the change to commit; it still may");
     return true;
-  }
-
-  /** Requests {@code change} until the voters have synced its intent, or the deadline. */
-  private CompletableFuture<Void> repeatChange(MembershipChange change, long deadlineNanos) {
-    return CompletableFuture.runAsync(
-            () -> {}, CompletableFuture.delayedExecutor(INTENT_POLL_MILLIS, TimeUnit.MILLISECONDS))
-        .thenCompose(_ -> replica.changeMembership(change))
-        .exceptionallyCompose(failure ->
-            failure.getCause() instanceof RequestRefusedException
-                    && System.nanoTime() - deadlineNanos < 0
-                ? repeatChange(change, deadlineNanos)
-                : CompletableFuture.failedFuture(failure));
   }
 
   private Coordinator awaitLocalCoordinator() {

@@ -17,7 +17,9 @@
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |
 | Domains as the types of parameters | [prepare-drops-domain](bugs/prepare-drops-parameter-domain.md) |
 | The discarded volatile calls beside a set-returning function and under `DISTINCT ON` | [volatile-calls](bugs/volatile-call-missing-after-last-set-row.md) |
-| The publisher's time in the state of a table copy | A publisher's rewind during a copy |
+| A subscription's last commit position, its copies' markers and its sender's process ID; the second reverse publication | [A publisher's rewind](leads/streams.md) |
+| The functions by which a session adopts a routine's cursor | [routine cursors](leads/routines.md) |
+| The labels of a prepared statement's enum literals; the casts of `EXECUTE`; a composite operand of `BETWEEN` | [values](leads/values.md) |
 
 The second and fourth were first written at any version, since 8459effd reads them correctly. That would have made every such claim a
 matter of reading the old code, so they are gated too. Until the raise, those bugs remain.

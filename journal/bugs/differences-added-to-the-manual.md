@@ -18,7 +18,7 @@ Status: open
 
 **Cause.** See each entry.
 
-**Fix.** None. The README's known issues have a row for them.
+**Fix.** None. [Known issues](../../docs/known-issues.md) lists those that give another result or an error.
 
 **Cost.** None.
 

@@ -15,4 +15,4 @@ failed.
 
 **Cost.** None.
 
-**Test.** `FailoverLockWaitTest.schemaChangeDoesNotWaitForAnUnrelatedOne`, expected to fail, and `scripts/fault-test --clusters 3`.
+**Test.** `FailoverLockWaitTest.schemaChangeDoesNotWaitForAnUnrelatedOne` passes, since [only related changes wait](../concurrent-schema-changes.md) now. `scripts/fault-test --clusters 3` was not repeated, so this stays open.

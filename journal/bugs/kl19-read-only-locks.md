@@ -1,6 +1,6 @@
 # A READ ONLY transaction could take no ID or advisory lock after a query
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model): KL19.
 
@@ -25,3 +25,4 @@ session-level lock, whose calls are counted, and which such an error would leave
 
 A query is now [suspended during each forwarded call](../routing-by-effects.md) instead of run again. That removed the limits on
 sequence values, session-level locks, calls in views, and the number and order of locks.
+Its test now passes.

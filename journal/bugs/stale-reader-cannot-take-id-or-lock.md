@@ -1,6 +1,6 @@
 # A reader gets 40001 for an ID, a sequence value or an advisory lock
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), as a lead without a script.
 
@@ -24,3 +24,4 @@ those calls are not idempotent, or if the hand-over follows a `txid_current()` t
 
 A query is now [suspended during each forwarded call](../routing-by-effects.md) instead of run again. That removed the limits on
 sequence values, session-level locks, calls in views, and the number and order of locks.
+Its test now passes.

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a prepared statement means after the schema or the search path has changed. */
 class PreparedStatementChangeTest extends WireSessionTest {
@@ -24,6 +25,15 @@ class PreparedStatementChangeTest extends WireSessionTest {
       client.query("SET search_path = tenant");
       assertThat(client.bind("", "s").execute("", 0).sync()).isEqualTo("E(0A000) Z(I)");
     }
+  }
+
+  @Test
+  @ExpectedToFail("Each execution resolves the statement's names again")
+  void laterTemporaryTableDoesNotCaptureAStatement() throws IOException {
+    client.query("CREATE TABLE note AS SELECT 'permanent' AS body; CREATE TEMP TABLE earlier ()");
+    client.query("PREPARE s AS TABLE note; EXECUTE s");
+    client.query("CREATE TEMP TABLE note AS SELECT 'temporary' AS body");
+    assertThat(client.query("EXECUTE s")).contains("D(permanent)");
   }
 
   @Test

@@ -44,6 +44,17 @@ final class Publisher implements AutoCloseable {
         ('idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')\
       """;
 
+  /**
+   * Finds a running transaction that the current snapshot includes. A lock has only the low 32 bits
+   * of its ID, which is within 2^31 of the snapshot's bound.
+   */
+  private static final String UNFINISHED_COMMIT_QUERY =
+      """
+      SELECT 1 FROM pg_catalog.pg_locks, txid_current_snapshot() s, txid_snapshot_xmax(s) bound
+      WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND txid_visible_in_snapshot(
+        bound + (transactionid::text::int8 - bound)::bit(32)::int4, s) LIMIT 1\
+      """;
+
   private static final Duration SLOT_RELEASE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -183,10 +194,7 @@ final class Publisher implements AutoCloseable {
    * LSN.
    */
   long writeCopyMarker(long content) throws SQLException {
-    if (connection.getMetaData().getDatabaseMajorVersion() < 14
-        || !query(
-                "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution' OR pg_is_in_recovery() LIMIT 1")
-            .isEmpty()) {
+    if (connection.getMetaData().getDatabaseMajorVersion() < 14 || !isPostgresPrimary()) {
       return 0;
     }
     try {
@@ -205,6 +213,12 @@ final class Publisher implements AutoCloseable {
       }
       return 0;
     }
+  }
+
+  private boolean isPostgresPrimary() throws SQLException {
+    return query(
+            "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution' OR pg_is_in_recovery() LIMIT 1")
+        .isEmpty();
   }
 
   /** Returns the IDs that a stream has for those of the tables {@code names} that exist. */
@@ -271,9 +285,18 @@ final class Publisher implements AutoCloseable {
    * of a slot gives such a pair.
    */
   long beginSnapshot(String temporarySlotName) throws SQLException {
+    boolean isPostgresPrimary = isPostgresPrimary();
     execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
-    return createSlot(
-        temporarySlotName, "TEMPORARY LOGICAL " + PgOutput.PLUGIN_NAME + " USE_SNAPSHOT");
+    long snapshotLsn =
+        createSlot(
+            temporarySlotName, "TEMPORARY LOGICAL " + PgOutput.PLUGIN_NAME + " USE_SNAPSHOT");
+    // PostgreSQL builds the snapshot from its WAL, which has a commit before the commit log does.
+    // A scan in between would skip that transaction's rows, and mark them as aborted on the
+    // publisher. So nothing may read a table, or a catalog, until such transactions have ended.
+    while (isPostgresPrimary && !query(UNFINISHED_COMMIT_QUERY).isEmpty()) {
+      cancellation.sleep(SLOT_POLL_INTERVAL);
+    }
+    return snapshotLsn;
   }
 
   void endSnapshot(String temporarySlotName) throws SQLException {

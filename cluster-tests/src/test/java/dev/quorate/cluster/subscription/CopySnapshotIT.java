@@ -1,0 +1,181 @@
+package dev.quorate.cluster.subscription;
+
+import static dev.quorate.cluster.Queries.execute;
+import static dev.quorate.cluster.Queries.queryRows;
+import static dev.quorate.cluster.Queries.queryValue;
+import static dev.quorate.cluster.Queries.waitForRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.cli.local.LocalCluster;
+import dev.quorate.cluster.CommandResult;
+import dev.quorate.cluster.differential.PostgresServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy takes its snapshot while a commit is in PostgreSQL's WAL, but not in its commit log. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class CopySnapshotIT {
+  private static final String TABLE = "CREATE TABLE item (id int PRIMARY KEY, content text)";
+  private static final String LOGGED_COMMIT = "SELECT pg_logical_emit_message(true, '', '')";
+
+  private final List<Session> sessions = new ArrayList<>();
+  private PostgresServer postgres;
+  private LocalCluster cluster;
+  private Connection source;
+  private Connection target;
+
+  private record Session(Connection connection, String processId) {
+    Future<?> startStatement(String sql) {
+      FutureTask<?> task =
+          new FutureTask<>(() -> {
+            execute(connection, sql);
+            return null;
+          });
+      Thread.ofPlatform().daemon().start(task);
+      return task;
+    }
+
+    void sendSignal(String name) throws Exception {
+      CommandResult.run(new ProcessBuilder("sh", "-c", "kill -" + name + " " + processId))
+          .assertSuccess();
+    }
+  }
+
+  @BeforeEach
+  void startServers(@TempDir Path directory) throws Exception {
+    // commit_delay has no effect without fsync.
+    postgres =
+        PostgresServer.start("wal_level=logical", "fsync=on", "commit_siblings=0", "autovacuum=off");
+    cluster = LocalCluster.builder(directory).nodeCount(1).memory("768m").start();
+    source = postgres.connect();
+    target = cluster.connect(1);
+  }
+
+  @AfterEach
+  void stopServers() throws Exception {
+    for (Session session : sessions) {
+      session.sendSignal("CONT");
+    }
+    cluster.close();
+    postgres.close();
+  }
+
+  @Test
+  void copyWaitsForACommitThatItsSnapshotIncludes() throws Exception {
+    execute(source, TABLE, "INSERT INTO item VALUES (1, 'old'), (2, 'old')", "CREATE PUBLICATION pub");
+    execute(
+        target,
+        TABLE,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub"
+            .formatted(postgres.getConnectionString()));
+    Session lastAwaited = startCopyThatAwaitsOneTransaction();
+    Session writer = openSession();
+    execute(
+        writer.connection(),
+        "BEGIN",
+        "UPDATE item SET content = 'new' WHERE id = 1",
+        "DELETE FROM item WHERE id = 2",
+        "INSERT INTO item VALUES (3, 'new')");
+
+    Future<?> commit = pauseAfterCommitRecord(writer);
+    execute(lastAwaited.connection(), "COMMIT");
+    while (!isCopied() && !isCopyPollingLocks()) {
+      Thread.sleep(10);
+    }
+    writer.sendSignal("CONT");
+    commit.get();
+
+    waitForRows(target, "SELECT srsubstate FROM pg_subscription_rel", "r");
+    assertThat(queryRows(target, "TABLE item ORDER BY id")).containsExactly("1|new", "3|new");
+    assertThat(queryRows(source, "TABLE item ORDER BY id")).containsExactly("1|new", "3|new");
+  }
+
+  /** A new slot waits twice for the open transactions. It waits for none that begins later. */
+  private Session startCopyThatAwaitsOneTransaction() throws Exception {
+    Session first = openSession();
+    Session second = openSession();
+    execute(source, "ALTER PUBLICATION pub ADD TABLE item");
+    String firstId = beginWithId(first);
+    execute(target, "ALTER SUBSCRIPTION sub REFRESH PUBLICATION");
+    String awaitedIds = "SELECT transactionid FROM pg_locks WHERE NOT granted";
+    waitForRows(source, awaitedIds, firstId);
+    String secondId = beginWithId(second);
+    execute(first.connection(), "COMMIT");
+    waitForRows(source, awaitedIds, secondId);
+    return second;
+  }
+
+  private static String beginWithId(Session session) throws SQLException {
+    execute(session.connection(), "BEGIN");
+    return queryValue(session.connection(), "SELECT pg_current_xact_id()");
+  }
+
+  /** Commits in {@code writer}, and pauses it while it waits for another session's WAL flush. */
+  private Future<?> pauseAfterCommitRecord(Session writer) throws Exception {
+    Session flusher = pauseDuringFlush();
+    Future<?> commit = writer.startStatement("COMMIT");
+    while (!isWaitingForFlush(writer)) {
+      Thread.sleep(10);
+    }
+    writer.sendSignal("STOP");
+    flusher.sendSignal("CONT");
+    return commit;
+  }
+
+  /** Returns a paused session that holds the WALWrite lock, as it does during its commit_delay. */
+  private Session pauseDuringFlush() throws Exception {
+    Session flusher = openSession();
+    Session probe = openSession();
+    execute(flusher.connection(), "SET commit_delay = 100000");
+    while (true) {
+      Future<?> flush = flusher.startStatement(LOGGED_COMMIT);
+      // The signal must arrive during the delay, and the probe tells whether it has.
+      Thread.sleep(30);
+      flusher.sendSignal("STOP");
+      Future<?> probeCommit = probe.startStatement(LOGGED_COMMIT);
+      for (int pollCount = 0; pollCount < 200 && !probeCommit.isDone(); pollCount++) {
+        Thread.sleep(10);
+      }
+      if (isWaitingForFlush(probe)) {
+        return flusher;
+      }
+      flusher.sendSignal("CONT");
+      flush.get();
+      probeCommit.get();
+    }
+  }
+
+  private boolean isWaitingForFlush(Session session) throws SQLException {
+    return queryRows(
+            source, "SELECT wait_event_type, wait_event FROM pg_stat_activity WHERE pid = " + session.processId())
+        .contains("LWLock|WALWrite");
+  }
+
+  private boolean isCopied() throws SQLException {
+    return !queryValue(target, "SELECT srsubstate FROM pg_subscription_rel").equals("i");
+  }
+
+  private boolean isCopyPollingLocks() throws SQLException {
+    return !queryRows(
+            source,
+            "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walsender' AND query ~ 'pg_locks' AND state <> 'active'")
+        .isEmpty();
+  }
+
+  private Session openSession() throws SQLException {
+    Connection connection = postgres.connect();
+    Session session = new Session(connection, queryValue(connection, "SELECT pg_backend_pid()"));
+    sessions.add(session);
+    return session;
+  }
+}

@@ -18,5 +18,5 @@
 | The settings of postgresql.conf are not copied | [Fixed](../bugs/migrate-omits-server-settings.md). Those of `ALTER ROLE ALL` were fixed earlier |
 | A refresh has an empty search path, or the wrong order in a second cutover; a failed cutover leaves the subscription disabled; a repeated one hangs | Fixed earlier, with tests in `MigrateCommandIT`. [An owner's path](../bugs/migrate-check-accepts-unmigratable-database.md) is fixed now |
 | A key with a generated column; passwords in arguments; the source's timeouts; `quote_all_identifiers`; a stale reverse subscription; the manual's sequence pipeline | Fixed earlier. Read |
-| A table differed after a copy and a failover under load, with equal row counts | Open, with no cause. It was seen once in `MigrationIT`, and once in a run of `pgbench` with five subscriptions, where one of them differed in 5 rows. The host's load average was 40 to 90, and both runs had the [new history check](../bugs/rewind-without-published-commit-is-missed.md). It did not repeat in 280 further table copies with concurrent updates, 80 of them around a failover, nor in 54 restarts of streams. One guess is a race in PostgreSQL, whose slot snapshot can include a commit that its commit log lacks; that does not explain the first case |
+| A table differed after a copy and a failover under load, with equal row counts | Partly open. It was seen once in `MigrationIT`, and once in a run of `pgbench` with five subscriptions, where one of them differed in 5 rows. The host's load average was 40 to 90, and both runs had the [new history check](../bugs/rewind-without-published-commit-is-missed.md). It did not repeat in 280 further table copies with concurrent updates, 80 of them around a failover, nor in 54 restarts of streams. A race in PostgreSQL that fits the second case is [reproduced and fixed](../bugs/table-copy-misses-unfinished-commit.md). It [does not explain the first](divergence.md) |
 | Passwords and grants that change after the first command are not copied again | Unchanged: the manual excludes changes of definitions during a migration |

@@ -55,7 +55,8 @@ final class CopySnapshotIT {
   void startServers(@TempDir Path directory) throws Exception {
     // commit_delay has no effect without fsync.
     postgres =
-        PostgresServer.start("wal_level=logical", "fsync=on", "commit_siblings=0", "autovacuum=off");
+        PostgresServer.start(
+            "wal_level=logical", "fsync=on", "commit_siblings=0", "autovacuum=off");
     cluster = LocalCluster.builder(directory).nodeCount(1).memory("768m").start();
     source = postgres.connect();
     target = cluster.connect(1);
@@ -72,7 +73,8 @@ final class CopySnapshotIT {
 
   @Test
   void copyWaitsForACommitThatItsSnapshotIncludes() throws Exception {
-    execute(source, TABLE, "INSERT INTO item VALUES (1, 'old'), (2, 'old')", "CREATE PUBLICATION pub");
+    execute(
+        source, TABLE, "INSERT INTO item VALUES (1, 'old'), (2, 'old')", "CREATE PUBLICATION pub");
     execute(
         target,
         TABLE,
@@ -157,7 +159,9 @@ final class CopySnapshotIT {
 
   private boolean isWaitingForFlush(Session session) throws SQLException {
     return queryRows(
-            source, "SELECT wait_event_type, wait_event FROM pg_stat_activity WHERE pid = " + session.processId())
+            source,
+            "SELECT wait_event_type, wait_event FROM pg_stat_activity WHERE pid = "
+                + session.processId())
         .contains("LWLock|WALWrite");
   }
 

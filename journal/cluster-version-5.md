@@ -26,22 +26,22 @@ matter of reading the old code, so they are gated too. Until the raise, those bu
 
 ## The raise
 
-Every earlier raise verified all expression indexes and generated columns. This one changes three results: [a routine's
-collation](bugs/function-ignores-argument-collation.md), and [the type of `NULLIF` and of a literal beside an array domain](bugs/definition-keeps-operand-domain.md).
-The rule is that a migration changes no stored value unless a rule that it depends on has changed, and this one changes no row at all.
+Every earlier raise verified all expression indexes and generated columns. This one changes two results: [a routine's
+collation](bugs/function-ignores-argument-collation.md), and [the type of `NULLIF` and of a literal beside an array domain](bugs/definition-keeps-operand-domain.md)
+in routines that are not `IMMUTABLE`. The rule is that a migration changes no stored value unless a rule that it depends on has changed, and this one changes no row at all.
 
 | Design | Result |
 |---|---|
 | Guess from a body's text whether its result changes, and repair that | Landed first. A wrong yes [overwrote values](bugs/raise-overwrites-generated-column.md), a wrong no [left indexes stale](bugs/raise-misses-collation-in-body.md), and neither helped a [partition key](bugs/raise-changes-partition-key.md) or a [check](bugs/raise-keeps-violated-check-valid.md) |
 | The same with wider guesses, no rewrite of columns that call routines, and keys that do not prune | Landed second. Rows stayed outside their bounds, and columns stale |
 | Compare each row's results under both rules | Not built: it finds the changed rows, but cannot move them or keep a check valid |
-| A hidden flag on every earlier routine | Not built: a dump would lose it, and then fail to restore |
-| **Mark the routines that stored expressions can reach, and keep their rules** | Chosen. A needless mark changes nothing, so every doubt is resolved by marking |
+| A hidden flag on every earlier routine | Not built: routines on which no data depend would keep their bugs |
+| Mark the routines that stored expressions can reach with a visible `SET` clause, and write the earlier operand types into tables as casts | Landed third. PostgreSQL [refused the clause](bugs/raise-mark-prevents-restore.md), and the casts had [five bugs](bugs/definition-keeps-operand-domain.md) |
+| **The same mark, hidden, and no change of operand types in definitions** | Chosen. A needless mark changes nothing, so every doubt is resolved by marking |
 
-`Version4Routines` takes every routine whose name's words occur in a reachable body, in any schema, and all routines if a body has dynamic SQL or names a
-view. The mark is the clause `SET quorate.rules_version = 4`, so dumps and templates copy it, and its removal is a change of code that rebuilds indexes.
-Its cost is that a marked routine keeps both old bugs until then. A table's own text is bound exactly, and `Version5Changes` writes the earlier types
-into it as casts. Only an index with such an operand is repaired, so that queries still match it.
+`Version4Routines` takes every routine whose name's words occur in a reachable body, in any schema, and all functions if a body has dynamic SQL or names a
+view. The mark is stored as the clause `SET quorate.rules_version = 4`, so templates and backups copy it, and its removal is a change of code that rebuilds
+indexes. Its costs are that a marked routine keeps both old bugs until then, and that [a dump loses it](bugs/dump-omits-rules-mark.md).
 
 Verifying the indexes on users' functions at the raise, to repair what 8459effd may have damaged, was rejected. The repair cannot know its writers'
 search path, and would disable healthy indexes. Scans now recheck such entries, and `quorate verify` reports the index.

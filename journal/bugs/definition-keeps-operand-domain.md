@@ -1,6 +1,6 @@
-# A definition kept an operand's domain where PostgreSQL has the base type
+# A definition keeps an operand's domain where PostgreSQL has the base type
 
-Status: fixed
+Status: open
 
 **Found by** a developer (a model), as the cost of [two](upgrade-changes-stored-nullif.md) earlier [fixes](comparison-infers-array-domain.md).
 
@@ -9,13 +9,23 @@ Status: fixed
 
 **Cause.** Stored keys and values had those results, so definitions kept the earlier rules.
 
-**Fix.** `Scope.keepsOperandDomain` is false from cluster version 5, whose raise [keeps the stored results](../cluster-version-5.md#the-raise).
-An earlier view declares an array of the domain where its query now gives one of the base type, so `coerceToView` omits that cast instead of
-migrating the view.
+**Fix.** None; three attempts were undone. Each gave definitions the base type from cluster version 5. The first two repaired the stored results
+and [missed or overwrote some](../cluster-version-5.md#the-raise). The third (790998d5) wrote the earlier types into table definitions as casts,
+and an independent tester (a model) found five bugs in it:
 
-**Cost.** An earlier definition that passes such a null to a parameter of a `NOT NULL` domain now gets 23502. PostgreSQL does too, unless it
-would have chosen an overload for the base type.
+| Script | Cause |
+|---|---|
+| `raise_cast_refuses_null_of_nullif.py` | The cast ran a domain's check on the null, so writes got 23514 |
+| `raise_misses_parameter_default.py` | A parameter's default got no cast, so an index missed rows |
+| `raise_casts_shared_literal_once.py` | `BETWEEN` binds one literal to two domains, and it got one cast |
+| `raise_cast_prevents_attach_partition.py` | The rewritten check no longer matched the original text |
+| `dump_after_raise_refuses_own_rows.py` | The printed text selected another overload. The [printer](printed-nullif-selects-base-overload.md) had a part in that |
 
-**Test.** `DomainValueTest.nullIfInDefinitionHasBaseType`, `comparandOfArrayDomainInViewHasBaseType` and `Version5ResultsTest`.
-`nullIfInDefinitionKeepsOverloadOfEarlierReleases` expected the old rule; it now expects PostgreSQL's under another name, and
-`Version5ResultsTest` has the old one at version 4.
+Those were worse than this bug, so definitions and `IMMUTABLE` routines keep the rules of 8459effd at every version. A fix needs a rule version in each
+stored expression, and a printed form for it.
+
+**Cost.** As in 8459effd, a dump prints the array literal with the base type, so a restored definition does not round it.
+
+**Test.** `DomainValueTest.nullIfInDefinitionHasBaseType`, `comparandOfArrayDomainInViewHasBaseType` and
+`Version5ResultsTest.restoredCheckRoundsItsArrayLiteral` are expected to fail. `Version5ResultsTest` has the cases of the five scripts. Its tests of
+the casts and of the index repair were removed with them.

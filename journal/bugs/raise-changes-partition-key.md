@@ -13,6 +13,5 @@ domain.
 The raise now [keeps the earlier rules of the routines that stored expressions can reach](../cluster-version-5.md#the-raise).
 
 **Cost.** Those routines keep the results of version 4 until they are replaced or their mark is reset.
-One case is open: `NULLIF` of a `NOT NULL` domain that the key passes to a polymorphic routine. A cast would refuse its null.
 
-**Test.** `Version5ResultsTest.generatedColumnCheckAndPartitionKeyKeepTheirResults`; `polymorphicCallKeepsTheNotNullDomainOfNullIf` is expected to fail.
+**Test.** `Version5ResultsTest.generatedColumnCheckAndPartitionKeyKeepTheirResults`.

@@ -15,4 +15,4 @@ The raise now [keeps the earlier rules of the routines that stored expressions c
 
 **Cost.** Those routines keep the results of version 4 until they are replaced or their mark is reset.
 
-**Test.** `Version5ResultsTest.generatedColumnCheckAndPartitionKeyKeepTheirResults`, `checksOfDomainsKeepTheirResults` and `printedDefinitionKeepsTheMark`.
+**Test.** `Version5ResultsTest.generatedColumnCheckAndPartitionKeyKeepTheirResults`, `checksOfDomainsKeepTheirResults` and `restoredCheckAcceptsItsRows`.

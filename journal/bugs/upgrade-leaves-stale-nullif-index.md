@@ -8,8 +8,7 @@ Status: fixed
 
 **Cause.** Only immutable and SQL-standard bodies kept the domain of `NULLIF`, but those can call any routine.
 
-**Fix.** Every routine keeps it until version 5, whose raise repairs the index. That raise now also considers the result types of
-the routines that an expression reaches.
+**Fix.** Every routine keeps it until version 5, whose raise [marks the routines](../cluster-version-5.md#the-raise) that an index can reach.
 
 **Cost.** Other routines get PostgreSQL's type only from version 5.
 

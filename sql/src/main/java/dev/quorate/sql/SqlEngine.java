@@ -48,7 +48,7 @@ import dev.quorate.sql.settings.SessionSettings;
 import dev.quorate.sql.settings.Settings;
 import dev.quorate.sql.upgrade.Migration;
 import dev.quorate.sql.upgrade.MigrationTransactions;
-import dev.quorate.sql.upgrade.Version5Changes;
+import dev.quorate.sql.upgrade.Version4Routines;
 import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.NeedsCoordinatorException;
 import dev.quorate.transaction.StatementMemory;
@@ -177,10 +177,7 @@ public final class SqlEngine {
           createContext(
               SessionState.createInternal(DatabaseDefinition.DEFAULT_OID, 0), transaction);
       CatalogUpgrade.run(
-          context,
-          catalogStore,
-          version,
-          editor -> Migration.raiseClusterVersion(editor, version, context));
+          context, catalogStore, version, editor -> Migration.raiseClusterVersion(editor, version));
       return null;
     });
   }
@@ -191,15 +188,14 @@ public final class SqlEngine {
           transaction.lockSchema();
           Catalog catalog = getCatalog(transaction);
           return catalog.getClusterVersion() == ClusterVersion.V4
-              ? Version5Changes.listDatabasesToRewrite(catalog)
+              ? Version4Routines.listDatabaseOids(catalog)
               : List.of();
         });
     for (int databaseOid : databaseOids) {
       transaction.runStatement(() -> {
         ExecutionContext context =
             createContext(SessionState.createInternal(databaseOid, 0), transaction);
-        CatalogUpgrade.editDatabase(
-            context, catalogStore, editor -> Version5Changes.keepResults(editor, context));
+        CatalogUpgrade.editDatabase(context, catalogStore, Version4Routines::markRoutines);
         return null;
       });
     }

@@ -3,6 +3,7 @@ package dev.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.catalog.ClusterVersion;
+import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.upgrade.CatalogRecords;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,18 @@ class Version5ResultsTest {
       CREATE FUNCTION get_kind(quantity) RETURNS text IMMUTABLE RETURN 'domain';
       CREATE FUNCTION wrap_any(anyelement) RETURNS text IMMUTABLE LANGUAGE sql
         AS 'SELECT public.get_kind($1)';
+      CREATE DOMAIN present AS numeric CHECK (VALUE IS NOT NULL);
+      CREATE FUNCTION format_any(anyelement) RETURNS text IMMUTABLE LANGUAGE sql
+        AS $$SELECT coalesce($1::text, 'none')$$;
+      CREATE DOMAIN lengths AS numeric(4, 2)[];
+      CREATE FUNCTION get_default(id int, flag bool DEFAULT '{1.5}'::measurements = '{1.54}')
+        RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT flag::text';
+      CREATE PROCEDURE fold_in_place(INOUT value text) LANGUAGE plpgsql
+        AS 'BEGIN value := lower(value); END';
+      CREATE FUNCTION fold_volatile(value text) RETURNS text LANGUAGE plpgsql
+        AS 'DECLARE copy text COLLATE "C" := value; BEGIN CALL public.fold_in_place(copy); RETURN copy; END';
+      CREATE FUNCTION fold_call(text) RETURNS text IMMUTABLE LANGUAGE sql
+        AS 'SELECT public.fold_volatile($1)';
       CREATE TABLE item (
         id int PRIMARY KEY, code text COLLATE "C", title text, price amount, sizes measurements);
       INSERT INTO item SELECT id, id, id, id, '{}' FROM generate_series(2, 600) id;
@@ -91,11 +104,15 @@ class Version5ResultsTest {
     fold_dynamic(title)           | éa     | Éa
     fold_quoted(title)            | éa     | Éa
     fold_view(id)                 | éa     | Éa
-    wrap(price)                   | domain | base
+    wrap(price)                   | domain | domain
     wrap_stable(price)            | domain | base
-    wrap_result(id)               | domain | base
-    wrap_any(NULLIF(id::quantity, 0)) | domain | base
-    (sizes = '{1.54}')::text      | true   | false
+    wrap_result(id)               | domain | domain
+    wrap_any(NULLIF(id::quantity, 0)) | domain | domain
+    wrap_any(NULLIF(price, 0))    | domain | domain
+    format_any(NULLIF(id::present, 1)) | none | none
+    (sizes = '{1.54}')::text      | true   | true
+    get_default(id)               | true   | true
+    ('{1.54}' BETWEEN '{1.54}'::lengths AND sizes)::text | true | true
     fold(title)                   | éa     | éa
     fold(code COLLATE "default")  | éa     | éa
     fold_any(code)                | Éa     | Éa
@@ -145,29 +162,45 @@ class Version5ResultsTest {
 
   @ParameterizedTest
   @MethodSource("listExpressions")
-  void indexFindsItsRows(String expression, String oldResult, String newResult) {
+  void indexFindsItsRows(String expression, String oldResult) {
     // The planner ignores an index in which all rows have one key.
     String key = "CASE id WHEN 1 THEN " + expression + " END";
     session.execute("CREATE INDEX item_key ON item ((%s))".formatted(key));
-    boolean isRepaired = expression.contains("NULLIF") || expression.contains("sizes");
-    String lookup =
-        "SELECT 1 FROM item WHERE (%s) = '%s'".formatted(key, isRepaired ? newResult : oldResult);
+    // Unlike a query, a view has the operand types of the index.
+    session.execute(
+        "CREATE VIEW matching AS SELECT id FROM item WHERE (%s) = '%s'".formatted(key, oldResult));
+    String lookup = "SELECT id FROM matching";
 
     database.raiseClusterVersion();
-    assertThat(usesIndex(lookup)).isEqualTo(!isRepaired);
+    assertThat(usesIndex(lookup)).isTrue();
     database.migrate();
 
     assertThat(usesIndex(lookup)).isTrue();
-    assertThat(session.query(lookup + " AND id + 0 = 1")).containsExactly("1");
+    assertThat(session.query(lookup + " WHERE id + 0 = 1")).containsExactly("1");
     assertThat(CatalogRecords.findProblems(database, "item")).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cast to a NOT NULL domain would refuse the null, so the raise adds none",
-      withExceptions = AssertionError.class)
-  void polymorphicCallKeepsTheNotNullDomainOfNullIf() {
-    generatedColumnCheckAndPartitionKeyKeepTheirResults("wrap_any(NULLIF(price, 0))", "domain");
+  void tableWithTheOriginalCheckCanBeAttached() {
+    String columns = "(sizes measurements CONSTRAINT filled CHECK (sizes <> '{}'))";
+    session.execute("CREATE TABLE box " + columns + " PARTITION BY LIST (sizes)");
+    database.raiseClusterVersion();
+    session.execute("CREATE TABLE other " + columns);
+    session.execute("ALTER TABLE box ATTACH PARTITION other DEFAULT");
+  }
+
+  @Test
+  void markedPolymorphicRoutineHasTheCollationOfEachCall() {
+    session.execute(
+        """
+        CREATE FUNCTION fold_element(anyelement) RETURNS text IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN lower($1); END';
+        CREATE TABLE tag (title text CHECK (fold_element(title) <> ''))
+        """);
+    database.raiseClusterVersion();
+    assertThat(
+            session.query("SELECT fold_element(code), fold_element(title) FROM item WHERE id = 1"))
+        .containsExactly("Éa|éa");
   }
 
   @Test
@@ -191,8 +224,7 @@ class Version5ResultsTest {
   void removalOfTheMarkRebuildsIndexes(String removal) {
     session.execute("CREATE INDEX item_key ON item (fold(code))");
     database.raiseClusterVersion();
-    assertThat(session.query("SELECT proname, proconfig FROM pg_proc WHERE proconfig IS NOT NULL"))
-        .containsExactly("fold|{quorate.rules_version=4}");
+    assertThat(session.query("SELECT fold(code) FROM item WHERE id = 1")).containsExactly("éa");
 
     session.execute(removal);
     String lookup = "SELECT id FROM item WHERE fold(code) = 'Éa'";
@@ -201,50 +233,94 @@ class Version5ResultsTest {
   }
 
   @Test
-  void printedDefinitionKeepsTheMark() {
-    session.execute("CREATE INDEX ON item (fold(code))");
+  void markIsHiddenAndOutlastsResetAll() {
+    session.execute(
+        "ALTER FUNCTION fold SET search_path = public; CREATE INDEX ON item (fold(code))");
+    String query = "SELECT proconfig, pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'fold'";
+    List<String> expected = session.query(query);
     database.raiseClusterVersion();
-    String definition = session.query("SELECT pg_get_functiondef('fold'::regproc)").getFirst();
-    session.execute(definition.replace("public.fold", "public.restored"));
-    assertThat(session.query("SELECT restored(code) FROM item WHERE id = 1")).containsExactly("éa");
+    assertThat(session.query(query)).isEqualTo(expected);
+
+    session.execute("ALTER FUNCTION fold RESET ALL");
+    assertThat(session.query("SELECT proname FROM pg_proc WHERE proconfig IS NOT NULL")).isEmpty();
+    assertThat(session.query("SELECT fold(code) FROM item WHERE id = 1")).containsExactly("éa");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "fold(code) = 'éa'",
+        "fold(fold(code)) = 'éa'",
+        "fold(title COLLATE \"C\") = 'éa'",
+        "fold(title::name) = 'éa'",
+        "fold(code || '') = 'éa'",
+        "upper(fold(code)) = 'éA'",
+        "fold_any(code) = 'Éa'",
+        "wrap_any(NULLIF(price, 0)) = 'domain'",
+        "get_kind(NULLIF(price, 0)) = 'domain'"
+      })
+  void restoredCheckAcceptsItsRows(String condition) {
+    session.execute(
+        "CREATE TABLE part (LIKE item, CONSTRAINT kept CHECK (%s))".formatted(condition));
+    session.execute("INSERT INTO part SELECT * FROM item WHERE id = 1");
+    database.raiseClusterVersion();
+    String check =
+        session
+            .query("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'kept'")
+            .getFirst();
+    restoreFunction("fold");
+    session.execute("ALTER TABLE part DROP CONSTRAINT kept, ADD " + check);
   }
 
   @Test
-  void markedRoutineEvaluatesATablesExpressionsByTheirOwnRules() {
+  @ExpectedToFail(
+      value = "A dump omits the mark, so a restored routine uses its arguments' collation",
+      withExceptions = AssertionError.class)
+  void restoredGeneratedColumnKeepsItsResult() {
+    session.execute("ALTER TABLE item ADD result text GENERATED ALWAYS AS (fold(code)) STORED");
+    database.raiseClusterVersion();
+    restoreFunction("fold");
+    session.execute("UPDATE item SET code = code");
+    assertThat(session.query("SELECT result FROM item WHERE id = 1")).containsExactly("éa");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The literal is printed with the base type, so it is no longer rounded",
+      withExceptions = SqlException.class)
+  void restoredCheckRoundsItsArrayLiteral() {
+    restoredCheckAcceptsItsRows("sizes = '{1.54}'");
+  }
+
+  @Test
+  void procedureThatAVolatileFunctionCallsKeepsItsResult() {
+    session.execute("CREATE TABLE tag (title text CHECK (fold_call(title) = 'éa'))");
+    database.raiseClusterVersion();
+    session.execute("INSERT INTO tag VALUES ('ÉA')");
+  }
+
+  @Test
+  void markThatIsSetAfterARestoreKeepsTheResult() {
+    database.raiseClusterVersion();
+    session.execute("ALTER FUNCTION fold SET quorate.rules_version = 4");
+    assertThat(session.query("SELECT fold(code) FROM item WHERE id = 1")).containsExactly("éa");
+  }
+
+  @Test
+  void procedureThatNoBodyNamesIsNotMarked() {
     session.execute(
         """
         CREATE INDEX ON item (fold_dynamic(title));
-        CREATE PROCEDURE add_item() LANGUAGE plpgsql
-          AS $$BEGIN INSERT INTO box VALUES ('{1.5}'); COMMIT; END$$
+        CREATE PROCEDURE add_item(code text) LANGUAGE plpgsql
+          AS $$BEGIN INSERT INTO item VALUES (0, lower(code), '', 1); COMMIT; END$$
         """);
     database.raiseClusterVersion();
-    session.execute(
-        "CREATE TABLE box (sizes measurements, matches bool GENERATED ALWAYS AS (sizes = '{1.54}') STORED)");
-    session.execute("CALL add_item()");
-    assertThat(session.query("SELECT matches::text FROM box")).containsExactly("false");
+    session.execute("CALL add_item('ÉA' COLLATE \"C\")");
+    assertThat(session.query("SELECT code FROM item WHERE id = 0")).containsExactly("Éa");
   }
 
   @Test
-  void exclusionConstraintHoldsBeforeAndAfterItsRepair() {
-    session.execute(
-        """
-        CREATE EXTENSION btree_gist;
-        CREATE TABLE booking (sizes measurements, days int4range,
-          EXCLUDE USING gist ((sizes = '{1.54}') WITH =, days WITH &&));
-        INSERT INTO booking VALUES ('{1.5}', '[1,5)')
-        """);
-    database.raiseClusterVersion();
-    String conflictingInsert = "INSERT INTO booking VALUES ('{2}', '[4,6)')";
-    assertThat(session.getSqlState(conflictingInsert)).isEqualTo("23P01");
-    session.execute(
-        "INSERT INTO booking VALUES (NULL, '[1,5)'), ('{2}', '[6,7)'); UPDATE booking SET days = days * '[2,9)'");
-    database.migrate();
-    assertThat(session.getSqlState(conflictingInsert)).isEqualTo("23P01");
-    assertThat(CatalogRecords.findProblems(database, "booking")).isEmpty();
-  }
-
-  @Test
-  void exclusionConstraintThatRowsNowViolateIsReportedAndEnforced() {
+  void exclusionConstraintKeepsItsResults() {
     session.execute(
         """
         CREATE EXTENSION btree_gist;
@@ -254,8 +330,8 @@ class Version5ResultsTest {
         """);
     database.raiseClusterVersion();
     database.migrate();
-    assertThat(CatalogRecords.findProblems(database, "booking")).asString().contains("conflicts");
-    assertThat(session.getSqlState("INSERT INTO booking VALUES ('{2}', '[5,6)')"))
+    assertThat(CatalogRecords.findProblems(database, "booking")).isEmpty();
+    assertThat(session.getSqlState("INSERT INTO booking VALUES ('{1.5}', '[5,6)')"))
         .isEqualTo("23P01");
   }
 
@@ -356,6 +432,11 @@ class Version5ResultsTest {
         .containsExactly("{NULL}", "{NULL}");
     assertThat(session.getSqlState("UPDATE item SET price = (SELECT value FROM price)"))
         .isEqualTo("23502");
+  }
+
+  private void restoreFunction(String name) {
+    session.execute(
+        session.query("SELECT pg_get_functiondef('%s'::regproc)".formatted(name)).getFirst());
   }
 
   private boolean usesIndex(String query) {

@@ -63,7 +63,6 @@ public final class BindingTrace {
   private final Map<Integer, QualifiedName> qualifiedColumnsByOffset = new HashMap<>();
   private final Set<List<Integer>> namedColumns = new HashSet<>();
   private final Set<Integer> keyOids = new TreeSet<>();
-  private final OperandDomains operandDomains = new OperandDomains();
 
   /** Binds the query of {@code view}, and records its meaning. */
   public void bindView(ViewDefinition view, ExecutionContext context) {
@@ -117,10 +116,6 @@ public final class BindingTrace {
   /** Returns the OIDs of the constraints that GROUP BY or ON CONFLICT ON CONSTRAINT needs. */
   public Set<Integer> getKeyOids() {
     return keyOids;
-  }
-
-  public OperandDomains getOperandDomains() {
-    return operandDomains;
   }
 
   void recordKey(Constraint.Unique key) {

@@ -76,12 +76,19 @@ public final class ExplicitForm {
         form::rewriteNode);
   }
 
-  /** {@code expression} calls the row of {@code table} by each of {@code referenceNames}. */
+  /**
+   * {@code expression} calls the row of {@code table} by each of {@code referenceNames}.
+   *
+   * @param isCheck whether to write the collations that keep a restored check's result. Queries
+   *     would not match an index or a partition key that had them.
+   */
   public static Expr expandExpression(
       Expr expression,
       @Nullable Table table,
       List<String> referenceNames,
+      boolean isCheck,
       ExecutionContext context) {
+    ExplicitForm form = new ExplicitForm();
     Binder binder = Binder.createForDefinitions(context);
     Scope scope = binder.createScope();
     for (String name : referenceNames) {
@@ -94,7 +101,10 @@ public final class ExplicitForm {
         copy -> {
           var _ = expressions.bind(copy);
         },
-        new ExplicitForm()::rewriteNode);
+        (casts, bound, copy) -> {
+          Object node = form.rewriteNode(casts, bound, copy);
+          return isCheck ? casts.addCollation(bound, node) : node;
+        });
   }
 
   /** {@code statement} has no FROM clause and no keys. {@code binder} knows its parameters. */
@@ -166,7 +176,12 @@ public final class ExplicitForm {
           case Expr.Conditional call when call.kind() == Expr.ConditionalKind.NULLIF ->
               new Expr.Conditional(
                   call.kind(),
-                  call.arguments().stream().map(value -> adjustOperand(value, "=", casts)).toList(),
+                  List.of(
+                      // In a definition, the result has this operand's domain.
+                      domainsByValue.containsKey(call.arguments().getFirst())
+                          ? call.arguments().getFirst()
+                          : adjustOperand(call.arguments().getFirst(), "=", casts),
+                      adjustOperand(call.arguments().getLast(), "=", casts)),
                   call.position());
           case Expr.Cast cast when isRedundant((Expr.Cast) bound, casts) -> cast.operand();
           case Expr.FunctionCall call

@@ -468,22 +468,18 @@ final class ExpressionBinder {
         && !cast.type().is(value.type())) {
       ExecutionContext context = scope.statement.context;
       if (context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V3)) {
-        return retainDomain(expr, Constructs.createNullIfBeforeCast(cast, equality.right()));
+        return retainDomain(Constructs.createNullIfBeforeCast(cast, equality.right()));
       }
       // The upgrade writes the cast into the stored definition, which expects its type.
       castType = cast.type();
     }
     scope.statement.nullIfCasts.recordCall(expr, castType);
-    return retainDomain(expr, Constructs.createNullIf(equality));
+    return retainDomain(Constructs.createNullIf(equality));
   }
 
   /** See {@link Scope#keepsOperandDomain}. The domain of {@code nullIf} selects overloads. */
-  private Scalar retainDomain(Expr.Conditional expr, Scalar nullIf) {
+  private Scalar retainDomain(Scalar nullIf) {
     DataType operandType = nullIf.getChildren().getFirst().type();
-    BindingTrace trace = scope.statement.findTrace();
-    if (trace != null && operandType.isDomain()) {
-      trace.getOperandDomains().recordNullIf(expr, operandType, scope.statement);
-    }
     if (!operandType.isDomain() || !scope.keepsOperandDomain()) {
       return nullIf;
     }

@@ -292,13 +292,8 @@ final class FromBinder {
     List<Scalar> values = new ArrayList<>();
     for (Column column : view.columns()) {
       Scalar value = outputs.get(values.size()).value();
-      // A view of cluster version 4 declares an array of a domain for one of NULLIF's base type.
-      boolean lacksOnlyDomain =
-          value.type().isSubarray()
-              && column.type().isSubarray()
-              && value.type().getElementType().is(column.type().getElementType());
       values.add(
-          value.type().is(column.type()) || lacksOnlyDomain
+          value.type().is(column.type())
               ? value
               : statement.coercions.coerce(value, column.type(), CastContext.EXPLICIT));
     }

@@ -10,9 +10,11 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.function.CastContext;
 import dev.quorate.sql.function.Casts;
 import dev.quorate.sql.function.FunctionDefinition;
+import dev.quorate.sql.type.Collation;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -37,6 +39,10 @@ final class ImplicitCasts {
 
   /** For each node, how many more operators took it than casts. */
   private final IdentityHashMap<Object, Integer> uncastUseCounts = new IdentityHashMap<>();
+
+  /** The arguments whose collation C a routine with the rules of cluster version 4 ignores. */
+  private final Set<Object> nodesWithIgnoredCollation =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
   final StatementState statement;
 
@@ -156,6 +162,35 @@ final class ImplicitCasts {
         arguments.stream().skip(types.size() - 1L).forEach(syntaxByValue::remove);
       }
     }
+  }
+
+  void recordIgnoredCollation(Scalar argument) {
+    Expr syntax = syntaxByValue.get(argument);
+    if (syntax != null && Collations.derive(List.of(argument)) == Collation.C) {
+      nodesWithIgnoredCollation.add(syntax);
+    }
+  }
+
+  /**
+   * Gives an argument whose collation is ignored the default one, and its call's result C again, so
+   * that the text has the same result if the routine uses its arguments' collation.
+   */
+  Object addCollation(Object bound, Object copy) {
+    DataType target = findTarget(bound);
+    if (target != null && !target.isCollatable()) {
+      return copy;
+    }
+    if (nodesWithIgnoredCollation.contains(bound)) {
+      return new Expr.Collate((Expr) copy, QualifiedName.of("default"), Position.NONE);
+    }
+    return bound instanceof Expr.FunctionCall call
+            && getType(bound).isCollatable()
+            && call.arguments().stream()
+                .map(argument ->
+                    argument instanceof Expr.NamedArgument named ? named.value() : argument)
+                .anyMatch(nodesWithIgnoredCollation::contains)
+        ? new Expr.Collate((Expr) copy, QualifiedName.of("C"), Position.NONE)
+        : copy;
   }
 
   void recordOperand(Scalar operand) {

@@ -100,13 +100,6 @@ final class OperatorBinder {
     if (!isVector(otherType) || !operand.type().is(Types.UNKNOWN)) {
       return operand;
     }
-    BindingTrace trace = scope.statement.findTrace();
-    if (trace != null
-        && otherType.isDomain()
-        && operand instanceof Constant literal
-        && literal.value() != null) {
-      trace.getOperandDomains().recordLiteral(literal.value(), otherType, scope.statement);
-    }
     boolean keepsDomain =
         otherType.isDomain() && !(operand instanceof Parameter) && scope.keepsOperandDomain();
     return coercions.coerceArgument(operand, keepsDomain ? otherType : otherType.getBaseType());

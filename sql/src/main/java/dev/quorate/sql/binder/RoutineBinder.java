@@ -182,10 +182,12 @@ final class RoutineBinder {
     if (routine.body().language().equals(InstalledExtension.LANGUAGE)) {
       return bindExtensionCall(inputs, parameterTypes);
     }
-    if (trace != null
-        && RoutineTypes.listParameterTypes(catalog, routine).stream()
-            .anyMatch(PolymorphicTypes::isPolymorphic)) {
-      trace.getOperandDomains().recordPolymorphicCall();
+    if (statement.implicitCasts != null
+        && routine.attributes().usesVersion4Rules()
+        && !routine.body().isStandard()
+        && Collations.derive(inputs) == Collation.C
+        && declaredTypes.stream().noneMatch(PolymorphicTypes::isPolymorphic)) {
+      writtenArguments.forEach(statement.implicitCasts::recordIgnoredCollation);
     }
     Collation collation = deriveCollation(inputs);
     parameterTypes.replaceAll(collation::applyToDeclaration);

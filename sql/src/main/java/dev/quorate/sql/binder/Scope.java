@@ -72,21 +72,17 @@ public final class Scope {
 
   /**
    * Returns whether an operand keeps a domain where PostgreSQL gives it the base type. It does in
-   * definitions and routines before cluster version 5, and in routines that keep the earlier rules,
-   * because stored keys and values depend on the result.
+   * definitions, because stored keys, values and column types depend on the result. Before cluster
+   * version 5 it does in every routine, which an index's function can call.
    */
   boolean keepsOperandDomain() {
-    if (resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
-      // A table's expressions have one result, also where such a routine evaluates them.
-      return !clause.isStoredExpression()
-          && statement.variables != null
-          && statement.variables.usesVersion4Rules();
-    }
     return clause.isStoredExpression()
         || statement.definesView
         || resolver.isForStoredText()
         || statement.literals.isInStoredText()
-        || statement.variables != null;
+        || (statement.variables != null
+            && (statement.variables.keepsOperandDomain()
+                || !resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)));
   }
 
   Scope withoutSources() {

@@ -126,8 +126,8 @@ public record RoutineDefinition(
       float cost,
       float rowCount,
       Map<String, String> settings) {
-    /** This mark has the form of a SET clause, so that a dump keeps it and RESET removes it. */
-    private static final String RULES_VERSION = "quorate.rules_version";
+    /** This mark is stored as a SET clause, so that ALTER FUNCTION can set and reset it. */
+    public static final String RULES_VERSION = "quorate.rules_version";
 
     /** Returns whether the routine keeps the collations and operand types of cluster version 4. */
     public boolean usesVersion4Rules() {
@@ -148,9 +148,17 @@ public record RoutineDefinition(
           Collections.unmodifiableMap(marked));
     }
 
-    /** Returns the settings that a call applies. The mark alone must not prevent a COMMIT. */
-    public Map<String, String> listCallSettings() {
-      return settings.size() == 1 && usesVersion4Rules() ? Map.of() : settings;
+    /**
+     * Returns the settings that a call applies and a dump prints. PostgreSQL would accept the mark
+     * only from a superuser.
+     */
+    public Map<String, String> listVisibleSettings() {
+      if (!usesVersion4Rules()) {
+        return settings;
+      }
+      Map<String, String> visible = new LinkedHashMap<>(settings);
+      visible.remove(RULES_VERSION);
+      return visible;
     }
   }
 
@@ -265,6 +273,13 @@ public record RoutineDefinition(
         && parameters.equals(old.parameters)
         && attributes.isStrict == old.attributes.isStrict
         && attributes.settings.equals(old.attributes.settings);
+  }
+
+  /** Returns whether stored results can depend on the domains of the body's operands. */
+  public boolean keepsOperandDomain() {
+    return body.isStandard()
+        || attributes.volatility == Volatility.IMMUTABLE
+        || attributes.usesVersion4Rules();
   }
 
   public boolean isRangeConstructor() {

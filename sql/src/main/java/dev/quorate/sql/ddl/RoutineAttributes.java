@@ -108,7 +108,8 @@ final class RoutineAttributes {
     for (RoutineStatement.SettingClause clause : clauses) {
       String name = clause.name();
       if (name == null) {
-        values.clear();
+        // RESET ALL must not change results by removing a mark that the user cannot see.
+        values.keySet().retainAll(Set.of(Attributes.RULES_VERSION));
         continue;
       }
       String value =

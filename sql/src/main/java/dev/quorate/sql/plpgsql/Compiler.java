@@ -68,8 +68,8 @@ final class Compiler {
     return routine.collation();
   }
 
-  boolean usesVersion4Rules() {
-    return routine.definition().attributes().usesVersion4Rules();
+  boolean keepsOperandDomain() {
+    return routine.definition().keepsOperandDomain();
   }
 
   private boolean isTrigger() {

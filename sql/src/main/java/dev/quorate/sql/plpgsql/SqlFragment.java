@@ -103,8 +103,8 @@ final class SqlFragment {
     }
 
     @Override
-    public boolean usesVersion4Rules() {
-      return usesVersion4Rules;
+    public boolean keepsOperandDomain() {
+      return keepsOperandDomain;
     }
 
     @Override
@@ -138,7 +138,7 @@ final class SqlFragment {
   private final String text;
   private final int prefixLength;
   private final VariableResolver.ConflictRule conflictRule;
-  private final boolean usesVersion4Rules;
+  private final boolean keepsOperandDomain;
 
   /** Null if the text is refused, which is an error only when execution reaches it. */
   private final @Nullable ParsedStatement parsed;
@@ -160,7 +160,7 @@ final class SqlFragment {
     this.text = prefix + text;
     prefixLength = prefix.length();
     conflictRule = compiler.conflictRule;
-    usesVersion4Rules = compiler.usesVersion4Rules();
+    keepsOperandDomain = compiler.keepsOperandDomain();
     parsed = parseUnlessRefused(compiler.checksSyntax);
     if (parsed != null && seesVariables(parsed.statement())) {
       findReferences(parsed, compiler.namespace);

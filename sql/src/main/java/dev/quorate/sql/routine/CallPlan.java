@@ -37,7 +37,7 @@ public final class CallPlan implements StatementPlan {
     // As in PostgreSQL, a procedure that changes the role or the settings cannot commit.
     mayEndTransaction =
         !procedure.attributes().isSecurityDefiner()
-            && procedure.attributes().listCallSettings().isEmpty()
+            && procedure.attributes().listVisibleSettings().isEmpty()
             && context
                 .getEnvironment()
                 .routines()

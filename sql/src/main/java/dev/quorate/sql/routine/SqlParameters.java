@@ -27,12 +27,12 @@ public final class SqlParameters implements VariableResolver {
   private final List<FieldSource> fieldSources = new ArrayList<>();
   private final Map<List<String>, Integer> indexesByName = new HashMap<>();
   private final String routineName;
-  private final boolean usesVersion4Rules;
+  private final boolean keepsOperandDomain;
   private final RoutineDefinition.Body body;
 
   public SqlParameters(ResolvedRoutine routine) {
     routineName = routine.definition().name();
-    usesVersion4Rules = routine.definition().attributes().usesVersion4Rules();
+    keepsOperandDomain = routine.definition().keepsOperandDomain();
     body = routine.definition().body();
     List<RoutineDefinition.Parameter> declared = routine.definition().parameters();
     inputPositions =
@@ -54,8 +54,8 @@ public final class SqlParameters implements VariableResolver {
   }
 
   @Override
-  public boolean usesVersion4Rules() {
-    return usesVersion4Rules;
+  public boolean keepsOperandDomain() {
+    return keepsOperandDomain;
   }
 
   public List<DataType> getTypes() {

@@ -19,12 +19,18 @@ import java.util.stream.Collectors;
 
 /** The languages of an engine, and the routines that they have compiled. It is thread-safe. */
 public final class RoutineCache {
-  /** The environment is the caller's, which determines the routine's own. */
+  /**
+   * The environment is the caller's, which determines the routine's own.
+   *
+   * @param typeCollations those of the parameter types and the result type, which {@link
+   *     DataType#equals} ignores. A polymorphic type has its argument's at every cluster version.
+   */
   record Key(
       Catalog catalog,
       Settings.Environment environment,
       int routineOid,
       List<DataType> parameterTypes,
+      List<Collation> typeCollations,
       DataType resultType,
       Collation collation,
       int triggerRelationOid,

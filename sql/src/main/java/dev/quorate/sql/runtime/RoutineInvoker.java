@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +145,7 @@ public final class RoutineInvoker {
     if (attributes.isSecurityDefiner()) {
       context.getSecurity().assumedRole = catalog.get(Role.class, definition.acl().ownerOid());
     }
-    RoutineSettings settings = RoutineSettings.apply(attributes.listCallSettings(), context);
+    RoutineSettings settings = RoutineSettings.apply(attributes.listVisibleSettings(), context);
     try (var _ = RoutineMemory.open(arguments)) {
       if (last == null) {
         last =
@@ -200,6 +201,9 @@ public final class RoutineInvoker {
             callerEnvironment,
             oid,
             parameterTypes,
+            Stream.concat(parameterTypes.stream(), Stream.of(resultType))
+                .map(DataType::getCollation)
+                .toList(),
             resultType,
             collation,
             triggerRelation == null ? 0 : triggerRelation.oid(),

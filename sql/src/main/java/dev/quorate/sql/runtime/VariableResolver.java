@@ -14,8 +14,8 @@ public interface VariableResolver {
 
   ConflictRule getConflictRule();
 
-  /** Returns whether the routine keeps the operand types of cluster version 4. */
-  boolean usesVersion4Rules();
+  /** Returns {@code keepsOperandDomain} of the routine's definition. */
+  boolean keepsOperandDomain();
 
   /** Returns the resolver of the statement's other names, given that of the routine's caller. */
   default NameResolver adaptResolver(NameResolver resolver) {

@@ -59,19 +59,19 @@ final class DefinitionPrinter {
       return SqlPrinter.printDefinition(
           replaceExtensionCalls(createDeparser(condition).deparseCondition()), pretty);
     }
-    return printTree(Parser.parseExpression(stored), relation, UnaryOperator.identity());
+    return printTree(Parser.parseExpression(stored), relation, false, UnaryOperator.identity());
   }
 
   private String printTree(
-      Expr expression, @Nullable Relation relation, UnaryOperator<Expr> finisher) {
+      Expr expression, @Nullable Relation relation, boolean isCheck, UnaryOperator<Expr> finisher) {
     List<Expr> elements = expression instanceof Expr.Row row ? row.fields() : List.of(expression);
     return elements.stream()
-        .map(element -> finisher.apply(expandExpression(element, relation)))
+        .map(element -> finisher.apply(expandExpression(element, relation, isCheck)))
         .map(element -> SqlPrinter.printDefinition(element, pretty))
         .collect(Collectors.joining(", "));
   }
 
-  private Expr expandExpression(Expr expression, @Nullable Relation relation) {
+  private Expr expandExpression(Expr expression, @Nullable Relation relation, boolean isCheck) {
     Table table = relation == null ? null : TriggerConditions.toTable(relation);
     // Only the condition of a trigger has qualified columns.
     boolean isQualified =
@@ -81,7 +81,8 @@ final class DefinitionPrinter {
         table == null ? List.of() : isQualified ? List.of("old", "new") : List.of(table.name());
     Expr explicit =
         tryBinding(
-            () -> ExplicitForm.expandExpression(expression, table, referenceNames, context),
+            () ->
+                ExplicitForm.expandExpression(expression, table, referenceNames, isCheck, context),
             () -> expression);
     return replaceExtensionCalls(names.translate(PrintedConstants.normalizeAll(explicit, context)));
   }
@@ -160,7 +161,11 @@ final class DefinitionPrinter {
       case Constraint.Check check ->
           "CHECK ("
               + (catalog.find(DomainType.class, table.oid()) == null
-                  ? printExpression(check.expression(), table)
+                  ? printTree(
+                      Parser.parseExpression(check.expression()),
+                      table,
+                      true,
+                      UnaryOperator.identity())
                   : printDomainCheck(check.expression(), table))
               + ")"
               + (check.noInherit() ? " NO INHERIT" : "")
@@ -193,6 +198,7 @@ final class DefinitionPrinter {
     return printTree(
             Parser.parseExpression(stored),
             domain,
+            true,
             condition ->
                 Trees.rewrite(
                     condition,
@@ -292,7 +298,7 @@ final class DefinitionPrinter {
       parsed = collate.operand();
       collation = " COLLATE " + Identifiers.quote(collate.collation());
     }
-    String text = printTree(parsed, table, UnaryOperator.identity());
+    String text = printTree(parsed, table, false, UnaryOperator.identity());
     boolean isBare =
         parsed instanceof Expr.FunctionCall
             || parsed instanceof Expr.Conditional

@@ -134,7 +134,7 @@ final class RoutinePrinter {
     text.append(" LANGUAGE ").append(body.language()).append('\n').append(printAttributes());
     routine
         .attributes()
-        .settings()
+        .listVisibleSettings()
         .forEach((name, value) -> text.append(printSetting(name, value)));
     if (body.isStandard()) {
       return text.append(printStandardBody()).append('\n').toString();

@@ -78,7 +78,7 @@ final class RoutineRows {
           .set("prorettype", routine.resultTypeOid())
           .set("prosrc", body.isStandard() ? "" : body.source())
           .set("prosqlbody", body.isStandard() ? body.source() : null)
-          .set("proconfig", formatSettings(attributes.settings()))
+          .set("proconfig", formatSettings(attributes.listVisibleSettings()))
           .set("proacl", AclItems.formatRoutineAcl(catalog, routine.acl()));
       setParameters(catalog, routine, rows);
     }

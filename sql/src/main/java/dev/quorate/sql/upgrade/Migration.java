@@ -42,13 +42,11 @@ public final class Migration {
    * Stores {@code version}, with every result that can differ from that of the present version as
    * unverified.
    */
-  public static void raiseClusterVersion(
-      CatalogEditor editor, ClusterVersion version, ExecutionContext context) {
+  public static void raiseClusterVersion(CatalogEditor editor, ClusterVersion version) {
     Catalog catalog = editor.getCatalog();
     if (catalog.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
+      // Version4Routines has kept the stored results.
       editor.put(catalog.getUpgradeState().withClusterVersion(version, editor.allocateId()));
-      // Earlier versions have neither routines nor domains.
-      Version5Changes.markIndexes(editor, context);
       return;
     }
     Set<Integer> storageIds =

@@ -26,12 +26,21 @@ import java.util.stream.Stream;
  * version 4. A needless mark changes no result, so every doubt is resolved by marking: nothing
  * depends on what a body computes, or on the syntax and search path of its calls.
  */
-final class Version4Routines {
+public final class Version4Routines {
   private static final Pattern WORD = Pattern.compile("u&|[\\p{L}\\p{N}_]+");
 
   private Version4Routines() {}
 
-  static void markRoutines(CatalogEditor editor) {
+  /** Returns the OIDs of the databases that need {@link #markRoutines}. */
+  public static List<Integer> listDatabaseOids(Catalog catalog) {
+    return catalog.listDatabaseCatalogs().stream()
+        .filter(database -> !database.list(RoutineDefinition.class).isEmpty())
+        .map(Catalog::getDatabaseOid)
+        .toList();
+  }
+
+  /** Marks the routines of the editor's database, while its version is still 4. */
+  public static void markRoutines(CatalogEditor editor) {
     for (RoutineDefinition routine : findReachable(editor.getCatalog())) {
       editor.put(routine.withAttributes(routine.attributes().withVersion4Rules()));
     }
@@ -77,7 +86,11 @@ final class Version4Routines {
             .forEach(text -> bodyWords.addAll(findWords(text)));
       }
     }
-    return !found.isEmpty() && mayCallIndirectly(catalog, bodyWords) ? routines : found;
+    if (!found.isEmpty() && mayCallIndirectly(catalog, bodyWords)) {
+      // Only the CALL of a volatile function reaches a procedure, and that has its name.
+      remaining.stream().filter(routine -> !routine.isProcedure()).forEach(found::add);
+    }
+    return found;
   }
 
   /** Dynamic SQL, a Unicode escape and a view can call a routine that no body names. */

@@ -35,29 +35,24 @@ the fix, its cost and its test.
 | [stored-definitions](stored-definitions.md) | A literal is stored as the text of its value, and a view keeps its old names | Differences from PostgreSQL: from 72 and 10 in one seed to none |
 | [system-catalogs](system-catalogs.md) | Rows are derived from the catalog when they are read | A lookup of one table costs two to three times PostgreSQL's |
 
-## Operations
-
-| Entry | Decision | Measured gain or cost |
-|---|---|---|
-| [monitoring](monitoring.md) | Each scan and writer gets its relation's counters when it is planned. The table views sum all nodes, and `pg_stat_database` shows one | postgres_exporter 0.11 scrapes with no error |
-| [subscriptions](subscriptions.md) | One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted | 24,900 to 28,500 ledger transactions a second on five nodes, against a goal of 24,000. A cutover stopped writes for 1.2 s |
-
 ## Operations and security
 
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [access-control](access-control.md) | Eight holes, each closed in a way that survives a rolling upgrade |  |
 | [cluster-version-4](cluster-version-4.md) | A node gives version 3's results until version 4 is raised, and only c8213dc3 can upgrade one node at a time | One rolling upgrade of five nodes at 414 writes a second lost nothing, with a longest write outage of 156 ms |
-| [cluster-version-5](cluster-version-5.md) | Gate the new peer formats on a version whose raise from 4 migrates nothing | The ledger commits 29,452 writes a second against 28,336 before, in the quietest run of each; the other runs follow the host's steal |
+| [cluster-version-5](cluster-version-5.md) | Gate the new peer formats and results on a version whose raise from 4 repairs only what they change | The ledger commits 29,452 writes a second against 28,336 before, in the quietest run of each; the other runs follow the host's steal |
 | [cluster-version](cluster-version.md) | A replicated version decides which formats may be written |  |
 | [diagnostics](diagnostics.md) | Statements are measured in the session, and waits are collected on demand | Costs 0.60-0.74% of CPU samples |
 | [disaster-recovery](disaster-recovery.md) | An offline command applies a survivor's whole log to a copy of its rows, and makes it the only voter of a new cluster; outcomes in the lost terms are NULL | No timing; tests check the outcomes of kept, lost and rolled-back transactions on real processes |
 | [known-holes](known-holes.md) | A known hole stays only if PostgreSQL has it too, or if no node can detect it. The others are fixed. | Each PostgreSQL result below is one run on a new 15.18 server. |
+| [monitoring](monitoring.md) | Each scan and writer gets its relation's counters when it is planned. The table views sum all nodes, and `pg_stat_database` shows one | postgres_exporter 0.11 scrapes with no error |
 | [operator-trial](operator-trial.md) | The release archive is operated from the manual alone | A rolling upgrade under load lost none of 40,841 writes |
 | [peer-security](peer-security.md) | Mutual TLS with a P-256 key derived from the cluster secret | 128 handshakes from 844-1,201 ms to 217-322 |
 | [point-in-time-recovery](point-in-time-recovery.md) | A client archives committed events, and incremental backups use hard links | 308 MB of log in a 57 MB archive, for 34 ms of CPU each MB |
 | [snapshots-and-repair](snapshots-and-repair.md) | A snapshot or backup is the files of a RocksDB checkpoint | A 77 MiB checkpoint transfers in 0.74-1.03 s |
 | [stale-indexes](stale-indexes.md) | After an upgrade, expression indexes are compared and repaired in place | 50,000 stale entries among 500,000 rows repaired in 33 s |
+| [subscriptions](subscriptions.md) | One thread of the coordinator applies groups of the publisher's transactions, each with the position after it. `quorate migrate` compares snapshots after writers have restarted | 24,900 to 28,500 ledger transactions a second on five nodes, against a goal of 24,000. A cutover stopped writes for 1.2 s |
 
 ## Replication and failover
 
@@ -170,6 +165,7 @@ the fix, its cost and its test.
 | [cost-of-fixes](cost-of-fixes.md) | Each correctness fix is measured by coverage and by CPU samples on its lines | 1.2% of the server's CPU in all, and at most 0.5% for one |
 | [design-review](design-review.md) | Three model reviews of structure, resource use and concurrency |  |
 | [differential-testing](differential-testing.md) | Statements from a typed grammar are compared with PostgreSQL | After the fixes, one difference in 100,000 expressions |
+| [fault-campaigns](fault-campaigns.md) | Keep the runs of the fault suite here, and only their conclusion in the manual | No run has lost or misread data. On overloaded hosts, runs miss the required rate and the three seconds |
 | [fault-testing](fault-testing.md) | Recorded histories of real processes are checked against each promise | 13 revealed commits and 12 outages over the limit found in c58b583 |
 | [routing-simulator](routing-simulator.md) | Real sessions and forwarding, checked against a serial model | Eight defects fixed; all 32 mutations detected |
 | [simulator](simulator.md) | Real replicas on a simulated clock, judged by their effects | About 16 ms of CPU for each seed |
@@ -179,6 +175,7 @@ the fix, its cost and its test.
 
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
+| [builds-beside-writers](builds-beside-writers.md) | A serializable `CREATE TABLE AS` or materialized view build validates its reads; only a temporary target is serialized at its snapshot | Correctness only. A build of over 1.5 s beside steady writers now gets 40001 unless it runs at READ COMMITTED |
 | [catalog-reads](catalog-reads.md) | Name lookups and catalog queries are validated, by ID |  |
 | [concurrency-control](concurrency-control.md) | Locked writes, reads validated by column and predicate, and a snapshot that advances |  |
 | [constraints](constraints.md) | Keys are locked whether present or not, and one deferred check serves every case | 50,000 upserts in 232-319 ms, against PostgreSQL's 433-556 |
@@ -195,16 +192,16 @@ the fix, its cost and its test.
 | [statement-frames](statement-frames.md) | A frame owns a statement's snapshot, write position and cursors, and each fetch is an ordinary statement that resumes one | Five expected failures pass. 480 generated transactions with interleaved portals match PostgreSQL 15 |
 | [undurable-commits](undurable-commits.md) | An update is evaluated on every value that a failover could leave | Costs 0.3 µs an update, and 30 ns for each pending version |
 
-## Bugs: documented difference
+## Bugs: 
 
-- [A cancel during an automatic SAVEPOINT misses a very long statement](bugs/autosave-discards-cancel-of-long-statement.md)
-- [A row lock ignores a `lock_timeout` from its statement's SET list or subquery](bugs/lock-timeout-in-set-ignored.md)
-- [A prepared statement's enum literal follows the label's name](bugs/prepared-enum-literal-follows-name.md)
-- [A literal that an unapplied migration makes a time value is read at its first use](bugs/unapplied-migration-delays-time-literal.md)
+- [](bugs/streamed-reader-fails-in-failover.md)
 
 ## Bugs: fixed
 
+- [A serializable lock by key missed an absent key of a partitioned table](bugs/absent-partitioned-key-is-not-locked.md)
 - [An added column captured the parameter of a body](bugs/added-column-captures-body-parameter.md)
+- [`ADD COLUMN` took quadratic time in the number of partitions](bugs/added-column-is-quadratic-in-partitions.md)
+- [`ADD COLUMN` got 2BP01 if a body had an unqualified column of that name](bugs/added-column-refused-under-body.md)
 - [A new column shifted the values after `*` in a body](bugs/added-column-shifts-body-select-list.md)
 - [Adding a field did not rebuild an index on a function's result](bugs/added-field-skips-function-index.md)
 - [pg_advisory_xact_lock returned without its lock](bugs/advisory-lock-not-taken-when-stale.md)
@@ -217,8 +214,11 @@ the fix, its cost and its test.
 - [A continued copy of the archive could not be restored](bugs/archive-copy-is-unreadable-after-continuation.md)
 - [`archive list --since` showed commits from before the archiver started](bugs/archive-list-ignores-period.md)
 - [archive list showed the batches of a bulk load as transactions](bugs/archive-list-misreports-bulk-load.md)
+- [archive list --table missed a partitioned table](bugs/archive-list-misses-partitioned-table.md)
 - [`archive list --table` missed the transactions of its table](bugs/archive-list-misses-qualified-table.md)
+- [`archive list` showed a large `COPY` as a discard](bugs/archive-list-reports-copy-as-discard.md)
 - [One wide row stopped the log archive for good](bugs/archive-stalls-on-wide-row.md)
+- [asyncpg lost rows of a `COPY TO` that took over 250 ms](bugs/asyncpg-copy-out-loses-rows.md)
 - [`ATTACH PARTITION` adopted a `NO INHERIT` check](bugs/attach-adopts-no-inherit-check.md)
 - [`ATTACH PARTITION` checked its rows against obsolete bounds](bugs/attach-checks-obsolete-ancestor-bounds.md)
 - [A routine could not add a partition while its caller only read the parent](bugs/attach-refused-in-reading-statement.md)
@@ -226,20 +226,30 @@ the fix, its cost and its test.
 - [A timeout between two autocommit attempts was lost](bugs/autocommit-retry-loses-timeout.md)
 - [An automatic SAVEPOINT that is the first to meet a failover fails](bugs/automatic-savepoint-meets-failover.md)
 - [With automatic savepoints, a lost transaction could not be ended](bugs/automatic-savepoint-prevents-rollback.md)
+- [A cancel during a driver's SAVEPOINT missed a long statement](bugs/autosave-discards-cancel-of-long-statement.md)
 - [With pgjdbc's autosave, a cancel during the automatic SAVEPOINT was discarded](bugs/autosave-discards-cancel.md)
 - [With pgjdbc's autosave, a failed SAVEPOINT silently undid the previous statement](bugs/autosave-undoes-previous-statement.md)
 - [A default idle timeout could end a backup](bugs/backup-inherits-idle-timeout.md)
+- [Four interrupted backups blocked the next for a minute](bugs/backup-refused-after-four-interruptions.md)
 - [A batch with wide parameters got no keep-alive](bugs/batch-gets-no-keep-alive.md)
 - [A batch with generated keys hung at sizes that PostgreSQL handles](bugs/batch-with-keys-deadlocks.md)
+- [`BETWEEN` refused a composite operand](bugs/between-refuses-composite-operand.md)
+- [BETWEEN refused rows of one composite field](bugs/between-refuses-one-field-rows.md)
+- [A binary `FETCH` from a text cursor blocked its event loop](bugs/binary-fetch-blocks-event-loop.md)
 - [A binary FETCH converted the rows from text](bugs/binary-fetch-goes-through-text.md)
 - [A binary subscription refused an array of an enum](bugs/binary-subscription-refuses-enum-array.md)
+- [Binary input accepted an `xid8` that text input refuses](bugs/binary-xid8-out-of-range.md)
 - [The snapshot of a Bind ignored another transaction's table lock](bugs/bind-snapshot-ignores-table-lock.md)
 - [A statement on a worker kept its lock on a deleted row](bugs/blocking-wait-keeps-lock-on-deleted-row.md)
 - [Checking a body ran a role's function as the superuser](bugs/body-check-runs-domain-as-superuser.md)
 - [A body did not depend on the columns that it reads](bugs/body-ignores-column-changes.md)
+- [The star of a `BEGIN ATOMIC` body followed new columns](bugs/body-star-follows-new-column.md)
+- [A bound write read its parameters in a later encoding](bugs/bound-parameter-has-later-encoding.md)
 - [A bound query that read only through a function missed the snapshot of its Bind](bugs/bound-portal-misses-function-snapshot.md)
 - [A bound portal followed a later search path, and an unnamed statement inferred its types again](bugs/bound-portal-resolves-names-late.md)
 - [Buffered rows kept the output settings of their computation](bugs/buffered-rows-keep-output-settings.md)
+- [`COMMENT ON TYPE int4` said that the type does not exist](bugs/built-in-type-does-not-exist.md)
+- [The built-in `uuid_generate_v4` hid a user's](bugs/built-in-uuid-function-hides-user-function.md)
 - [A statement combined revoked privileges with newer rows](bugs/bulk-insert-ignores-revoke.md)
 - [A bulk insert omitted a partition that was newer than its plan](bugs/bulk-insert-keeps-obsolete-plan.md)
 - [A load without a primary key stored fewer rows than it reported](bugs/bulk-insert-overwrites-rows-without-primary-key.md)
@@ -258,6 +268,8 @@ the fix, its cost and its test.
 - [`DROP COLUMN ... CASCADE` got 2BP01 for a column that a body writes](bugs/cascade-refused-for-written-column.md)
 - [An unindexed cascade scanned its table after each trigger that wrote](bugs/cascade-rescans-after-each-trigger.md)
 - [A snapshot that caught up during a commit could later get a needless 40001](bugs/catch-up-loses-snapshot.md)
+- [A member's catch-up postponed the switchover to a preferred voter](bugs/catch-up-postpones-priority-switchover.md)
+- [A catch-up stopped at a table or publication that it did not need](bugs/catch-up-replays-dropped-table.md)
 - [After a backward clock jump, the fault suite's nodes spun](bugs/clock-jumps-starve-fault-runs.md)
 - [After a clock was set back, a failover aborted transactions whose locks no one else had held](bugs/clock-step-refuses-replay.md)
 - [A brief clock step made restore --to-time omit later commits](bugs/clock-step-truncates-restore.md)
@@ -279,6 +291,7 @@ the fix, its cost and its test.
 - [`CREATE INDEX CONCURRENTLY` skipped the checks of other DDL](bugs/concurrent-index-skips-definition-checks.md)
 - [ON CONFLICT did not find a partial index whose predicate it implied](bugs/conflict-predicate-inference.md)
 - [COPY with a condition on a generated column skipped every row](bugs/copy-condition-reads-generated-column.md)
+- [A `COPY` with a foreign key or a serial column got 40001 from unrelated DDL](bugs/copy-fails-beside-unrelated-ddl.md)
 - [A large COPY got 54000 after a concurrent ANALYZE, or with a deferrable constraint](bugs/copy-loses-bulk-path.md)
 - [A bulk `COPY` lost the rows that a domain's check inserted](bugs/copy-loses-rows-of-domain-check.md)
 - [A subscription never copied a table of several large rows](bugs/copy-of-large-rows-never-fits.md)
@@ -303,23 +316,30 @@ the fix, its cost and its test.
 - [The cutover filled materialized views in UTC](bugs/cutover-refreshes-views-in-utc.md)
 - [A row store without its manifest was never quarantined](bugs/damaged-current-file-never-rebuilt.md)
 - [A log that was cut at startup forgot the voters that it had promoted](bugs/damaged-log-after-reboot-forgets-voters.md)
+- [An open transaction behind a damaged event blocked every rebuild](bugs/damaged-log-blocks-rebuild.md)
 - [A node that met a damaged block while it started halted](bugs/damaged-rows-at-start-halt.md)
 - [A database's default role stopped backups and the archiver](bugs/database-role-default-stops-archiver.md)
+- [`default` in a `DateStyle` ignored the session's initial value](bugs/date-style-default-ignores-initial-value.md)
 - [DECLARE ran side effects with no FETCH](bugs/declare-runs-side-effects.md)
 - [One wide row ended each node that streamed it to several slots](bugs/decoding-wide-row-ends-nodes.md)
 - [One deep CHECK made every rename fail](bugs/deep-check-breaks-every-rename.md)
+- [A handled violation of a default partition committed a cycle](bugs/default-partition-violation-is-not-validated.md)
 - [The catalogs printed a default's constant as it was typed](bugs/default-printed-as-typed.md)
 - [A deferrable unique constraint stopped a subscription](bugs/deferrable-unique-stops-subscription.md)
+- [A deferred unique or exclusion check deadlocked with an update of the conflicting row](bugs/deferred-duplicate-deadlocks-with-update.md)
 - [A deferred foreign key locked its parent row at the write](bugs/deferred-foreign-key-locks-early.md)
 - [A statement behind a deferred lock wait had no timeout, cancel or keep-alive](bugs/deferred-lock-wait-ignores-cancel.md)
+- [The notices of deferred triggers preceded those of their statement](bugs/deferred-notices-precede-statement.md)
 - [A deferred trigger's schema change leaked its transaction](bugs/deferred-trigger-ddl-leaks-transaction.md)
 - [A deferred trigger's schema change was stored but not announced](bugs/deferred-trigger-ddl-splits-catalog.md)
+- [A deferred trigger had the names from before a rename](bugs/deferred-trigger-keeps-old-names.md)
 - [A body called an overload that another role created later](bugs/definer-body-calls-later-overload.md)
 - [A new index or check did not conflict with a change of what its function uses](bugs/definition-does-not-lock-through-function.md)
 - [The rows of a portal could have other columns than its description](bugs/described-portal-returns-other-columns.md)
 - [`quorate dev` printed a restart command without shell quoting](bugs/dev-restart-command-unquoted.md)
 - [`DifferentialIT` stopped at seeds from 910001 and 920001](bugs/differential-seeds-stop-without-a-difference.md)
 - [DISCARD ALL returned before its advisory locks were released](bugs/discard-all-returns-before-unlock.md)
+- [A READ COMMITTED statement kept the lock of a key that it had skipped](bugs/discarded-lock-causes-deadlock.md)
 - [A discarded temporary table blocked DROP TYPE](bugs/discarded-table-blocks-drop-type.md)
 - [A disk that hung in a spilled commit stopped writes for a second for each 2 MB](bugs/disk-hang-in-spilled-commit-stops-writes.md)
 - [`VARIADIC` was accepted after `DISTINCT` or `ALL`](bugs/distinct-variadic-accepted.md)
@@ -334,8 +354,12 @@ the fix, its cost and its test.
 - [DROP ATTRIBUTE made two partition bounds equal](bugs/dropped-field-hides-partition.md)
 - [A dropped function made another session's temporary table unreadable](bugs/dropped-function-breaks-temporary-table.md)
 - [A restarted node kept the dropped schema public](bugs/dropped-public-schema-survives-on-follower.md)
+- [`DROP ROLE` ignored the temporary tables of other sessions](bugs/dropped-role-owns-temporary-table.md)
 - [A dropped superuser still administered the cluster in its open transaction](bugs/dropped-superuser-administers-cluster.md)
+- [A dump did not restore a body that uses another role's view](bugs/dump-fails-on-body-over-owned-view.md)
+- [A dump had no schema for a cast in function syntax](bugs/dump-leaves-function-style-cast-unqualified.md)
 - [`pg_depend` lacked the keys that a body needs](bugs/dump-omits-body-dependency-on-key.md)
+- [A dump had a domain before the range type that its default constructs](bugs/dump-orders-domain-before-range.md)
 - [A dump replaced a user's `uuid_generate_v4`](bugs/dump-replaces-user-uuid-function.md)
 - [PostgreSQL's dump of a view with a whole row did not restore](bugs/dumped-whole-row-cast.md)
 - [Two equal foreign keys cascaded an update twice](bugs/duplicate-foreign-key-cascades-twice.md)
@@ -348,6 +372,7 @@ the fix, its cost and its test.
 - [An index on a cast from text to an enum was accepted, and went stale when a label was renamed](bugs/enum-cast-index-stale-after-rename.md)
 - [The enum keys of a resolved autocommit write could not be read](bugs/enum-keys-unreadable-after-resolved-commit.md)
 - [A statement got XX000 for an enum label that was added while it waited](bugs/enum-label-internal-error.md)
+- [`EXECUTE` accepted `true` for an integer](bugs/execute-casts-arguments-explicitly.md)
 - [An Execute message for a declared cursor returned wrong rows](bugs/execute-of-cursor-returns-wrong-rows.md)
 - [`EXECUTE` passed an argument of a user-defined type as text](bugs/execute-passes-user-type-as-text.md)
 - [EXISTS over a locking LIMIT wrote the whole table](bugs/exists-reruns-locking-limit.md)
@@ -373,6 +398,7 @@ the fix, its cost and its test.
 - [A change of fields ignored trigger conditions](bugs/field-change-ignores-trigger-condition.md)
 - [Dropping the enum of a column indexed as (table).column made the database unreadable](bugs/field-index-makes-catalog-unreadable.md)
 - [Clients within the documented limits used up a node's file descriptors](bugs/file-limit-halts-node.md)
+- [A stream sent no keep-alive while it decoded rejected rows](bugs/filtered-transaction-stalls-subscriber.md)
 - [A query with many subqueries over wide rows was refused on an idle node](bugs/finished-subqueries-keep-wide-rows.md)
 - [A Flyway migration was applied twice after DDL on another object with the same name](bugs/flyway-migration-conflicts-with-same-name.md)
 - [A Flyway migration with `GRANT` or `ANALYZE` committed at every retry](bugs/flyway-migration-with-grant-commits-repeatedly.md)
@@ -391,18 +417,27 @@ the fix, its cost and its test.
 - [Followers with full disks counted as having space](bugs/full-followers-count-as-healthy.md)
 - [An UPDATE from a FULL JOIN skipped a row that had changed](bugs/full-join-update-lost.md)
 - [Each function call of a migration read the whole catalog](bugs/function-call-rereads-catalog-log.md)
+- [A function's parameter ignored the collation of its argument](bugs/function-ignores-argument-collation.md)
 - [A long scan of an index on a user's function got 53200](bugs/function-index-scan-exhausts-budget.md)
+- [A function could not lock a table in a READ ONLY or stale transaction](bugs/function-of-reader-cannot-lock-table.md)
 - [The domain of a generated column was checked in UTC](bugs/generated-column-checks-domain-in-utc.md)
 - [A follower computed a generated column with its own time zone rules](bugs/generated-column-uses-follower-time-zone.md)
 - [A getter between transactions got 40001, and failed the next transaction](bugs/getter-between-transactions-gets-40001.md)
 - [A getter threw 40001 after a resolved commit](bugs/getter-reports-commit-as-rolled-back.md)
 - [The entries of large GIN values exhausted the heap](bugs/gin-entries-exhaust-heap.md)
+- [Go's lib/pq lost its connection in a `COPY FROM STDIN` that took over 250 ms](bugs/go-copy-in-breaks-on-keep-alive.md)
+- [A handler caught an error that came from a placeholder of nextval](bugs/handler-catches-placeholder-overflow.md)
 - [A function with a handler did not find a cursor of the coordinator](bugs/handler-hides-coordinator-cursor.md)
 - [An exception handler hid a write that a stale snapshot refused](bugs/handler-hides-refused-write.md)
+- [A handler missed the error of LOCK TABLE NOWAIT](bugs/handler-misses-lock-table-nowait.md)
+- [A handler missed a lock timeout that its own block had set](bugs/handler-misses-lock-timeout.md)
 - [A voter that could not stand did not name the nodes that it awaited](bugs/health-omits-awaited-former-members.md)
+- [A held cursor printed a row's timestamps in the time zone of its commit](bugs/held-cursor-row-has-earlier-time-zone.md)
 - [DECLARE WITH HOLD sent its command tag before its error](bugs/held-cursor-tag-precedes-error.md)
 - [Concurrent queries that each held a wide row exhausted the heap](bugs/held-rows-exhaust-heap.md)
+- [A statement beyond the history limit missed a moved row whose key was reused](bugs/history-limit-misses-moved-row.md)
 - [`/status` showed the duplicate keys of an index without a login](bugs/http-status-shows-duplicate-keys.md)
+- [One follower with a hung applier slowed all large transactions](bugs/hung-follower-slows-batches.md)
 - [Idle connections to the HTTP port failed health checks](bugs/idle-connections-fail-health-checks.md)
 - [Hours without a write did not count toward the expiry of idempotency keys](bugs/idle-hours-delay-key-expiry.md)
 - [With pgjdbc's autosave, an ignored error of setSavepoint undid earlier rows](bugs/ignored-savepoint-error-undoes-rows.md)
@@ -411,9 +446,11 @@ the fix, its cost and its test.
 - [CREATE INDEX IF NOT EXISTS skipped the privilege check of the schema](bugs/index-if-not-exists-skips-privilege.md)
 - [An index rebuild ran the table owner's function under another role's search path](bugs/index-rebuild-uses-callers-search-path.md)
 - [An index's enum type was resolved with the reader's search path](bugs/index-uses-readers-search-path.md)
+- [A build in a routine, with a volatile function or of a published table never committed beside writers](bugs/indirect-build-fails-beside-writers.md)
 - [A parameter that was cast to a domain was truncated](bugs/inferred-domain-parameter-changes-value.md)
 - [An infinite RANGE offset gave wrong frames](bugs/infinite-range-offset.md)
 - [INSERT ... SELECT stored the wrong lastval() or currval()](bugs/insert-select-lastval.md)
+- [An insertion of a duplicate never ended after the rollback of a spilled update](bugs/insert-waits-for-own-undone-write.md)
 - [An interrupted cutover left the way back disabled](bugs/interrupted-cutover-leaves-reverse-disabled.md)
 - [A dump changed the default of an interval column with fields](bugs/interval-default-dumped-without-fields.md)
 - [A JDK update overwrote generated values that call a user's function](bugs/jdk-update-overwrites-generated-values.md)
@@ -443,6 +480,7 @@ the fix, its cost and its test.
 - [On slow disks, a healthy successor resigned before its first commit](bugs/ke8-successor-resigns-on-slow-disks.md)
 - [A load that filled the heap caused false elections](bugs/ke9-heavy-load-causes-election.md)
 - [FOR KEY SHARE NOWAIT could fail on the lock of a committed transaction](bugs/key-share-refused-after-commit.md)
+- [`FOR KEY SHARE SKIP LOCKED` returns a row that was released while it waited](bugs/key-share-skip-locked-returns-released-row.md)
 - [A deferred upsert on a table without a primary key got a needless 40001](bugs/keyless-upsert-race-gets-40001.md)
 - [One SIGKILL of the coordinator lost acknowledged rows of a table without a key](bugs/kill-loses-acknowledged-row.md)
 - [The first node of a grown cluster could create a second cluster](bugs/kl1-second-bootstrap.md)
@@ -456,6 +494,7 @@ the fix, its cost and its test.
 - [Two kinds of definition broke a dump](bugs/kl18-definitions-break-dumps.md)
 - [`json IS DISTINCT FROM NULL` was refused](bugs/kl19-distinct-from-null.md)
 - [`ON DELETE SET NULL (column)` was refused](bugs/kl19-on-delete-column-list.md)
+- [A READ ONLY transaction could take no ID or advisory lock after a query](bugs/kl19-read-only-locks.md)
 - [An old disk from the period with one voter elected itself](bugs/kl2-old-disk-of-only-voter.md)
 - [The daily comparison and backups kept obsolete files without limit](bugs/kl4-long-reads-keep-obsolete-files.md)
 - [Sequences and log segments were leaked](bugs/kl6-leaks.md)
@@ -469,20 +508,27 @@ the fix, its cost and its test.
 - [An old and an empty disk elected an intact laggard of their three-voter period](bugs/laggard-elected-in-obsolete-configuration.md)
 - [An old disk judged a candidate by its own configuration](bugs/laggard-of-a-later-configuration-elected.md)
 - [A node could not restart once the catalog was over half of its heap](bugs/large-catalog-prevents-restart.md)
+- [A large commit delayed the detection of a hung disk](bugs/large-commit-hides-hung-disk.md)
 - [One large published value ended each coordinator](bugs/large-published-value-stops-every-coordinator.md)
 - [A statement of over 128 KB hung behind a deferred lock wait](bugs/large-statement-hangs-session.md)
+- [A large write waited without end for the coordinator's hung row disk](bugs/large-write-waits-for-hung-row-disk.md)
 - [lastval returned another sequence's value after a repeated draw](bugs/lastval-stale-after-sequence-reset.md)
 - [A `COPY` that became a bulk load ran index functions on other rows as its own role](bugs/late-load-indexes-as-copying-role.md)
 - [A statement that met the end of a 2 s stall deposed the coordinator at once](bugs/late-waiter-deposes-coordinator.md)
 - [A recheck took a lateral row for absent if no column of its source was read](bugs/lateral-recheck-gives-nulls.md)
 - [Learners could outvote the voters in a verification](bugs/learners-outvote-voters-in-verification.md)
 - [LIKE gave the wrong error for a check or index with a whole-row reference](bugs/like-copies-whole-row-reference.md)
+- [LISTEN in a routine missed notifications](bugs/listen-in-routine-misses-notification.md)
 - [The channels of each savepoint exhausted the heap](bugs/listened-channels-exhaust-heap.md)
 - [A locale with its own digits corrupted password verifiers](bugs/locale-digits-corrupt-password-verifier.md)
 - [A session with an advisory lock got the coordinator's quorate_status()](bugs/lock-holder-gets-coordinator-status.md)
+- [`LOCK` also keeps the lock of a table that was renamed while it waited](bugs/lock-keeps-renamed-table.md)
 - [`LOCK` of a view got 42809](bugs/lock-of-a-view.md)
 - [A lock timeout within a savepoint aborted the whole transaction](bugs/lock-timeout-in-savepoint-aborts-transaction.md)
+- [A row lock ignores a `lock_timeout` from its statement's SET list or subquery](bugs/lock-timeout-in-set-ignored.md)
 - [Queries of quorate_locks beside a transaction with wide keys ended the coordinator](bugs/lock-view-exhausts-heap.md)
+- [A contended READ COMMITTED update was planned again at each lock wait](bugs/lock-wait-plans-statement-again.md)
+- [A READ COMMITTED statement's result depended on whether it waited on an event loop](bugs/lock-wait-undoes-statement.md)
 - [A locked join with ORDER BY and LIMIT returned wrong rows](bugs/locked-join-wrong-rows.md)
 - [`FOR UPDATE` by key did not lock its partition in a custom plan](bugs/locked-partition-row-is-truncated.md)
 - [A READ COMMITTED cursor got 40001 for DDL on a later partition](bugs/locking-cursor-fails-for-partition-default.md)
@@ -499,10 +545,12 @@ the fix, its cost and its test.
 - [MERGE got 21000 for a deleted row whose key another target had taken](bugs/merge-reused-key-gets-21000.md)
 - [MERGE did not recheck the second match of a changed row](bugs/merge-skips-recheck-on-second-match.md)
 - [The status metrics vanished after a node rebuilt its rows](bugs/metrics-vanish-after-rebuild.md)
+- [migrate --check accepted databases that did not migrate](bugs/migrate-check-accepts-unmigratable-database.md)
 - [An `ENABLE ALWAYS` trigger fired again during a migration](bugs/migrate-duplicates-rows-of-always-trigger.md)
 - [`quorate migrate` gave the source's roles the privileges of the cluster's](bugs/migrate-grants-existing-roles.md)
 - [`quorate migrate` hung on a silent node](bugs/migrate-hangs-on-silent-node.md)
 - [A `NOT VALID` check kept a migration from ever ending](bugs/migrate-never-copies-rows-of-not-valid-check.md)
+- [migrate omitted the settings of postgresql.conf](bugs/migrate-omits-server-settings.md)
 - [`quorate migrate` printed the password of a user mapping](bugs/migrate-prints-user-mapping-password.md)
 - [`quorate migrate` reported that it followed another source](bugs/migrate-reports-other-source-as-followed.md)
 - [A migration that an earlier release began with `--skip-refused` could not finish](bugs/migration-of-previous-release-cannot-finish.md)
@@ -513,6 +561,7 @@ the fix, its cost and its test.
 - [A function attached the parent of the partition that its caller wrote](bugs/nested-attach-of-ancestor-hides-row.md)
 - [A deferrable exclusion constraint admitted overlapping rows](bugs/nested-insert-passes-exclusion-constraint.md)
 - [A load in a function could be invisible to the rest of its READ COMMITTED transaction](bugs/nested-load-leaves-older-view.md)
+- [Nested and correlated subqueries were rechecked differently from PostgreSQL](bugs/nested-subquery-rechecked-after-lock-wait.md)
 - [A function's `ALTER TYPE` lost the row of its calling statement](bugs/nested-type-change-loses-rows.md)
 - [A trigger's lock hid a schema change from its statement](bugs/nested-write-hides-schema-change.md)
 - [Expressions within the nesting limit overflowed the stack](bugs/nesting-limit-overflows-stack.md)
@@ -557,6 +606,7 @@ the fix, its cost and its test.
 - [The replica identity of a partitioned table did not restore](bugs/partitioned-replica-identity-does-not-restore.md)
 - [A long password held the schema lock and could not be canceled](bugs/password-normalization-blocks-all-ddl.md)
 - [Constants were shown if the word "password" came after the 1,024th character](bugs/password-redaction-after-truncation.md)
+- [A paused coordinator's stream held the publisher's slot](bugs/paused-coordinator-holds-publishers-slot.md)
 - [A node that a test had paused still answered a request](bugs/paused-node-answers-a-request.md)
 - [`pg_cancel_backend` gave XX000 on a node that was paused](bugs/paused-node-cancel-gives-internal-error.md)
 - [A session lost the advisory lock of an open portal with no 57P01](bugs/paused-portal-hides-advisory-lock-loss.md)
@@ -571,6 +621,7 @@ the fix, its cost and its test.
 - [A pipeline's first statement checked deferred constraints at once](bugs/pipeline-checks-deferred-constraint-early.md)
 - [Prefetched statements shared one statement_timestamp()](bugs/pipeline-reuses-statement-timestamp.md)
 - [A pipelined COMMIT did not compute its `WITH HOLD` cursor](bugs/pipelined-commit-skips-held-cursor.md)
+- [A polymorphic routine kept the collation of its first call](bugs/polymorphic-routine-keeps-first-collation.md)
 - [A pool without autocommit lent the previous borrower's schema](bugs/pool-leaks-schema.md)
 - [A pool's close threw an error of class 08 just after a commit](bugs/pool-reset-fails-after-commit.md)
 - [A pool's reset of a schema that was never committed threw 08001 after a commit](bugs/pool-schema-reset-fails-after-commit.md)
@@ -580,6 +631,7 @@ the fix, its cost and its test.
 - [A cancel of a forwarded pipeline was discarded](bugs/prefetched-pipeline-loses-cancel.md)
 - [A prefix cache entry had the key of a row width](bugs/prefix-cache-key-collides-with-row-width.md)
 - [`PREPARE` dropped the domain of a parameter](bugs/prepare-drops-parameter-domain.md)
+- [A prepared statement's enum literal followed the label's name](bugs/prepared-enum-literal-follows-name.md)
 - [A prepared statement kept an enum label after an acknowledged migration](bugs/prepared-enum-literal-misses-acknowledged-ddl.md)
 - [A statement prepared beside unrelated DDL read its time literal in a later time zone](bugs/prepared-literal-uses-later-time-zone.md)
 - [After ADD COLUMN, postgres.js got 0A000 from every run of a prepared query](bugs/prepared-result-change-follows-bind.md)
@@ -589,29 +641,43 @@ the fix, its cost and its test.
 - [A dump truncated the default of a `bit` parameter](bugs/printed-default-truncates-bit-string.md)
 - [A printed `IN` list or `BETWEEN` could reload with another meaning, or not at all](bugs/printed-in-list-changes-meaning.md)
 - [A dump changed the type of `NULLIF` over dates](bugs/printed-nullif-changes-date-type.md)
+- [A printed `NULLIF` of a domain selected another overload](bugs/printed-nullif-selects-base-overload.md)
 - [A long privilege list ended the node](bugs/privilege-list-ends-node.md)
 - [Seven privilege rules differed from PostgreSQL](bugs/privilege-rules-differ.md)
 - [The manual promised less than before, in places that the known issues omitted](bugs/promises-narrowed-in-the-manual.md)
+- [A promotion that a failover interrupted could leave no coordinator](bugs/promotion-interrupted-by-failover.md)
 - [verify and prune accepted a backup of another history](bugs/prune-accepts-backup-of-other-history.md)
 - [An UPDATE of the documented size got 53200 after a large commit of wide rows](bugs/pruned-commit-retains-wide-rows.md)
 - [A migration made PostgreSQL 18 refuse updates](bugs/publication-breaks-updates-on-postgres-18.md)
 - [A query succeeded in a session that had lost its advisory lock](bugs/query-succeeds-after-advisory-lock-loss.md)
 - [A query timeout kept the wrapper on a paused node for 11 s](bugs/query-timeout-blocks-failover.md)
 - [A DDL statement that only waited made a writer fail with 40P01](bugs/queued-ddl-causes-false-deadlock.md)
+- [The raise to version 5 changed the results of partition keys](bugs/raise-changes-partition-key.md)
+- [The raise to version 5 left a violated check valid](bugs/raise-keeps-violated-check-valid.md)
+- [A unique index accepted the duplicate of a row that was uncommitted at the raise](bugs/raise-lets-unique-index-accept-duplicate.md)
+- [A dumped procedure could not commit in PostgreSQL](bugs/raise-mark-prevents-commit.md)
+- [PostgreSQL refused the dump of a marked routine](bugs/raise-mark-prevents-restore.md)
+- [The raise to version 5 missed a collation within a function's body](bugs/raise-misses-collation-in-body.md)
+- [The raise to version 5 overwrote a generated value that it does not change](bugs/raise-overwrites-generated-column.md)
 - [A read after a lock wait missed the previous holder's commit](bugs/read-after-lock-wait-misses-commit.md)
 - [A member of pg_read_all_data could advance every sequence](bugs/read-all-data-advances-sequences.md)
 - [A DO block could take no advisory lock in a READ ONLY transaction](bugs/read-only-do-block-cannot-lock.md)
+- [A READ ONLY function read its caller's snapshot at READ COMMITTED](bugs/read-only-function-keeps-snapshot.md)
 - [A READ ONLY transaction missed the commit of its lock's previous holder](bugs/read-only-lock-misses-holder-commit.md)
 - [LOCK TABLE got 25006 after a query in a READ ONLY transaction](bugs/read-only-lock-table-after-query.md)
 - [The manual omitted a READ ONLY transaction's 40001 for a table lock](bugs/read-only-lock-table-fails-in-failover.md)
 - [A READ ONLY transaction without a lock or an ID failed in a failover](bugs/read-only-sequence-reader-fails-in-failover.md)
+- [A READ ONLY transaction with a table lock got 40001 in every failover](bugs/read-only-table-lock-fails-in-failover.md)
 - [An unlock on a replica returned false and kept the lock](bugs/read-only-unlock-keeps-lock.md)
 - [A laggard never reached a member that had moved while it was down](bugs/readded-member-unreachable-for-laggard.md)
+- [A transaction on a node that was added again read its temporary table as empty](bugs/readded-node-reads-freed-temporary-table.md)
 - [A table that left and returned during its copy kept the old copy](bugs/readded-table-keeps-outdated-copy.md)
 - [A transaction that only read got 40001 in a failover after a long query](bugs/reader-fails-after-hand-over.md)
 - [A transaction that only read got 40001 at COMMIT](bugs/reader-fails-at-lost-commit.md)
 - [A reader got 40001 at its second advisory lock](bugs/reader-fails-at-second-advisory-lock.md)
+- [A reader lost its routines' cursors when its node was deposed](bugs/reader-loses-cursor-when-its-node-is-deposed.md)
 - [A transaction that only read got 40001 for a sequence's last_value](bugs/reader-of-sequence-fails-when-stale.md)
+- [A reader got 40001 for calling a volatile function](bugs/reader-of-volatile-function-gets-40001.md)
 - [`REASSIGN OWNED` gave the coordinator another catalog than the other nodes](bugs/reassign-owned-splits-catalog.md)
 - [A slow rebuild discarded its files when its source restarted](bugs/rebuild-discards-files-after-source-restart.md)
 - [A rebuild computed an index with another function than every session](bugs/rebuild-drops-schema-from-search-path.md)
@@ -628,7 +694,9 @@ the fix, its cost and its test.
 - [`recover --new-cluster` could recommend the survivor with fewer commits](bugs/recovery-ranks-survivor-by-short-log.md)
 - [Recursive queries did not follow PostgreSQL's rules for a self-reference](bugs/recursive-reference-rules.md)
 - [A referenced partition could become UNLOGGED](bugs/referenced-partition-becomes-unlogged.md)
+- [`REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` could commit a cycle](bugs/refresh-is-not-serializable.md)
 - [A refused Parse or Bind of a savepoint command was not reported at COMMIT](bugs/refused-savepoint-preparation-is-silent.md)
+- [A follower that returned from a partition locked rows for clients that had left](bugs/rejoined-node-locks-rows-for-departed-clients.md)
 - [A removed member's temporary tables were never freed](bugs/removed-member-keeps-temporary-tables.md)
 - [Another session's rename changed the meaning of a temporary table's expression](bugs/rename-breaks-temporary-expressions.md)
 - [A rename broke a table whose CHECK or index used its whole row](bugs/rename-breaks-whole-row-expression.md)
@@ -642,17 +710,23 @@ the fix, its cost and its test.
 - [A repeated restore with one cluster ID reused transaction IDs](bugs/repeated-restore-reuses-transaction-ids.md)
 - [The archiver joined the histories of two restores with one cluster ID](bugs/repeated-restore-splices-archive.md)
 - [member replace failed when it was repeated after its end](bugs/replace-is-not-repeatable.md)
+- [member replace promoted a node after a spare had replaced the old one](bugs/replace-promotes-beside-spare.md)
 - [Replacing every disk in turn lost a replication slot](bugs/replaced-disks-lose-slot.md)
 - [Replacing a field shifted the fields of stored literals](bugs/replaced-field-shifts-stored-literal.md)
 - [Replacing a partition key's function left rows in the wrong partitions](bugs/replaced-function-misplaces-partition-rows.md)
 - [Replacing a function left another session's temporary index stale](bugs/replaced-function-skips-temporary-index.md)
+- [A replay could move a lock that its digest omitted](bugs/replay-digest-omits-locks.md)
+- [A write after a failover waited for the replay of long statements](bugs/replay-exceeds-three-seconds.md)
 - [In a failover, a waiter can get a lock before its holder's replay](bugs/replay-follows-later-lock-holder.md)
+- [A replay that locked other rows ignored the new holder of its original lock](bugs/replay-ignores-holder-of-original-lock.md)
 - [A replay stored a value that setval had rewound under a table lock](bugs/replay-keeps-value-after-setval.md)
 - [A replay got 40001 although no one had held its locks](bugs/replay-refused-after-clock-jumps.md)
 - [A replay used a row ID that no durable commit had reserved](bugs/replay-reuses-undurable-row-id.md)
 - [The coordinator gave an update the sequence value that a local run drew for an insertion](bugs/replay-reuses-value-behind-row-lock.md)
+- [A replay gave the second update of a row an older sequence value than the first](bugs/replay-reverses-trigger-values.md)
 - [A subscription took an unchanged publisher for a restored one](bugs/replay-verifier-stops-after-added-table.md)
 - [A READ ONLY transaction committed a row](bugs/replay-writes-in-read-only-transaction.md)
+- [An administrative request waited 60 s for a replaced coordinator](bugs/request-waits-for-replaced-coordinator.md)
 - [A query that had consumed a slot was started again on the coordinator](bugs/rerouted-query-loses-slot-changes.md)
 - [A rerun gave a row a sequence value from before that row's last write](bugs/rerun-gives-row-an-older-sequence-value.md)
 - [A statement that moved to a worker kept sequence values whose lock it had released](bugs/rerun-keeps-sequence-value-without-lock.md)
@@ -671,14 +745,23 @@ the fix, its cost and its test.
 - [A dropped role's open transaction could go on writing a table that it had written](bugs/revoked-role-keeps-writing.md)
 - [A publisher's rewind during table copies was noticed only while its log was behind](bugs/rewind-during-table-copy-skips-changes.md)
 - [A concurrent setval reversed a transaction's serial IDs](bugs/rewind-reverses-ids.md)
+- [A publisher's restore was missed unless a new commit had another time](bugs/rewind-without-published-commit-is-missed.md)
 - [A subscription skipped the commits of a publisher that had gone back](bugs/rewound-publisher-changes-are-skipped.md)
 - [A rewrite that added a `serial` column got 40001 from unrelated DDL](bugs/rewrite-fails-for-unrelated-ddl.md)
 - [A withdrawn membership gave an open transaction the wrong policies](bugs/role-move-drops-restrictive-policy.md)
+- [ROLLBACK closed the cursor of a running FOR loop](bugs/rollback-closes-cursor-of-for-loop.md)
 - [After a schema change during a lock wait, a read after ROLLBACK missed the holder's commit](bugs/rollback-misses-commit-after-schema-change.md)
+- [ROLLBACK TO undid what routines had done before the savepoint](bugs/rollback-to-undoes-earlier-routine-state.md)
 - [A rolled-back `ALTER SEQUENCE` moved the stored sequence](bugs/rolled-back-alter-sequence-moves-sequence.md)
 - [A parameter that was a ROLLUP key became NULL in other outputs](bugs/rollup-nulls-parameter.md)
 - [ROLLUP treated two names of one column as one key](bugs/rollup-of-aliased-columns.md)
+- [A routine converted values with the catalog of its caller](bugs/routine-converts-with-old-catalog.md)
+- [A routine's cursor lost its name, position and savepoint when the client read it](bugs/routine-cursor-is-not-a-portal.md)
+- [FETCH from a routine's cursor needed USAGE on the schemas of its types](bugs/routine-cursor-needs-type-schema.md)
+- [An expression of a routine missed a table that was committed during its wait](bugs/routine-expression-misses-new-table.md)
+- [A routine's loop became slow after another session's schema change](bugs/routine-loop-slows-after-unrelated-ddl.md)
 - [Routines were refused for garbage and shared values](bugs/routine-memory-counts-garbage-and-shared-values.md)
+- [SET in a routine prevented a replay](bugs/routine-setting-prevents-replay.md)
 - [Recursive calls exhausted the heap](bugs/routine-variables-exhaust-heap.md)
 - [set_config under a row limit reported success and set nothing](bugs/row-limit-discards-set-config.md)
 - [A portal ran past its row limit if a view had the side effects](bugs/row-limit-ignored-through-view.md)
@@ -689,19 +772,28 @@ the fix, its cost and its test.
 - [Scans of narrow tables loaded the wide rows of others, past `--memory`](bugs/scans-load-wide-rows-of-other-tables.md)
 - [New indexes and sequences of a table did not need CREATE on its schema](bugs/schema-create-privilege-not-checked.md)
 - [The holder of the schema lock queued behind other long statements](bugs/schema-lock-holder-queues.md)
+- [Schema changes waited for, or failed, those of other databases](bugs/schema-lock-spans-databases.md)
 - [A `setSchema` that met its node's failure survived the rollback](bugs/schema-set-in-lost-transaction-leaks.md)
 - [A row lock ignores a `lock_timeout` that its query's select list sets](bugs/select-list-lock-timeout-ignored.md)
 - [A type change of both sides of a partitioned table's key to itself failed](bugs/self-referencing-partitions-refuse-type-change.md)
+- [`textsend` ignored `client_encoding`](bugs/send-function-ignores-client-encoding.md)
 - [Sequence values ignored the order of a row lock if the row's bytes were unchanged](bugs/sequence-drawn-before-row-lock.md)
 - [A query ignored its own `set_config('lock_timeout', ...)`](bugs/set-config-lock-timeout-ignored.md)
 - [SET SCHEMA, OWNER TO and the row security actions blocked no writer](bugs/set-schema-loses-concurrent-row.md)
 - [A lost reply to COMMIT erased all of the session's sequence values](bugs/settled-commit-erases-currval.md)
+- [A settled commit of a pipeline counted as a crash](bugs/settled-pipeline-commit-counts-as-crash.md)
+- [`pg_shdepend` listed only the current database](bugs/shared-dependencies-omit-databases.md)
+- [A parameter that was assigned to a domain was not rounded in a later clause](bugs/shared-parameter-differs-in-later-clause.md)
 - [A parameter that was assigned to a domain was rounded for its other uses too](bugs/shared-parameter-takes-domain-modifier.md)
+- [A short build failed in all its attempts beside one writer](bugs/short-build-fails-beside-writer.md)
 - [Small requests got 53200 while large transactions filled the budget](bugs/short-parameter-refused.md)
+- [A short whole-table write never committed beside inserts](bugs/short-write-never-excludes-writers.md)
 - [SKIP LOCKED and NOWAIT kept the lock of a deleted row's key](bugs/skip-locked-keeps-lock-of-deleted-row.md)
 - [SKIP LOCKED omitted a row whose key had changed](bugs/skip-locked-omits-moved-row.md)
 - [`--skip-refused` let a cutover omit a new partition](bugs/skip-refused-omits-new-partition.md)
+- [An insertion that had waited and skipped its row got 40001 in a failover](bugs/skipped-insert-that-waited-fails-replay.md)
 - [A row whose move was skipped was in no transition table](bugs/skipped-move-missing-from-old-table.md)
+- [A slot's creation waited for its own transaction](bugs/slot-creation-waits-for-itself.md)
 - [A subscription missed a gap before its first stream](bugs/slot-gap-before-first-stream-is-ignored.md)
 - [A slot's changes were lost if reading them began a transaction block](bugs/slot-read-in-block-loses-changes.md)
 - [Where a majority was slow, one takeover after another timed out](bugs/slow-majority-never-completes-takeover.md)
@@ -715,11 +807,16 @@ the fix, its cost and its test.
 - [A correlated subquery got the rows of a sorted view in reverse order](bugs/sorted-view-reversed.md)
 - [Spilled hash joins took a node's resident size past `--memory`](bugs/spilled-joins-raise-resident-size.md)
 - [A READ COMMITTED write missed a row that a spilled transaction had renumbered](bugs/spilled-key-reuse-loses-update.md)
+- [A READ COMMITTED UPDATE missed a row among over 4,096 spilled moves](bugs/spilled-move-of-many-equal-rows.md)
 - [A spill changed the fields of records](bugs/spilled-record-arrays.md)
+- [A READ COMMITTED fetch or COPY got 40001 for a row that a spilled commit had updated](bugs/spilled-update-fails-read-committed.md)
 - [A STABLE function used a temporary index that was newer than its rows](bugs/stable-function-reads-later-temporary-index.md)
+- [A STABLE function saw the earlier rows of a large `COPY`](bugs/stable-function-sees-rows-of-its-copy.md)
 - [The number of calls of a STABLE function revealed hidden rows](bugs/stable-operand-reveals-hidden-rows.md)
 - [An INSERT was acknowledged with the leftover reply of a failed pipeline](bugs/stale-prefetched-reply-loses-insert.md)
+- [A reader gets 40001 for an ID, a sequence value or an advisory lock](bugs/stale-reader-cannot-take-id-or-lock.md)
 - [A transaction whose reads had failed validation committed a function's writes](bugs/stale-reader-commits-function-write.md)
+- [A stale reader made a round trip for each nextval](bugs/stale-reader-draws-values-one-by-one.md)
 - [A commit that stalled for 100 ms looked like a step of the clock](bugs/stalled-commit-looks-like-clock-step.md)
 - [A stalled consumer delayed the other slots of its node](bugs/stalled-consumer-throttles-other-slots.md)
 - [A follower with a stalled disk kept its row locks](bugs/stalled-follower-keeps-row-locks.md)
@@ -730,6 +827,9 @@ the fix, its cost and its test.
 - [A stored literal lost the schema of its type](bugs/stored-literal-loses-type-schema.md)
 - [A stored regproc names another function after an upgrade](bugs/stored-regproc-changes-in-upgrade.md)
 - [A setval in a view or a default ran twice after a lost reply](bugs/stored-setval-runs-twice.md)
+- [A streamed query could not call a volatile function through a stable one](bugs/streamed-query-refuses-volatile-callee.md)
+- [A write failed after a streamed query with late random values](bugs/streamed-read-fails-later-write.md)
+- [A member that was stuck behind hid slow links](bugs/stuck-follower-hides-slow-links.md)
 - [A correlated subquery called its volatile set-returning function once for each outer row](bugs/subquery-repeats-volatile-function.md)
 - [A subscription ignored the settings of its database](bugs/subscription-ignores-database-settings.md)
 - [A subscription's triggers saw many transactions as one](bugs/subscription-merges-trigger-transactions.md)
@@ -737,11 +837,16 @@ the fix, its cost and its test.
 - [A subscription refused a `TRUNCATE` of tables that a partitioned table references](bugs/subscription-refuses-truncate-of-partitions.md)
 - [A deferred check ran the table owner's function as the subscription's owner](bugs/subscription-truncate-defers-check-to-superuser.md)
 - [A subscription's worker freed the temporary table of another](bugs/subscription-workers-share-process-id.md)
+- [A successor decoded a minute of schema changes after its election](bugs/successor-loads-catalog-after-election.md)
 - [Swapping could void the high-water mark](bugs/swapping-voids-high-water-mark.md)
 - [quorate_switchover() waited for its own transaction](bugs/switchover-blocked-by-own-transaction.md)
+- [A pending switchover delayed a slow handover, and SIGTERM took 15 s](bugs/switchover-drain-has-no-deadline.md)
+- [A lock waiter got 40001 after a switchover](bugs/switchover-fails-lock-waiter.md)
 - [A switchover failed a transaction whose first command was SAVEPOINT](bugs/switchover-fails-savepoint-transaction.md)
+- [CREATE INDEX CONCURRENTLY got 08007 while it waited for a switchover](bugs/switchover-fails-waiting-concurrent-index.md)
 - [A table copy blocked a synchronous publisher forever](bugs/table-copy-blocks-synchronous-publisher.md)
 - [A table copy decoded UTF-8 with the database's `client_encoding`](bugs/table-copy-decodes-with-default-client-encoding.md)
+- [A table copy missed a commit that PostgreSQL had yet to finish](bugs/table-copy-misses-unfinished-commit.md)
 - [A table copy waited forever on a lost connection](bugs/table-copy-waits-forever-after-publisher-reboot.md)
 - [Temporary DDL kept names that it had resolved before an awaited rename](bugs/temporary-claim-misses-awaited-rename.md)
 - [A temporary table from a rolling upgrade lost its default when the sequence was renamed](bugs/temporary-default-lost-after-upgrade.md)
@@ -760,15 +865,18 @@ the fix, its cost and its test.
 - [`transaction_deferrable` always showed `off`](bugs/transaction-deferrable-shows-off.md)
 - [A transaction of the size that the docs promised got 54000](bugs/transaction-limit-below-documented.md)
 - [A large error in another client encoding blocked an event loop](bugs/transcoded-error-blocks-event-loop.md)
+- [A trigger with a transition table prevented a replay](bugs/transition-table-prevents-replay.md)
 - [A trim overtook a cut that waited for a stalled log](bugs/trim-overtakes-queued-cut.md)
 - [A large commit with a range deletion was copied twice into native memory](bugs/truncate-and-reload-bypasses-ingestion.md)
 - [A `TRUNCATE` of many partitions stopped apply on every replica](bugs/truncate-of-many-partitions-stalls-replicas.md)
+- [A TRUNCATE with a partitioned table stopped the way back](bugs/truncate-stops-reverse-subscription.md)
 - [A single node that had lost its rows suggested trusting its empty disk](bugs/trusted-node-without-data.md)
 - [Flyway applied a migration twice, and failed one of over a minute](bugs/try-lock-misses-previous-holder.md)
 - [ALTER TYPE ignored partition keys](bugs/type-change-breaks-partition-key.md)
 - [ALTER COLUMN TYPE still omitted some implicit casts](bugs/type-change-omits-some-casts.md)
 - [ALTER COLUMN TYPE changed the meaning of a stored expression](bugs/type-change-reinterprets-literal.md)
 - [ALTER COLUMN TYPE kept a constraint's mode, and got 55006 needlessly](bugs/type-change-with-deferred-constraints.md)
+- [A literal that an unapplied migration made a time value was read at its first use](bugs/unapplied-migration-delays-time-literal.md)
 - [A rollback kept the draws after an `ALTER SEQUENCE` that changed no value](bugs/unchanged-alter-sequence-keeps-draws.md)
 - [A node served uncommitted log events while it installed a snapshot](bugs/uncommitted-events-during-snapshot-install.md)
 - [A spilled transaction that did not fit three disks left no quorum](bugs/uncommitted-spill-fills-followers-at-every-start.md)
@@ -776,20 +884,28 @@ the fix, its cost and its test.
 - [The documented undo procedure set the live sequences back](bugs/undo-procedure-rewinds-sequence.md)
 - [The documented undo command copied no row of a table outside public](bugs/undo-skips-qualified-table.md)
 - [With pgjdbc's autosave, an error in an unfetched row fails the transaction](bugs/unfetched-row-error-fails-autosave-commit.md)
+- [A unique index ignored `bpchar_ops`](bugs/unique-index-ignores-operator-class.md)
 - [The ID of an 08007 stayed "in progress" until the next election](bugs/unknown-outcome-never-resolves.md)
 - [A write hung if the coordinator's JDK lacked its session's time zone](bugs/unknown-time-zone-hangs-write.md)
 - [A statement that had released an advisory lock ran again without it](bugs/unlock-reruns-without-advisory-lock.md)
 - [An update between two timestamps that equal no date skipped its foreign key](bugs/unmatched-timestamp-update-is-unchecked.md)
+- [A materialized view without data answered LIMIT 0](bugs/unpopulated-view-answers-limit-0.md)
 - [A role without privileges blocked all DDL with BEGIN; ANALYZE](bugs/unprivileged-role-holds-schema-lock.md)
 - [Without I/O counters, a hung read went unnoticed](bugs/unreadable-io-counters-hide-hung-read.md)
 - [Unrelated DDL restarted a write at each partition](bugs/unrelated-ddl-restarts-partitioned-write.md)
+- [An exclusion constraint accepted conflicts while its index awaited a repair](bugs/unrepaired-exclusion-index-accepts-conflict.md)
 - [A READ COMMITTED write missed the commit of the previous `LOCK TABLE` holder](bugs/update-misses-commit-of-table-locker.md)
+- [An update skipped the check of a composite column](bugs/update-skips-check-of-composite.md)
 - [An upgrade changes the type of a stored NULLIF](bugs/upgrade-breaks-nullif-definitions.md)
+- [The raise to version 4 broke views that combine whole rows](bugs/upgrade-breaks-whole-row-views.md)
 - [An upgrade changed stored definitions with `NULLIF` of a domain](bugs/upgrade-changes-stored-nullif.md)
 - [In a rolling upgrade, older nodes trust index entries that a newer coordinator computed](bugs/upgrade-failover-accepts-duplicate.md)
 - [A coordinator of 0.1.0 ignored session_replication_role](bugs/upgrade-ignores-replication-role.md)
+- [An index missed rows if its function reached NULLIF through a stable routine](bugs/upgrade-leaves-stale-nullif-index.md)
 - [After an upgrade, rows violated a check that was marked valid](bugs/upgrade-leaves-violated-check.md)
+- [An upgraded cluster lacked the monitoring roles](bugs/upgrade-omits-monitoring-roles.md)
 - [Under a coordinator of 0.1.0, a write after SET CONSTRAINTS got 0A000](bugs/upgrade-refuses-set-constraints.md)
+- [A new built-in type or overload broke stored definitions](bugs/upgrade-shadows-enum-named-trigger.md)
 - [DDL in a mixed cluster stored operators that older members cannot bind](bugs/upgrade-stores-newer-overload.md)
 - [A rolling upgrade stored views that older members cannot bind](bugs/upgrade-stores-recursive-except-view.md)
 - [A `refcursor` column stopped the older nodes of a rolling upgrade](bugs/upgrade-stores-refcursor-column.md)
@@ -797,7 +913,9 @@ the fix, its cost and its test.
 - [A coordinator of 0.1.0 deleted a permanent table in place of a temporary one](bugs/upgrade-temp-table-deletes-permanent.md)
 - [ADD COLUMN corrupted a whole-row index that d28f5e9 had stored](bugs/upgraded-whole-row-index-goes-stale.md)
 - [A `BEGIN ATOMIC` body with an upsert did not restore](bugs/upsert-body-does-not-restore.md)
+- [Single-row upserts and deletes on a secondary unique index deadlock](bugs/upsert-deadlocks-with-delete.md)
 - [pgjdbc's `DateStyle=ISO` discarded the field order of the URL](bugs/url-date-style-is-ignored.md)
+- [A replay failed after a statement whose access log did not hold](bugs/validated-statement-fails-replay.md)
 - [`VALUES` accepted `FOR UPDATE OF "*VALUES*"`](bugs/values-accepts-named-locking-clause.md)
 - [A star in VALUES was one record](bugs/values-star-not-expanded.md)
 - [quorate verify failed a table with a check on the text of a float](bugs/verify-fails-check-of-float-text.md)
@@ -806,10 +924,17 @@ the fix, its cost and its test.
 - [A default statement_timeout canceled verify](bugs/verify-inherits-statement-timeout.md)
 - [verify passed without comparing any index](bugs/verify-skips-indexes-with-exit-0.md)
 - [`quorate verify` ran a database owner's function as the superuser](bugs/verify-uses-database-owners-search-path.md)
+- [A constant had version 4's result at version 3](bugs/version-3-folds-later-result.md)
+- [Version 3 stored new system columns, column definition lists and encodings](bugs/version-3-stores-unreadable-definitions.md)
 - [A write through a view did not lock the view](bugs/view-change-loses-concurrent-row.md)
 - [A short query that named a large view many times ended its node](bugs/view-expansion-ends-node.md)
+- [A view's whole row of a function WITH ORDINALITY gained later columns](bugs/view-gains-column-with-ordinality.md)
 - [Locking through a view checked the caller's privilege on the table](bugs/view-lock-checks-base-table.md)
+- [The raise to version 4 qualified a column with a shadowed alias](bugs/view-migration-uses-shadowed-alias.md)
+- [A whole-table write through a view or in a routine never committed beside inserts](bugs/view-write-never-excludes-writers.md)
+- [A volatile function beside a set-returning one ran less often than in PostgreSQL](bugs/volatile-call-missing-after-last-set-row.md)
 - [Equal volatile calls shared one value](bugs/volatile-calls-merged.md)
+- [READ COMMITTED inserts that waited for the same writer deadlocked](bugs/waiting-inserts-deadlock-on-share-lock.md)
 - [The warm-up failed on a host that was short of CPU](bugs/warm-up-fails-on-starved-host.md)
 - [One COPY field of 120 MiB ended the node](bugs/wide-copy-ends-node.md)
 - [A write of one wide row and an index entry could run forever and fill the log](bugs/wide-row-write-never-ends.md)
@@ -822,12 +947,14 @@ the fix, its cost and its test.
 - [An autocommit write through the wrapper ignored its query timeout](bugs/wrapper-autocommit-ignores-query-timeout.md)
 - [An autocommit write through the wrapper got 40001 on a healthy cluster](bugs/wrapper-autocommit-not-retried.md)
 - [A batch that failed at its commit threw no `BatchUpdateException`](bugs/wrapper-batch-commit-error-type.md)
+- [The wrapper gave 08007 for a `CALL` inside a transaction](bugs/wrapper-call-in-transaction-gets-08007.md)
 - [The wrapper's commit computed every unread row](bugs/wrapper-commit-drains-cursor.md)
 - [The wrapper did not follow `readOnlyMode` in autocommit](bugs/wrapper-ignores-read-only-mode.md)
 - [`DatabaseMetaData` did not follow its connection to another node](bugs/wrapper-metadata-stays-on-failed-node.md)
 - [A connection of the JDBC wrapper moved without the state that a routine had created](bugs/wrapper-moves-without-routine-state.md)
 - [`getNotifications` with a timeout ended a healthy session](bugs/wrapper-notification-wait-resets-socket.md)
 - [The JDBC wrapper got 25P01 for `setval` over a view with a volatile function](bugs/wrapper-refuses-setval-over-view.md)
+- [The JDBC wrapper reports 40001 after the write of a domain's check in a literal](bugs/wrapper-reports-40001-for-domain-input.md)
 - [The JDBC wrapper reported 40001 for a call that had changed a replication slot](bugs/wrapper-reports-40001-for-slot-function.md)
 - [The JDBC wrapper reported 40001 for a query that had committed a write](bugs/wrapper-reports-40001-for-unseen-write.md)
 - [The JDBC wrapper's second run of a query took a session advisory lock twice](bugs/wrapper-rerun-takes-advisory-lock-twice.md)
@@ -844,18 +971,21 @@ the fix, its cost and its test.
 
 ## Bugs: open
 
+- [A bulk load reports a later row's error before a duplicate](bugs/bulk-load-reports-duplicate-late.md)
+- [A cached plan skips the write of a domain's check in a literal](bugs/cached-plan-skips-domain-check.md)
 - [A pause of G1 can cause an election in the resource mix](bugs/collection-pause-causes-election.md)
 - [Scans next to a wide table can take a node past `--memory`](bugs/coordinator-exceeds-memory-in-the-mix.md)
 - [A failed wait for a deferred lock aborts the whole transaction, despite a savepoint](bugs/deferred-lock-failure-loses-savepoint.md)
+- [A definition keeps an operand's domain where PostgreSQL has the base type](bugs/definition-keeps-operand-domain.md)
 - [Some differences from PostgreSQL were documented instead of removed](bugs/differences-added-to-the-manual.md)
-- [A function's parameter ignores the collation of its argument](bugs/function-ignores-argument-collation.md)
+- [A restored routine loses the rules of version 4](bugs/dump-omits-rules-mark.md)
+- [A duplicate in a secondary unique index did not wait for the row's writer](bugs/duplicate-does-not-wait-for-row-writer.md)
 - [An upgrade from 0.1.0 does not close its privilege holes by itself](bugs/kd5-earlier-holes.md)
 - [READ COMMITTED can get 40001 with no failover](bugs/ke10-read-committed-gets-40001.md)
 - [Short writes are slow beside several memory-hungry loads](bugs/ke13-resource-mix-latency.md)
 - [A failover under 34,000 connections can delay a client for over 3 s](bugs/ke2-failover-with-34000-connections.md)
 - [Schema changes wait over 3 s in failovers on a starved host](bugs/ke4-schema-changes-on-starved-host.md)
 - [A failover after large commits can take over 3 s](bugs/ke7-failover-after-large-commits.md)
-- [A READ ONLY transaction could take no ID or advisory lock after a query](bugs/kl19-read-only-locks.md)
 - [Commands before the first query fixed the snapshot and the modes](bugs/kl19-transaction-modes.md)
 - [A whole machine that is restored from a period of one voter resumes that deployment](bugs/kl2-restored-machine-resumes-old-deployment.md)
 - [Object IDs end at 2^31 and are never reused](bugs/kl5-object-ids-end.md)
@@ -863,16 +993,13 @@ the fix, its cost and its test.
 - [The routing simulator runs no parallel plans](bugs/kt4-simulator-omits-parallel-plans.md)
 - [The benchmark of 34,000 connections asks for no transaction IDs](bugs/kt5-benchmark-omits-transaction-ids.md)
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
-- [`LOCK` also keeps the lock of a table that was renamed while it waited](bugs/lock-keeps-renamed-table.md)
-- [Reproduced bugs that no fix has been tried for](bugs/open-scripts.md)
+- [A changed policy does not apply to an open snapshot](bugs/open-snapshot-keeps-policy.md)
+- [A procedure that skips its COMMIT gets 08007 in a failover](bugs/procedure-without-commit-gets-unknown-outcome.md)
 - [A stream skipped the changes between two publications of one name](bugs/recreated-publication-skips-changes.md)
-- [`REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` can commit a cycle](bugs/refresh-is-not-serializable.md)
-- [A replay that locked other rows ignored the new holder of its original lock](bugs/replay-ignores-holder-of-original-lock.md)
+- [A transaction is not replayed after the coordinator has replaced its sequence or clock values](bugs/replaced-values-forbid-replay.md)
+- [Remaining differences of routines and deferred triggers](bugs/routine-differences.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
-- [A reader gets 40001 for an ID, a sequence value or an advisory lock](bugs/stale-reader-cannot-take-id-or-lock.md)
-- [A reader that runs on the coordinator can get 40001 in a failover](bugs/streamed-reader-fails-in-failover.md)
-- [Single-row upserts and deletes on a secondary unique index deadlock](bugs/upsert-deadlocks-with-delete.md)
-- [The JDBC wrapper reports 40001 after the write of a domain's check in a literal](bugs/wrapper-reports-40001-for-domain-input.md)
+- [After a power loss, three voters wait for their learner](bugs/three-voters-wait-for-learner.md)
 
 ## Bugs: refuted
 
@@ -880,7 +1007,6 @@ the fix, its cost and its test.
 - [Foreign keys accept pairs of types that PostgreSQL refuses](bugs/foreign-key-accepts-more-type-pairs.md)
 - [verify reports a generated column after its scale is raised](bugs/generated-scale-fails-verify.md)
 - [A join under `ROLLUP` was said to take quadratic time](bugs/join-under-rollup-is-quadratic.md)
-- [`FOR KEY SHARE SKIP LOCKED` returns a row that was released while it waited](bugs/key-share-skip-locked-returns-released-row.md)
 - [A switchover gives up while a session holds an advisory lock](bugs/kl14-switchover-with-advisory-locks.md)
 - [Tests were adapted to the default memory and to deferred locks](bugs/kt10-tests-adapted-to-the-code.md)
 - [The earlier resource faults had been run again only in part](bugs/kt8-resource-inputs.md)
@@ -892,3 +1018,17 @@ the fix, its cost and its test.
 - [A failed admission at a savepoint was thought to lose earlier statements](bugs/refused-admission-at-savepoint.md)
 - [A streamed locking query might send rows of two snapshots](bugs/streamed-locking-read-two-snapshots.md)
 - [Values drawn after an uncommitted `ALTER SEQUENCE ... RESTART` can repeat after a failover](bugs/uncommitted-restart-repeats-values.md)
+
+## Verdicts on leads
+
+- [Leads on stored definitions, the catalog, privileges and limits](leads/catalog.md)
+- [Leads on elections, membership and waits on other machines](leads/cluster.md)
+- [Leads on a subscribed table that differed from its publisher's](leads/divergence.md)
+- [Leads on what a session sees in a failover](leads/failover.md)
+- [Leads on READ COMMITTED and locks](leads/isolation.md)
+- [Leads on bulk writes, partitions and storage](leads/loads.md)
+- [The promises that the manual weakened between c8213dc3 and 8459effd](leads/manual.md)
+- [Leads on routines and triggers](leads/routines.md)
+- [Leads on slots, subscriptions and migration](leads/streams.md)
+- [Leads on upgrades and dumps](leads/upgrade.md)
+- [Leads on values, types and prepared statements](leads/values.md)

@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** Only the start of the scan raised the error.
 
 **Fix.** A statement whose plan has the scan fails as it starts. PostgreSQL plans no scan that a constant excludes, and tools probe with `WHERE 1 = 0`.
-Under a constant condition, whatever its value, the error therefore still waits for the scan. The first attempt omitted that rule for `CASE`.
+Under a constant condition, whatever its value, the error therefore still waits for the scan. The first attempt omitted that rule for `CASE`, and the second for `AND` and `OR` with a parameter, which an independent tester (a model) found.
+A removable `LEFT JOIN` or an excluded `UNION` branch gives 55000 here, and not in PostgreSQL.
 
 **Cost.** None for other statements.
 

@@ -75,7 +75,7 @@ final class ScalarCompiler {
           compileArrayCompare(compare);
       case Call call when call.getOwnVolatility() == Volatility.STABLE && isSameForAllRows(call) ->
           cacheValue(Scalars.mapChildren(call, this::compileSimplified), new BitSet());
-      case Case _, Coalesce _ -> compileConditional(scalar);
+      case Case _, Coalesce _, Junction _ -> compileConditional(scalar);
       default -> Scalars.mapChildren(scalar, this::compileSimplified);
     };
   }
@@ -93,7 +93,8 @@ final class ScalarCompiler {
   private static boolean hasConstantCondition(Scalar scalar) {
     List<Scalar> parts = scalar instanceof Case choice ? choice.branches() : scalar.getChildren();
     int stride = scalar instanceof Case ? 2 : 1;
-    for (int index = 0; index < parts.size() - 1; index += stride) {
+    int conditionLimit = scalar instanceof Junction ? parts.size() : parts.size() - 1;
+    for (int index = 0; index < conditionLimit; index += stride) {
       if (isSameForAllRows(parts.get(index)) && !Subquery.isPartOf(parts.get(index))) {
         return true;
       }

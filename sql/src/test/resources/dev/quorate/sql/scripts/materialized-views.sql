@@ -25,6 +25,10 @@ SELECT CASE WHEN false THEN (SELECT count(*) FROM copied) ELSE 1 END
   1
 SELECT coalesce(1, (SELECT count(*) FROM copied)), false AND EXISTS (TABLE copied)
   1|f
+CREATE FUNCTION has_copy(is_populated bool) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN is_populated AND EXISTS (TABLE copied); END$$
+SELECT has_copy(false)
+  f
+DROP FUNCTION has_copy
 SELECT one FROM (SELECT 1 AS one, (SELECT count(*) FROM copied) AS unused) AS pair
   1
 CREATE MATERIALIZED VIEW recopied AS TABLE copied WITH NO DATA

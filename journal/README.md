@@ -552,6 +552,7 @@ the fix, its cost and its test.
 - [A `NOT VALID` check kept a migration from ever ending](bugs/migrate-never-copies-rows-of-not-valid-check.md)
 - [migrate omitted the settings of postgresql.conf](bugs/migrate-omits-server-settings.md)
 - [`quorate migrate` printed the password of a user mapping](bugs/migrate-prints-user-mapping-password.md)
+- [`quorate migrate` refused a generated column over `COLLATE "C"` text](bugs/migrate-refuses-generated-column-with-collation.md)
 - [`quorate migrate` reported that it followed another source](bugs/migrate-reports-other-source-as-followed.md)
 - [A migration that an earlier release began with `--skip-refused` could not finish](bugs/migration-of-previous-release-cannot-finish.md)
 - [During an upgrade, a dump includes an index whose build had failed](bugs/mixed-dump-has-failed-index.md)
@@ -847,6 +848,7 @@ the fix, its cost and its test.
 - [A table copy blocked a synchronous publisher forever](bugs/table-copy-blocks-synchronous-publisher.md)
 - [A table copy decoded UTF-8 with the database's `client_encoding`](bugs/table-copy-decodes-with-default-client-encoding.md)
 - [A table copy missed a commit that PostgreSQL had yet to finish](bugs/table-copy-misses-unfinished-commit.md)
+- [A table copy failed if the publisher had revoked `pg_locks`](bugs/table-copy-needs-pg-locks.md)
 - [A table copy waited forever on a lost connection](bugs/table-copy-waits-forever-after-publisher-reboot.md)
 - [Temporary DDL kept names that it had resolved before an awaited rename](bugs/temporary-claim-misses-awaited-rename.md)
 - [A temporary table from a rolling upgrade lost its default when the sequence was renamed](bugs/temporary-default-lost-after-upgrade.md)
@@ -995,6 +997,7 @@ the fix, its cost and its test.
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
 - [A changed policy does not apply to an open snapshot](bugs/open-snapshot-keeps-policy.md)
 - [A procedure that skips its COMMIT gets 08007 in a failover](bugs/procedure-without-commit-gets-unknown-outcome.md)
+- [A subscription can take a change of its publication for a restore](bugs/publication-change-reads-as-restore.md)
 - [A stream skipped the changes between two publications of one name](bugs/recreated-publication-skips-changes.md)
 - [A transaction is not replayed after the coordinator has replaced its sequence or clock values](bugs/replaced-values-forbid-replay.md)
 - [Remaining differences of routines and deferred triggers](bugs/routine-differences.md)

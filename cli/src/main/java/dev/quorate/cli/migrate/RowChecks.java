@@ -102,7 +102,9 @@ final class RowChecks {
             """
             SELECT c.oid::regclass, quote_ident(g.attname), format_type(g.atttypid, g.atttypmod),
               pg_get_expr(adbin, adrelid), string_agg(format('%%I::text', a.attname), ', ' ORDER BY a.attnum),
-              string_agg(format('(fields ->> %%s)::%%s AS %%I', a.position, format_type(a.atttypid, a.atttypmod), a.attname), ', ')
+              string_agg(format('(fields ->> %%s)::%%s%%s AS %%I', a.position, format_type(a.atttypid, a.atttypmod),
+                (SELECT ' COLLATE "C"' FROM pg_collation WHERE oid = a.attcollation AND collname IN ('C', 'POSIX')),
+                a.attname), ', ')
             FROM pg_class c JOIN pg_attribute g ON g.attrelid = c.oid
               JOIN pg_attrdef d ON adrelid = c.oid AND adnum = g.attnum,
               LATERAL (SELECT *, row_number() OVER (ORDER BY attnum) - 1 AS position FROM pg_attribute

@@ -102,6 +102,25 @@ final class CopySnapshotIT {
     assertThat(queryRows(source, "TABLE item ORDER BY id")).containsExactly("1|new", "3|new");
   }
 
+  @Test
+  void copyNeedsNoPrivilegeOnTheLockView() throws Exception {
+    execute(
+        source,
+        TABLE,
+        "INSERT INTO item VALUES (1, 'old')",
+        "CREATE PUBLICATION pub FOR TABLE item",
+        "CREATE ROLE reader LOGIN REPLICATION",
+        "GRANT SELECT ON item TO reader",
+        "REVOKE SELECT ON pg_locks FROM PUBLIC");
+    execute(
+        target,
+        TABLE,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s user=reader' PUBLICATION pub"
+            .formatted(postgres.getConnectionString()));
+
+    waitForRows(target, "TABLE item", "1|old");
+  }
+
   /** A new slot waits twice for the open transactions. It waits for none that begins later. */
   private Session startCopyThatAwaitsOneTransaction() throws Exception {
     Session first = openSession();
@@ -172,7 +191,7 @@ final class CopySnapshotIT {
   private boolean isCopyPollingLocks() throws SQLException {
     return !queryRows(
             source,
-            "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walsender' AND query ~ 'pg_locks' AND state <> 'active'")
+            "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walsender' AND query ~ 'pg_lock' AND state <> 'active'")
         .isEmpty();
   }
 

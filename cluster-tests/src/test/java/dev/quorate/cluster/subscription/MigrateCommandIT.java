@@ -287,6 +287,8 @@ final class MigrateCommandIT {
         CREATE TABLE price (id int PRIMARY KEY, tags jsonb, total numeric,
           is_new bool GENERATED ALWAYS AS (tags ? 'new') STORED,
           share numeric(10, 2) GENERATED ALWAYS AS (total / 3) STORED);
+        CREATE TABLE place (name text COLLATE "C" PRIMARY KEY, folded text GENERATED ALWAYS AS (upper(name)) STORED);
+        INSERT INTO place VALUES (U&'caf\\00E9');
         INSERT INTO price VALUES (1, '["new"]', 1), (2, NULL, NULL)\
         """);
     assertThat(migrate("--check", "--skip-refused").assertSuccess())

@@ -46,11 +46,11 @@ final class Publisher implements AutoCloseable {
 
   /**
    * Finds a running transaction that the current snapshot includes. A lock has only the low 32 bits
-   * of its ID, which is within 2^31 of the snapshot's bound.
+   * of its ID, which is within 2^31 of the snapshot's bound. The view pg_locks may be revoked.
    */
   private static final String UNFINISHED_COMMIT_QUERY =
       """
-      SELECT 1 FROM pg_catalog.pg_locks, txid_current_snapshot() s, txid_snapshot_xmax(s) bound
+      SELECT 1 FROM pg_catalog.pg_lock_status(), txid_current_snapshot() s, txid_snapshot_xmax(s) bound
       WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND txid_visible_in_snapshot(
         bound + (transactionid::text::int8 - bound)::bit(32)::int4, s) LIMIT 1\
       """;

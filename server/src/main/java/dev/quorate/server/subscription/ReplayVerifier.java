@@ -103,7 +103,8 @@ final class ReplayVerifier {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         ("the publisher's transactions from %s to %s are not those that were applied, as after"
-                + " its restore; create the subscription again on empty tables")
+                + " its restore; create the subscription again on empty tables. If the publisher has only"
+                + " altered a publication, SET PUBLICATION with the same names resumes it")
             .formatted(LsnFormat.formatLsn(startLsn), LsnFormat.formatLsn(progress.appliedLsn())));
   }
 }

@@ -2,7 +2,7 @@
 # Runs the freight company's whole load on five local nodes, through pgjdbc with TLS and SCRAM: 110 million shipments,
 # 34,000 connections, 12,000 writes, 3,000 reads and one batch a second. It ends with the invariants, and one line for each trial.
 #
-#   freight.sh [TRIAL...]    steady, kill, pause or kill-follower; default: steady kill
+#   freight.sh [TRIAL...]    steady, kill, pause, kill-follower or pause-follower; default: steady kill
 #   freight.sh load          only fills DATA_DIRECTORY
 #
 # All trials share the clients and one warm-up. A fault begins in a batch. README.md describes the variables and the figures.
@@ -13,7 +13,7 @@ benchmark_directory=$(dirname "$(readlink -f "$0")")
 source "$benchmark_directory/nodes.sh"
 (($# > 0)) || set -- steady kill
 for trial in "$@"; do
-    [[ $trial =~ ^(load|steady|kill|pause|kill-follower)$ ]] || { echo "unknown trial: $trial" >&2 && exit 2; }
+    [[ $trial =~ ^(load|steady|kill|pause|kill-follower|pause-follower)$ ]] || { echo "unknown trial: $trial" >&2 && exit 2; }
 done
 connection_count=${CONNECTIONS:-34000} write_rate=${WRITE_RATE:-12000} warmup_seconds=${WARMUP_SECONDS:-120}
 first_port=${SQL_PORT:-5441} work_directory=$(mktemp -d)
@@ -144,9 +144,9 @@ is_warmed_up() { awk '/ listens on / { is_warm = 0 } /the warm-up (committed|fai
 
 # recover_node TRIAL NODE: restarts it, and gives it back the coordination if the clients keep off the coordinator.
 recover_node() {
-    [[ $1 == pause ]] || { kill_node "$2" && start_node "$2"; }
+    [[ $1 == pause* ]] || { kill_node "$2" && start_node "$2"; }
     wait_until_ready "$2"
-    if [[ $1 != kill-follower && ${CLIENT_NODES:-all} != all ]]; then
+    if [[ $1 != *-follower && ${CLIENT_NODES:-all} != all ]]; then
         # The cluster does that by itself after the node's warm-up, but at intervals that double.
         local deadline=$((SECONDS + ${RETURN_SECONDS:-40}))
         until is_warmed_up "$2" || ((SECONDS >= deadline + 30)); do sleep 0.5; done
@@ -163,14 +163,14 @@ recover_node() {
 run_trial() {
     local coordinator follower faulty_node=0 fault_command='' seconds=${FAULT_SECONDS:-20}
     coordinator=$(get_status_field 1 coordinator_id)
-    # A follower that has been killed has no clients, so each trial takes the next.
-    follower=$(((coordinator + follower_kill_count % 4) % 5 + 1))
+    # A follower that has had a fault has no clients, so each trial takes the next.
+    follower=$(((coordinator + follower_fault_count % 4) % 5 + 1))
     case $1 in
     steady) seconds=${STEADY_SECONDS:-600} ;;
     kill | pause) faulty_node=$coordinator ;;&
-    kill-follower) faulty_node=$follower follower_kill_count=$((follower_kill_count + 1)) ;;&
+    *-follower) faulty_node=$follower follower_fault_count=$((follower_fault_count + 1)) ;;&
     kill*) fault_command="kill -KILL ${node_pids[faulty_node]}" ;;
-    pause) fault_command="kill -STOP ${node_pids[faulty_node]}; (sleep ${PAUSE_SECONDS:-5}; kill -CONT ${node_pids[faulty_node]}) &" ;;
+    pause*) fault_command="kill -STOP ${node_pids[faulty_node]}; (sleep ${PAUSE_SECONDS:-5}; kill -CONT ${node_pids[faulty_node]}) &" ;;
     esac
     run_phase "$1" "$faulty_node" "$fault_command" measure_trial "$1" "$seconds"
     [[ $1 == steady ]] || run_phase recovery "$faulty_node" '' recover_node "$1" "$faulty_node"
@@ -207,7 +207,7 @@ fi
 
 # Fills the page cache, as hours of service would. A compaction may delete a listed file.
 find "$cluster_directory" -name '*.sst' -print0 | xargs -0 -r -P 16 -n 8 cat >/dev/null 2>&1 || true
-exit_code=0 phase_count=0 follower_kill_count=0
+exit_code=0 phase_count=0 follower_fault_count=0
 acknowledged_count=$(count_stored)
 write_phase warm-up
 start_clients

@@ -6,6 +6,7 @@
 #   machines.sh join HOST...                            anywhere: adds the learners, and waits for all nodes
 #   machines.sh run START_TIME OUTPUT_PREFIX HOST...    on each client machine: connects, and starts at that Unix time, with BENCH_OPTIONS
 #   machines.sh summarize OUTPUT_PREFIX...              anywhere: combines the clients' results
+#   machines.sh summarize-fault ID FROM TO OUTPUT_PREFIX...    anywhere: the delays and logins between two Unix times, if node ID had the fault
 #
 # CLIENT_NODES=followers keeps the clients off the coordinator, and CLIENT_NODES=learners off all voters.
 # Every step needs QUORATE_PASSWORD, and a node QUORATE_CLUSTER_SECRET. Node N listens on SQL_PORT (5441) + N - 1.
@@ -49,7 +50,7 @@ run_clients() {
     rm -f "$2.start"
     (until (($(date +%s) >= $1)); do sleep 0.02; done && touch "$2.start") &
     "$quorate" bench run --hosts "$(list_client_hosts "$(get_status_field 1 coordinator_id)")" --shared --skip-invariants --reconnect-idle \
-        --start-file "$2.start" --timeline "$2.csv" "${options[@]}" >"$2.log" 2>"$2.progress"
+        --start-file "$2.start" --timeline "$2.csv" --host-timeline "$2.hosts.csv" "${options[@]}" >"$2.log" 2>"$2.progress"
     tail -n 1 "$2.log"
 }
 
@@ -61,10 +62,25 @@ summarize_clients() {
     "$benchmark_directory/summarize-failover.sh" "${@/%/.log}"
 }
 
+summarize_fault() {
+    local prefixes=("${@:4}")
+    awk -F, -v faulty_id="$1" -v from="$2" -v to="$3" 'FNR > 1 && $1 >= from * 1000 && $1 < to * 1000 {
+            is_faulty = $2 == faulty_id
+            if (is_faulty && !has_sample[FILENAME]++) sessions += $3
+            if ($5 > wait[is_faulty]) wait[is_faulty] = $5
+            disconnects[is_faulty] += $7; logins += $9; failed_logins += $10
+        }
+        END {
+            printf "faulty_sessions=%d faulty_wait_ms=%d healthy_wait_ms=%d healthy_disconnects=%d logins=%d failed_logins=%d\n",
+                sessions, wait[1], wait[0], disconnects[0], logins, failed_logins
+        }' "${prefixes[@]/%/.hosts.csv}"
+}
+
 case ${1:-} in
 node) set_hosts "${@:4}"; run_node "$2" "$3" ;;
 join) set_hosts "${@:2}"; join_learners ;;
 run) set_hosts "${@:4}"; run_clients "$2" "$3" ;;
 summarize) summarize_clients "${@:2}" ;;
-*) echo "usage: machines.sh node|join|run|summarize ARGUMENT..." >&2 && exit 2 ;;
+summarize-fault) summarize_fault "${@:2}" ;;
+*) echo "usage: machines.sh node|join|run|summarize|summarize-fault ARGUMENT..." >&2 && exit 2 ;;
 esac

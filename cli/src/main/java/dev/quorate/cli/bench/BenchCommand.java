@@ -62,6 +62,12 @@ public final class BenchCommand {
     @Nullable Path timelineFile;
 
     @Option(
+        names = "--host-timeline",
+        paramLabel = "FILE",
+        description = "Write a CSV row per host and 100 ms, during the run.")
+    @Nullable Path hostTimelineFile;
+
+    @Option(
         names = "--start-file",
         paramLabel = "FILE",
         description =
@@ -105,6 +111,7 @@ public final class BenchCommand {
           new LedgerRun(
               target, workload, Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(seconds));
       run.setStartFile(startFile);
+      run.setHostTimelineFile(hostTimelineFile);
       if (phaseFile != null) {
         if (expectsFailover || faultCommand != null) {
           throw new IllegalArgumentException(

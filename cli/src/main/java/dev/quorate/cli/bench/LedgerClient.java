@@ -3,6 +3,7 @@ package dev.quorate.cli.bench;
 import dev.quorate.cli.bench.LedgerTransaction.Attempt;
 import dev.quorate.cli.bench.driver.ClientLoop;
 import dev.quorate.cli.bench.driver.DriverConnection;
+import dev.quorate.cli.bench.driver.DriverConnection.Session;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -28,11 +29,15 @@ final class LedgerClient implements AutoCloseable {
   private final @Nullable ClientLoop loop;
   private final List<String> hosts;
   private volatile int hostIndex = -1;
+  private int initialHostIndex;
 
   /** When the connection was last known to work, apart from its transactions. */
   private long verifiedNanos;
 
   private @Nullable StatementPipeline pipeline;
+
+  /** The wrapper's last known session. */
+  private @Nullable Session managedSession;
 
   LedgerClient(
       Target target,
@@ -65,6 +70,11 @@ final class LedgerClient implements AutoCloseable {
     return hosts.get(hostIndex);
   }
 
+  /** Returns the measurements of the host of the last session, which the wrapper chooses itself. */
+  HostMeasurements getHostMeasurements() {
+    return measurements.getHost(managedSession == null ? getHost() : managedSession.host());
+  }
+
   CommitHistory getHistory() {
     return history;
   }
@@ -80,6 +90,20 @@ final class LedgerClient implements AutoCloseable {
         }
       }
     }
+    initialHostIndex = hostIndex;
+  }
+
+  /** Reconnects to its initial host if it has moved. The wrapper always reconnects, to any host. */
+  void rebalance() {
+    if (pipeline == null || (hostIndex == initialHostIndex && !workload.useWrapper)) {
+      return;
+    }
+    disconnect();
+    try {
+      connect(initialHostIndex);
+    } catch (SQLException e) {
+      measurements.recordError(e, false);
+    }
   }
 
   /** Replaces the idle connection if it has failed with another connection to its host. */
@@ -92,7 +116,8 @@ final class LedgerClient implements AutoCloseable {
     if (pipeline.isValid()) {
       return;
     }
-    close();
+    HostMeasurements failedHost = getHostMeasurements();
+    disconnect();
     long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
     for (int attempt = 0; pipeline == null && System.nanoTime() - deadlineNanos < 0; attempt++) {
       backOff(attempt);
@@ -102,7 +127,9 @@ final class LedgerClient implements AutoCloseable {
         measurements.recordError(e, false);
       }
     }
-    measurements.recordWait(System.nanoTime() - failureNanos);
+    long waitNanos = System.nanoTime() - failureNanos;
+    measurements.recordWait(waitNanos);
+    failedHost.recordWait(waitNanos);
   }
 
   /** Runs a transaction until it commits, and returns false if it fails for good. */
@@ -125,9 +152,11 @@ final class LedgerClient implements AutoCloseable {
         }
         measurements.recordAttemptDuration(System.nanoTime() - startNanos);
         attempt.recorder().accept(history);
+        recordSessionChange(current);
         return true;
       } catch (SQLException e) {
         if (current != null) {
+          getHostMeasurements().recordAttemptError(e);
           measurements.recordAttemptDuration(System.nanoTime() - startNanos);
         }
         measurements.recordError(e, current != null);
@@ -191,16 +220,40 @@ final class LedgerClient implements AutoCloseable {
   }
 
   private StatementPipeline connect() throws SQLException {
+    return connect((hostIndex + 1) % hosts.size());
+  }
+
+  private StatementPipeline connect(int nextIndex) throws SQLException {
     if (pipeline == null) {
-      int nextIndex = (hostIndex + 1) % hosts.size();
       hostIndex = nextIndex;
       ScopedValue.CallableOp<DriverConnection, SQLException> login =
           () -> target.connectClient(getHost(), workload);
-      pipeline = new StatementPipeline(loop == null ? login.call() : loop.connect(login), workload);
-      measurements.recordLogin();
+      long startNanos = System.nanoTime();
+      try {
+        pipeline =
+            new StatementPipeline(loop == null ? login.call() : loop.connect(login), workload);
+        managedSession = pipeline.findManagedSession();
+      } finally {
+        getHostMeasurements().recordLogin(System.nanoTime() - startNanos, pipeline != null);
+      }
       verifiedNanos = System.nanoTime();
     }
     return pipeline;
+  }
+
+  /** Counts a reconnection by the wrapper. Its duration and its failed logins are not visible. */
+  private void recordSessionChange(StatementPipeline current) {
+    Session session = current.findManagedSession();
+    if (session != null && !session.equals(managedSession)) {
+      getHostMeasurements().recordDisconnect();
+      managedSession = session;
+      getHostMeasurements().recordLogin(0, true);
+    }
+  }
+
+  private void disconnect() {
+    getHostMeasurements().recordDisconnect();
+    close();
   }
 
   /** Ends the failed transaction, and drops the connection unless its node is usable. */
@@ -219,7 +272,7 @@ final class LedgerClient implements AutoCloseable {
     if (workload.reconnectsIdleClients) {
       hostFailures.reportFailure(getHost(), verifiedNanos);
     }
-    close();
+    disconnect();
   }
 
   private static String getState(SQLException failure) {

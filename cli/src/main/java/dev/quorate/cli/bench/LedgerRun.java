@@ -8,6 +8,7 @@ import dev.quorate.cli.bench.Measurements.Sample;
 import dev.quorate.cli.bench.driver.ClientLoop;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -32,6 +34,12 @@ final class LedgerRun {
 
   /** Arrivals that are still queued this long after the end count as failures. */
   private static final long DRAIN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * Spreads the logins of a rebalance. It is twice as long with the wrapper, whose clients all
+   * reconnect.
+   */
+  private static final long REBALANCE_NANOS = Duration.ofSeconds(6).toNanos();
 
   private record Worker(
       LedgerClient client,
@@ -52,6 +60,7 @@ final class LedgerRun {
   private volatile Runnable batchListener = () -> {};
   private BiConsumer<Long, Long> writeListener = (_, _) -> {};
   private @Nullable Path startFile;
+  private @Nullable Path hostTimelineFile;
   private @Nullable PhaseReporter phaseReporter;
 
   LedgerRun(Target target, Workload workload, Duration warmup, Duration duration) {
@@ -79,6 +88,11 @@ final class LedgerRun {
     this.startFile = startFile;
   }
 
+  /** Makes the run write each host's samples to {@code hostTimelineFile} as it takes them. */
+  void setHostTimelineFile(@Nullable Path hostTimelineFile) {
+    this.hostTimelineFile = hostTimelineFile;
+  }
+
   /** Makes the run keep what {@link #analyzeFailover} needs. */
   void expectFailover() {
     measurements.setWriteAttempts(writeAttempts);
@@ -97,7 +111,8 @@ final class LedgerRun {
   /** Makes the run report each phase of {@code phaseFile}, which can also end it early. */
   void setPhaseFile(Path phaseFile, PrintStream output) {
     PhaseReporter reporter =
-        new PhaseReporter(phaseFile, measurements, workload.batchRate > 0, output);
+        new PhaseReporter(
+            phaseFile, measurements, new HostReport(target.hosts), workload.batchRate > 0, output);
     phaseReporter = reporter;
     batchListener = reporter::injectFault;
   }
@@ -137,7 +152,11 @@ final class LedgerRun {
           new ArrivalSchedule(workload.batchRate, workload.rampSeconds, false),
           _ -> mix.drawBatch(() -> batchListener.run()));
     }
-    try {
+    try (Writer hostTimeline =
+        hostTimelineFile == null
+            ? Writer.nullWriter()
+            : Files.newBufferedWriter(hostTimelineFile)) {
+      hostTimeline.write(HostReport.CSV_HEADER);
       // On the clients' kind of thread, or the first reconnection would deoptimize the login code.
       ParallelTasks.runAll(
           workers,
@@ -150,7 +169,7 @@ final class LedgerRun {
       while (startFile != null && !Files.exists(startFile)) {
         Thread.sleep(START_FILE_POLL_MILLIS);
       }
-      return sampleUntilDone(startWorkers(), progress, onWarmedUp);
+      return sampleUntilDone(startWorkers(), progress, hostTimeline, onWarmedUp);
     } finally {
       workers.forEach(worker -> worker.client().close());
       loops.forEach(ClientLoop::close);
@@ -196,9 +215,13 @@ final class LedgerRun {
 
   private void runWorker(Worker worker) {
     workerThreads.put(worker.client(), Thread.currentThread());
+    long rebalanceDelayNanos =
+        ThreadLocalRandom.current().nextLong(REBALANCE_NANOS * (workload.useWrapper ? 2 : 1));
+    long lastRebalanceNanos = -1;
     try {
       long arrivalNanos;
       while ((arrivalNanos = worker.schedule().takeArrival(getElapsedNanos())) < endNanos) {
+        HostMeasurements idleHost = worker.client().getHostMeasurements();
         long startNanos = idleUntil(worker.client(), arrivalNanos);
         if (arrivalNanos >= endNanos) {
           return;
@@ -208,11 +231,23 @@ final class LedgerRun {
           continue;
         }
         LedgerTransaction transaction = worker.source().apply(worker.client().getHistory());
+        HostMeasurements startHost = worker.client().getHostMeasurements();
         boolean committed = worker.client().run(transaction);
+        long finishNanos = getElapsedNanos();
         measurements.recordTransaction(
-            transaction, committed, arrivalNanos, startNanos, getElapsedNanos());
+            transaction, committed, arrivalNanos, startNanos, finishNanos);
+        if (!(transaction instanceof LedgerTransaction.Batch)) {
+          startHost.recordTransaction(finishNanos - startNanos);
+          idleHost.recordLatency(finishNanos - arrivalNanos);
+        }
         if (committed && !(transaction instanceof LedgerTransaction.Track)) {
-          writeListener.accept(startNanos, getElapsedNanos());
+          writeListener.accept(startNanos, finishNanos);
+        }
+        long rebalanceNanos = phaseReporter == null ? -1 : phaseReporter.getRebalanceNanos();
+        if (rebalanceNanos > lastRebalanceNanos
+            && finishNanos > rebalanceNanos + rebalanceDelayNanos) {
+          lastRebalanceNanos = rebalanceNanos;
+          worker.client().rebalance();
         }
       }
     } catch (InterruptedException e) {
@@ -248,10 +283,14 @@ final class LedgerRun {
   }
 
   private RunResult sampleUntilDone(
-      CompletableFuture<Void> workersDone, PrintStream progress, Runnable onWarmedUp)
+      CompletableFuture<Void> workersDone,
+      PrintStream progress,
+      Writer hostTimeline,
+      Runnable onWarmedUp)
       throws IOException {
     CompletableFuture<Long> finishNanos = workersDone.handle((_, _) -> getElapsedNanos());
     Timeline timeline = new Timeline();
+    HostReport hostReport = new HostReport(target.hosts);
     Sample total = Sample.createEmpty();
     Sample second = Sample.createEmpty();
     CpuTimes startTimes = CpuTimes.read();
@@ -271,6 +310,7 @@ final class LedgerRun {
       }
       Sample sample = measurements.takeSample();
       timeline.add(nowNanos, sample);
+      hostTimeline.write(hostReport.formatCsvRows(System.currentTimeMillis(), sample.hosts()));
       total = tickNanos > warmupNanos ? total.absorb(sample) : total;
       second = second.absorb(sample);
       if (phaseReporter != null && tickNanos >= warmupNanos) {
@@ -282,6 +322,7 @@ final class LedgerRun {
       }
       if (tickNanos % (10 * INTERVAL_NANOS) == 0) {
         printProgress(progress, tickNanos, second);
+        hostTimeline.flush();
         second = Sample.createEmpty();
       }
     }

@@ -1,7 +1,10 @@
 package dev.quorate.cli.bench;
 
+import dev.quorate.cli.bench.HostMeasurements.HostSample;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -24,7 +27,7 @@ final class Measurements {
    * @param failedCount transactions that never committed
    * @param longestGapNanos the longest time between two write acknowledgments
    * @param longestWaitNanos the longest time that one client spent on one write, read or reconnect
-   * @param loginCount connections that were opened
+   * @param hosts by address
    */
   record Sample(
       Histogram writes,
@@ -34,17 +37,23 @@ final class Measurements {
       long failedCount,
       long longestGapNanos,
       long longestWaitNanos,
-      long loginCount) {
+      Map<String, HostSample> hosts) {
 
     static Sample createEmpty() {
-      return new Sample(new Histogram(3), new Histogram(3), new Histogram(3), 0, 0, 0, 0, 0);
+      return new Sample(
+          new Histogram(3), new Histogram(3), new Histogram(3), 0, 0, 0, 0, new TreeMap<>());
     }
 
-    /** Returns the sum of both samples, reusing the histograms of this one. */
+    long countLogins() {
+      return hosts.values().stream().mapToLong(HostSample::loginCount).sum();
+    }
+
+    /** Returns the sum of both samples, reusing the histograms and the map of this one. */
     Sample absorb(Sample other) {
       writes.add(other.writes);
       reads.add(other.reads);
       batches.add(other.batches);
+      other.hosts.forEach((host, sample) -> hosts.merge(host, sample, HostSample::add));
       return new Sample(
           writes,
           reads,
@@ -53,7 +62,7 @@ final class Measurements {
           failedCount + other.failedCount,
           Math.max(longestGapNanos, other.longestGapNanos),
           Math.max(longestWaitNanos, other.longestWaitNanos),
-          loginCount + other.loginCount);
+          hosts);
     }
   }
 
@@ -62,7 +71,7 @@ final class Measurements {
   private final Recorder batches = new Recorder(MAX_LATENCY_MICROS, 3);
   private final LongAdder interruptedCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
-  private final LongAdder loginCount = new LongAdder();
+  private final Map<String, HostMeasurements> hosts = new ConcurrentHashMap<>();
   private final AtomicLong lastWriteNanos = new AtomicLong();
   private final LongAccumulator longestGapNanos = new LongAccumulator(Math::max, 0);
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
@@ -116,8 +125,8 @@ final class Measurements {
     return longestAttemptNanos.getThenReset();
   }
 
-  void recordLogin() {
-    loginCount.increment();
+  HostMeasurements getHost(String host) {
+    return hosts.computeIfAbsent(host, _ -> new HostMeasurements());
   }
 
   void recordWait(long waitNanos) {
@@ -152,6 +161,8 @@ final class Measurements {
 
   /** Returns what was observed since the previous call. */
   Sample takeSample() {
+    Map<String, HostSample> hostSamples = new TreeMap<>();
+    hosts.forEach((host, measurements) -> hostSamples.put(host, measurements.takeSample()));
     return new Sample(
         writes.getIntervalHistogram(),
         reads.getIntervalHistogram(),
@@ -160,6 +171,6 @@ final class Measurements {
         failedCount.sumThenReset(),
         longestGapNanos.getThenReset(),
         longestWaitNanos.getThenReset(),
-        loginCount.sumThenReset());
+        hostSamples);
   }
 }

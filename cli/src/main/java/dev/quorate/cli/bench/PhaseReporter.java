@@ -11,15 +11,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides a run into the phases that a script writes to a file, and prints a summary of each. Many
  * faults can then share one warm-up. The file's first line names the phase, and any further lines
- * are its fault command. An empty file ends the run.
+ * are its fault command. An empty file ends the run. In a phase named {@code rebalance}, the
+ * clients return to their initial hosts, so that the next fault meets evenly loaded nodes.
  *
- * <p>Only the sampling thread calls it, apart from {@link #injectFault}. Times are nanoseconds from
- * the start of the run.
+ * <p>Only the sampling thread calls it, apart from {@link #injectFault} and {@link
+ * #getRebalanceNanos}. Times are nanoseconds from the start of the run.
  */
 final class PhaseReporter {
   private static final class Phase {
     final String description;
     final long startNanos;
+    final boolean isRebalance;
     final @Nullable FaultCommand fault;
     final WriteAttempts writeAttempts = new WriteAttempts();
     final Timeline timeline = new Timeline();
@@ -29,6 +31,7 @@ final class PhaseReporter {
     Phase(String description, long startNanos) throws IOException {
       this.description = description;
       this.startNanos = startNanos;
+      isRebalance = description.strip().equals("rebalance");
       String[] parts = description.strip().split("\n", 2);
       fault = parts.length == 2 ? new FaultCommand(parts[1]) : null;
     }
@@ -36,16 +39,29 @@ final class PhaseReporter {
 
   private final Path file;
   private final Measurements measurements;
+  private final HostReport hostReport;
   private final boolean injectsFaults;
   private final PrintStream output;
   private volatile @Nullable Phase phase;
 
   /** {@code injectsFaults} is true for the one process that runs batches. */
-  PhaseReporter(Path file, Measurements measurements, boolean injectsFaults, PrintStream output) {
+  PhaseReporter(
+      Path file,
+      Measurements measurements,
+      HostReport hostReport,
+      boolean injectsFaults,
+      PrintStream output) {
     this.file = file;
     this.measurements = measurements;
+    this.hostReport = hostReport;
     this.injectsFaults = injectsFaults;
     this.output = output;
+  }
+
+  /** Returns the start of the present phase if it is named {@code rebalance}, and otherwise -1. */
+  long getRebalanceNanos() {
+    Phase current = phase;
+    return current != null && current.isRebalance ? current.startNanos : -1;
   }
 
   /** Runs the fault command of the present phase, unless it has none or it has run. */
@@ -109,7 +125,15 @@ final class PhaseReporter {
                     endNanos)
                 .formatSummary();
     String name = ended.description.strip().lines().findFirst().orElseThrow();
-    output.println("phase=" + name + " " + result.formatFigures() + " " + delays);
+    output.println(
+        "phase="
+            + name
+            + " "
+            + result.formatFigures()
+            + " "
+            + delays
+            + " "
+            + hostReport.formatFields(ended.total.hosts()));
     if (injectsFaults && ended.fault != null) {
       ended.fault.checkSucceeded();
     }

@@ -46,6 +46,10 @@ final class StatementPipeline implements AutoCloseable {
     return connection.isValid(VALIDATION_TIMEOUT_SECONDS);
   }
 
+  DriverConnection.@Nullable Session findManagedSession() {
+    return connection.findManagedSession();
+  }
+
   void begin() throws SQLException {
     transactionId = 0;
     connection.setAutoCommit(false);

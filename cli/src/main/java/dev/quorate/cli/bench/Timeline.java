@@ -49,7 +49,7 @@ final class Timeline {
             getPercentileMillis(sample.writes(), 100),
             sample.longestGapNanos() / 1e6,
             sample.longestWaitNanos() / 1e6,
-            sample.loginCount()));
+            sample.countLogins()));
   }
 
   /**

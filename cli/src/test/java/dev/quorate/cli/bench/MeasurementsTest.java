@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.quorate.cli.bench.Measurements.Sample;
+import java.net.SocketTimeoutException;
+import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MeasurementsTest {
@@ -20,6 +23,31 @@ class MeasurementsTest {
     assertThat(Timeline.getPercentileMillis(sample.writes(), 50))
         .isCloseTo(100, withinPercentage(1));
     assertThat(sample.longestWaitNanos()).isEqualTo(10 * MILLIS);
+  }
+
+  @Test
+  void phaseReportsEachHostWithItsSessionsAtTheStart() {
+    HostMeasurements faulty = measurements.getHost("a:1");
+    HostMeasurements healthy = measurements.getHost("b:1");
+    faulty.recordLogin(MILLIS, true);
+    healthy.recordLogin(MILLIS, true);
+    measurements.takeSample();
+    faulty.recordAttemptError(new SQLException("read failed", new SocketTimeoutException()));
+    faulty.recordDisconnect();
+    faulty.recordLogin(900 * MILLIS, false);
+    Sample phase = Sample.createEmpty().absorb(measurements.takeSample());
+    healthy.recordLogin(5 * MILLIS, true);
+    faulty.recordTransaction(2_000 * MILLIS);
+    healthy.recordTransaction(10 * MILLIS);
+    phase = phase.absorb(measurements.takeSample());
+
+    HostReport report = new HostReport(List.of("b:1", "a:1"));
+    assertThat(report.formatFields(phase.hosts()))
+        .isEqualTo(
+            "logins=1 failed_logins=1 host2_sessions=1 host2_disconnects=1 host2_wait_ms=2000"
+                + " host1_sessions=1 host1_disconnects=0 host1_wait_ms=10");
+    assertThat(report.formatCsvRows(7, phase.hosts()))
+        .isEqualTo("7,2,1,1,2000,0,1,1,0,1,900\n7,1,1,1,10,0,0,0,1,0,5\n");
   }
 
   @Test

@@ -42,6 +42,14 @@ public interface DriverConnection extends AutoCloseable {
 
   boolean isValid(int timeoutSeconds);
 
+  /** The server session behind a connection, and its HOST:PORT. */
+  record Session(String host, int processId) {}
+
+  /** Returns the present session if the driver chooses and replaces it by itself, or else null. */
+  default @Nullable Session findManagedSession() {
+    return null;
+  }
+
   @Override
   void close() throws SQLException;
 }

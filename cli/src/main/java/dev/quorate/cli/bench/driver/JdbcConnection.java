@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 
 /** Sends the statements of each call in one round trip. */
 public final class JdbcConnection implements DriverConnection {
@@ -64,6 +66,21 @@ public final class JdbcConnection implements DriverConnection {
       return connection.isValid(timeoutSeconds);
     } catch (SQLException _) {
       return false;
+    }
+  }
+
+  @Override
+  public @Nullable Session findManagedSession() {
+    try {
+      if (connection instanceof BaseConnection) {
+        return null;
+      }
+      BaseConnection physical = connection.unwrap(BaseConnection.class);
+      return new Session(
+          physical.getQueryExecutor().getHostSpec().toString(), physical.getBackendPID());
+    } catch (SQLException _) {
+      // The wrapper has reached no node. The next transaction meets that error too.
+      return null;
     }
   }
 

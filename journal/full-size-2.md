@@ -1,0 +1,11 @@
+# Where the time goes: the second run at full size
+
+- Area: Sessions and clients
+- Decision: Profile the faults of [the first run](full-size.md) on separate machines, and repeat them after the fixes
+- Measured: Not yet
+
+## The questions for separate machines
+
+One host cannot answer them: its nodes and 34,000 clients compete for the same cores, and its round trips are a hundredth as long.
+
+1. At 1d907683, who times out in a follower's pause, kill and cut-off, in the coordinator's pause and past the capacity? Why, and in which order?

@@ -135,9 +135,7 @@ final class LedgerRun {
   RunResult run(PrintStream progress, Runnable onWarmedUp)
       throws SQLException, IOException, InterruptedException {
     TransactionMix mix = new TransactionMix(workload, LedgerLoader.readShipmentCount(target));
-    while (loops.size() < workload.loopCount) {
-      loops.add(new ClientLoop(workload.clientCount / workload.loopCount));
-    }
+    loops.addAll(ClientLoop.startLoops(workload.loopCount, workload.clientCount));
     addWorkers(
         workload.clientCount,
         new ArrivalSchedule(workload.rate, workload.rampSeconds, true),

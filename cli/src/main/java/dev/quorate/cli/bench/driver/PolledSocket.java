@@ -47,7 +47,7 @@ final class PolledSocket extends SocketImpl {
     this.loop = loop;
   }
 
-  /** Runs on the loop's thread. */
+  /** Runs on the carrier that polls the loop. */
   void onReadable(SelectionKey key) {
     if (isReadable) {
       // Nothing has read since the last report, which the selector would repeat without a pause.

@@ -2,6 +2,7 @@ package dev.quorate.cli.bench.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +32,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientLoopTest {
   @Parameter int clientCount;
 
+  private List<ClientLoop> loops;
   private ClientLoop loop;
   private Socket client;
   private Socket server;
 
   @BeforeEach
   void connect() throws IOException, SQLException {
-    loop = new ClientLoop(clientCount);
+    loops = ClientLoop.startLoops(2, 2 * clientCount);
+    loop = loops.getFirst();
     client = loop.connect(ClientLoopTest::createSocket);
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       client.connect(listener.getLocalSocketAddress());
@@ -48,7 +52,7 @@ class ClientLoopTest {
   void close() throws IOException {
     client.close();
     server.close();
-    loop.close();
+    loops.forEach(ClientLoop::close);
   }
 
   @Test
@@ -89,6 +93,28 @@ class ClientLoopTest {
   }
 
   @Test
+  void siblingServesTheClientsOfALateLoop() throws Exception {
+    assumeTrue(clientCount >= ClientLoop.MIN_CLIENTS_TO_PAUSE);
+    CompletableFuture<Void> carrierOccupied = new CompletableFuture<>();
+    Future<Integer> read = runOnLoop(client.getInputStream()::read);
+    Future<Boolean> wasReadMeanwhile =
+        runOnLoop(() -> {
+          carrierOccupied.complete(null);
+          long deadlineNanos = System.nanoTime() + 20_000_000_000L;
+          while (!read.isDone() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.onSpinWait();
+          }
+          return read.isDone();
+        });
+    carrierOccupied.get();
+
+    server.getOutputStream().write(7);
+
+    assertThat(wasReadMeanwhile.get()).isTrue();
+    assertThat(read.get()).isEqualTo(7);
+  }
+
+  @Test
   void threadOutsideTheLoopMissesNoReply() throws IOException {
     client.setTcpNoDelay(true);
     server.setTcpNoDelay(true);
@@ -112,7 +138,7 @@ class ClientLoopTest {
   @Test
   void closeEndsAReadAndTheConnection() throws Exception {
     Future<Integer> read = runOnLoop(client.getInputStream()::read);
-    // The loop runs its threads in order, so the reader is parked once this one has run.
+    // The loop runs its threads in order, so the reader has started once this one has run.
     runOnLoop(() -> 0).get();
     client.close();
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 
@@ -526,15 +525,67 @@ class SlotIT {
     assertThatThrownBy(() -> runSql(cluster, 1, query)).hasMessageContaining("does not exist");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO item VALUES (1)",
+        "INSERT INTO item SELECT generate_series(1, 100000)",
+        "INSERT INTO item VALUES (1); DELETE FROM item",
+        "TRUNCATE item"
+      })
+  void writeBetweenTwoPublicationsOfOneNameEndsTheStream(String write) throws Exception {
+    List<String> steps =
+        List.of("DROP PUBLICATION everything", write, "CREATE PUBLICATION everything FOR TABLE item");
+    for (List<String> transactions : List.of(steps, List.of(String.join("; ", steps)))) {
+      createSlot("billing");
+      for (String sql : transactions) {
+        runSql(cluster, 1, sql);
+      }
+      assertState("42704", () -> runSql(cluster, 1, "SELECT FROM " + formatChanges("get")));
+      dropSlots();
+    }
+  }
+
   @Test
-  @ExpectedToFail("A write to a table in no publication is not logged.")
-  void writeBetweenTwoPublicationsOfOneNameEndsTheStream() throws Exception {
+  void publicationCanBeReplacedBetweenTheWritesOfItsTables() throws Exception {
+    List<String> steps =
+        List.of(
+            "TRUNCATE item",
+            "INSERT INTO item VALUES (1)",
+            "DROP PUBLICATION everything",
+            "INSERT INTO filler VALUES ('unpublished')",
+            "ALTER TABLE item ALTER label TYPE varchar(9) USING left(label, 9)",
+            "ALTER TABLE item ALTER label TYPE text",
+            "CREATE PUBLICATION everything FOR TABLE item",
+            "UPDATE item SET label = 'a'",
+            "INSERT INTO item VALUES (2)");
+    String query = "SELECT count(*) FROM " + formatChanges("get") + " WHERE get_byte(data, 0) = 73";
     createSlot("billing");
-    runSql(cluster, 1, "DROP PUBLICATION everything");
-    runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    for (List<String> transactions : List.of(steps, List.of(String.join("; ", steps)))) {
+      for (String sql : transactions) {
+        runSql(cluster, 1, sql);
+      }
+      assertThat(runSql(cluster, 1, query)).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void streamThatResumesAfterTheDropOfItsPublicationOmitsNoWrite() throws Exception {
+    createSlot("billing");
+    try (SlotConsumer consumer = new SlotConsumer(cluster, 1, "billing")) {
+      runSql(cluster, 1, "INSERT INTO item VALUES (1); DROP PUBLICATION everything");
+      assertThat(consumer.readKeys()).containsExactly("1");
+      consumer.confirm();
+      consumer.finish();
+    }
+    runSql(cluster, 1, "INSERT INTO item VALUES (2)");
     runSql(cluster, 1, "CREATE PUBLICATION everything FOR TABLE item");
-    assertThatThrownBy(() -> runSql(cluster, 1, "SELECT count(*) FROM " + formatChanges("get")))
-        .hasMessageContaining("does not exist");
+    String query = "SELECT count(*) FROM " + formatChanges("get") + " WHERE get_byte(data, 0) = 73";
+    assertState("42704", () -> runSql(cluster, 1, query));
+
+    runSql(cluster, 1, "SELECT pg_replication_slot_advance('billing', pg_current_wal_lsn())");
+    runSql(cluster, 1, "INSERT INTO item VALUES (3)");
+    assertThat(runSql(cluster, 1, query)).isEqualTo("1");
   }
 
   @ParameterizedTest

@@ -164,15 +164,14 @@ public final class ChangeSender {
     while (true) {
       checkRunning();
       boolean hasProgress = decoder.decodeEvents(_ -> true);
-      Slot.Checkpoint checkpoint = decoder.getCheckpoint();
-      lease.addCheckpoint(checkpoint, decoder.getSignificantLsn());
-      sentPosition = Math.max(startPosition, Positions.afterEvent(checkpoint.lsn()));
+      lease.addCheckpoint(decoder.getCheckpoint(), decoder.getSignificantLsn());
+      sentPosition = Math.max(startPosition, Positions.afterEvent(decoder.getDecodedLsn()));
       addKeepAliveIfDue();
       flush();
       long now = System.nanoTime();
       progressNanos = hasProgress ? now : progressNanos;
       // Under load, the pause makes each read and each write cover many transactions.
-      if (!hasProgress || checkpoint.lsn() >= database.getAppliedState().appliedLsn()) {
+      if (!hasProgress || decoder.getDecodedLsn() >= database.getAppliedState().appliedLsn()) {
         isCaughtUp = true;
         boolean isIdle = now - progressNanos > KEEP_ALIVE_INTERVAL_NANOS;
         LockSupport.parkNanos((isIdle ? IDLE_POLL_INTERVAL : BUSY_POLL_INTERVAL).toNanos());

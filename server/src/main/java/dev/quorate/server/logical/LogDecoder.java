@@ -1,5 +1,8 @@
 package dev.quorate.server.logical;
 
+import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Table;
+import java.util.Set;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.sql.catalog.CatalogHistory;
 import dev.quorate.sql.codec.Annotation;
@@ -45,6 +48,7 @@ final class LogDecoder {
   private final LogReader reader;
   private final ReadAdmission admission;
   private final PgOutputEncoder encoder;
+  private final StreamPublications publications;
   private final Slot.Checkpoint start;
   private final long startPosition;
   private final TransactionAssembler<Buffer> assembler = new TransactionAssembler<>(new Handler());
@@ -53,6 +57,7 @@ final class LogDecoder {
   /** The last read. Only one is kept, so that {@link #admission} covers all that is live. */
   private List<LogEvent> events = List.of();
 
+  private Slot.Checkpoint checkpoint;
   private long lastLsn;
   private long significantLsn;
   private int catalogNumber;
@@ -72,7 +77,9 @@ final class LogDecoder {
     this.reader = reader;
     this.admission = admission;
     this.encoder = encoder;
+    publications = encoder.getPublications();
     this.start = start;
+    checkpoint = start;
     this.startPosition = startPosition;
     lastLsn = start.restartLsn() - 1;
     catalogNumber = start.catalogNumber();
@@ -120,13 +127,25 @@ final class LogDecoder {
     return events.get((int) (lsn - events.getFirst().getLsn()));
   }
 
+  /** Returns the LSN up to which all commits are decoded. */
+  long getDecodedLsn() {
+    return Math.max(lastLsn, start.lsn());
+  }
+
+  /**
+   * The result precedes the drop of a publication until another has its name. A stream that started
+   * after the drop would take the publication for one that has yet to be created.
+   */
   Slot.Checkpoint getCheckpoint() {
-    if (lastLsn <= start.lsn()) {
-      return start;
+    if (lastLsn > start.lsn() && !publications.hasDroppedPublication()) {
+      Iterator<Buffer> undecided = assembler.getBuffers().iterator();
+      checkpoint =
+          new Slot.Checkpoint(
+              lastLsn,
+              undecided.hasNext() ? undecided.next().firstLsn() : lastLsn + 1,
+              catalogNumber);
     }
-    Iterator<Buffer> undecided = assembler.getBuffers().iterator();
-    return new Slot.Checkpoint(
-        lastLsn, undecided.hasNext() ? undecided.next().firstLsn() : lastLsn + 1, catalogNumber);
+    return checkpoint;
   }
 
   /** Returns the LSN of the last event that does not write the slots. */
@@ -160,39 +179,86 @@ final class LogDecoder {
     for (Part part : buffer.parts()) {
       List<Annotation> annotations = part.annotations();
       if (annotations == null) {
-        if (!hasEvent(part.lsn())) {
-          readEvents(part.lsn(), commit.getPayloadSize());
-        }
-        annotations = extractAnnotations(getEvent(part.lsn()).getPayload());
+        annotations = extractAnnotations(readPayload(part.lsn(), commit));
       }
-      decodeAnnotations(part.lsn(), annotations, isSent);
+      decodeAnnotations(part.lsn(), annotations, commit, isSent);
     }
-    decodeAnnotations(commit.getLsn(), extractAnnotations(payload), isSent);
-    applyPendingRecords();
+    decodeAnnotations(commit.getLsn(), extractAnnotations(payload), commit, isSent);
+    applyPendingRecords(isSent);
     encoder.finishTransaction();
   }
 
-  private void decodeAnnotations(long lsn, List<Annotation> annotations, boolean isSent) {
+  private ByteBuffer readPayload(long lsn, LogEvent commit) {
+    if (lsn == commit.getLsn()) {
+      return commit.getPayload();
+    }
+    if (!hasEvent(lsn)) {
+      readEvents(lsn, commit.getPayloadSize());
+    }
+    return getEvent(lsn).getPayload();
+  }
+
+  private void decodeAnnotations(
+      long lsn, List<Annotation> annotations, LogEvent commit, boolean isSent) {
+    Map<Integer, Set<Integer>> storageIdsByIndex =
+        isSent && mayLackPublication(annotations)
+            ? UnpublishedWrites.extractStorageIds(readPayload(lsn, commit))
+            : Map.of();
     for (int index = 0; index < annotations.size(); index++) {
+      checkRowWrites(storageIdsByIndex.get(index));
       Annotation annotation = annotations.get(index);
       switch (annotation.kind()) {
         case CATALOG_RECORD -> pendingRecords.put(annotation.number(), annotation.content());
         case CATALOG_NUMBER -> catalogNumber = annotation.number();
         default -> {
           if (isSent) {
-            applyPendingRecords();
+            applyPendingRecords(true);
             encoder.encodeChange(Positions.ofChange(lsn, index), annotation);
           }
         }
       }
     }
+    checkRowWrites(storageIdsByIndex.get(annotations.size()));
   }
 
-  private void applyPendingRecords() {
-    if (!pendingRecords.isEmpty()) {
-      encoder.setCatalog(CatalogHistory.applyRecords(encoder.getCatalog(), pendingRecords));
-      pendingRecords.clear();
+  private boolean mayLackPublication(List<Annotation> annotations) {
+    if (publications.hasDroppedPublication() || !pendingRecords.isEmpty()) {
+      return true;
     }
+    for (Annotation annotation : annotations) {
+      if (annotation.kind() == Annotation.Kind.CATALOG_RECORD) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No stored write is logged among the records of one schema change, so it completes them. */
+  private void checkRowWrites(@Nullable Set<Integer> storageIds) {
+    if (storageIds != null) {
+      applyPendingRecords(true);
+      if (publications.hasDroppedPublication()) {
+        checkWrites(UnpublishedWrites.listWrittenTables(encoder.getCatalog(), storageIds));
+      }
+    }
+  }
+
+  private void checkWrites(List<Table> tables) {
+    tables.forEach(table -> publications.checkUnpublishedWrite(encoder.getCatalog(), table));
+  }
+
+  private void applyPendingRecords(boolean isSent) {
+    if (pendingRecords.isEmpty()) {
+      return;
+    }
+    Catalog before = encoder.getCatalog();
+    encoder.setCatalog(CatalogHistory.applyRecords(before, pendingRecords));
+    if (isSent && publications.hasDroppedPublication()) {
+      checkWrites(
+          UnpublishedWrites.listReplacedTables(
+              before, encoder.getCatalog(), pendingRecords.keySet()));
+    }
+    pendingRecords.clear();
   }
 
   private final class Handler implements TransactionAssembler.Handler<Buffer> {

@@ -85,6 +85,10 @@ final class PgOutputEncoder {
     context = contextFactory.apply(catalog);
   }
 
+  StreamPublications getPublications() {
+    return publications;
+  }
+
   Catalog getCatalog() {
     return context.getCatalog();
   }

@@ -258,7 +258,7 @@ final class SlotFunctions implements Extension {
     lease.checkNotEnded();
     if (consumes) {
       lease.addCheckpoint(decoder.getCheckpoint(), decoder.getSignificantLsn());
-      lease.confirmPosition(Positions.afterEvent(decoder.getCheckpoint().lsn()));
+      lease.confirmPosition(Positions.afterEvent(decoder.getDecodedLsn()));
     }
     return collector.rows;
   }

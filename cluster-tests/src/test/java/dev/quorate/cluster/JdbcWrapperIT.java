@@ -584,6 +584,39 @@ class JdbcWrapperIT {
   }
 
   @Test
+  void immediateEffectOfARoutineOrViewIsNeverReportedAsRetryable() throws Exception {
+    executeDirectly(
+        """
+        CREATE SEQUENCE hidden_counter;
+        CREATE FUNCTION set_counter() RETURNS int LANGUAGE plpgsql
+          AS $$BEGIN RETURN setval('hidden_counter', 5); END$$;
+        CREATE VIEW counter_view AS SELECT setval('hidden_counter', 5)::int AS id\
+        """);
+    for (String sql :
+        List.of(
+            "SELECT set_counter(), pg_sleep(60)",
+            "SELECT id, pg_sleep(60) FROM counter_view",
+            "INSERT INTO item SELECT set_counter() + length(pg_sleep(60)::text)")) {
+      for (String address : cluster.getSqlAddresses().subList(0, 2)) {
+        executeDirectly("SELECT setval('hidden_counter', 1)");
+        try (Connection connection = DriverManager.getConnection(getUrl(address));
+            Statement statement = connection.createStatement();
+            ExecutorService executor = Executors.newSingleThreadExecutor()) {
+          int processId = connection.unwrap(BaseConnection.class).getBackendPID();
+          Future<?> result =
+              executor.submit(() -> assertSqlState("08007", () -> statement.executeUpdate(sql)));
+          executeDirectly(
+              "DO $$BEGIN WHILE (SELECT last_value FROM hidden_counter) <> 5 LOOP PERFORM pg_sleep(0.01); END LOOP; END$$");
+          executeDirectly("SELECT pg_terminate_backend(" + processId + ")");
+          result.get();
+
+          assertSqlState("22012", () -> statement.execute("SELECT 1 / 0"));
+        }
+      }
+    }
+  }
+
+  @Test
   void immediateEffectCanReadAViewWithAVolatileFunction() throws Exception {
     executeDirectly(
         """

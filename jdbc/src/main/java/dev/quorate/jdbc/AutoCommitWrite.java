@@ -3,7 +3,6 @@ package dev.quorate.jdbc;
 import dev.quorate.jdbc.ConnectionHandler.Execution;
 import dev.quorate.jdbc.ConnectionHandler.PhysicalCall;
 import java.sql.SQLException;
-import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -26,11 +25,7 @@ record AutoCommitWrite(
       try {
         return executeInOwnTransaction(attempt);
       } catch (SQLException e) {
-        if (e instanceof SQLTransactionRollbackException
-            && execution.hasImmediateEffect().getAsBoolean()) {
-          // The node has failed, and the rollback does not undo that effect.
-          throw SqlErrors.createOutcomeUnknown("the statement", e);
-        }
+        execution.checkOutcomeKnown(e);
         if (!(SqlErrors.isConflict(e) || physical.getQueryExecutor().willHealOnRetry(e))
             || physical.isClosed()
             || !execution.isRepeatable().getAsBoolean()

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc;
 
+import java.sql.SQLTransactionRollbackException;
 import dev.quorate.jdbc.NodeConnector.NodeConnection;
 import java.sql.Connection;
 import java.sql.SQLClientInfoException;
@@ -65,6 +66,13 @@ final class ConnectionHandler implements Invocation.Handler {
       InterruptibleCommit pendingCommit) {
     @Nullable Object invoke() throws SQLException {
       return call.invokeOn(statement);
+    }
+
+    /** Throws 08007 if {@code failure} is a node's, and the rollback does not undo every effect. */
+    void checkOutcomeKnown(SQLException failure) throws SQLException {
+      if (failure instanceof SQLTransactionRollbackException && hasImmediateEffect.getAsBoolean()) {
+        throw SqlErrors.createOutcomeUnknown("the statement", failure);
+      }
     }
   }
 
@@ -467,13 +475,17 @@ final class ConnectionHandler implements Invocation.Handler {
     hasSessionState |=
         kind.compareTo(SqlKind.SESSION) >= 0
             || (kind == SqlKind.CONTROL && settings.hasUncommitted());
-    if (autoCommit && kind == SqlKind.WRITE && !isInTransaction(physical)) {
+    boolean isAlone = autoCommit && !isInTransaction(physical);
+    if (isAlone && kind == SqlKind.WRITE) {
       return new AutoCommitWrite(this, connector, physical, execution).executeWithRetries();
     }
     mayHaveUnreadRows |= !autoCommit && execution.statement().getFetchSize() > 0;
     try {
       return run(physical, execution::invoke, kind);
     } catch (SQLException e) {
+      if (isAlone) {
+        execution.checkOutcomeKnown(e);
+      }
       if (autoCommit
           && SqlErrors.isHiddenWriteRefusal(e)
           && !execution.hasSeveralStatements().getAsBoolean()

@@ -18,6 +18,11 @@ final class SessionReport {
     return "on".equals(physical.getParameterStatus("quorate.holds_session_locks"));
   }
 
+  /** The result changes before an effect that needs no commit, unless its statement's text shows it. */
+  static String getImmediateEffectId(BaseConnection physical) {
+    return String.valueOf(physical.getParameterStatus("quorate.immediate_effect_id"));
+  }
+
   /** The result changes during each transaction with an effect that no rollback undoes. */
   static String getIrreversibleEffectVersion(BaseConnection physical) {
     return String.valueOf(physical.getParameterStatus("quorate.irreversible_effect_version"));

@@ -118,6 +118,7 @@ final class StatementHandler implements Invocation.Handler {
     InterruptibleCommit commit = new InterruptibleCommit(delegate.getQueryTimeout());
     pendingCommit = commit;
     String effectVersion = SessionReport.getIrreversibleEffectVersion(physical);
+    String effectId = SessionReport.getImmediateEffectId(physical);
     try {
       return connection.execute(
           physical,
@@ -129,7 +130,9 @@ final class StatementHandler implements Invocation.Handler {
                   !isBatch
                       && streamParameters.isEmpty()
                       && effectVersion.equals(SessionReport.getIrreversibleEffectVersion(physical)),
-              () -> SqlKind.hasImmediateEffect(String.valueOf(sql)),
+              () ->
+                  !effectId.equals(SessionReport.getImmediateEffectId(physical))
+                      || SqlKind.hasImmediateEffect(String.valueOf(sql)),
               () -> SqlKind.hasSeveralStatements(String.valueOf(sql)),
               commit));
     } finally {

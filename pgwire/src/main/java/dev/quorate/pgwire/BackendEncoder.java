@@ -43,6 +43,7 @@ public final class BackendEncoder {
 
   public static final char DATA_ROW = 'D';
   public static final char ROW_DESCRIPTION = 'T';
+  public static final char PARAMETER_STATUS = 'S';
   public static final char COPY_DATA = 'd';
   public static final char COPY_IN_RESPONSE = 'G';
   public static final char COPY_OUT_RESPONSE = 'H';
@@ -89,7 +90,7 @@ public final class BackendEncoder {
   }
 
   public static void writeParameterStatus(ByteBuf output, String name, String value) {
-    int lengthIndex = beginMessage(output, 'S');
+    int lengthIndex = beginMessage(output, PARAMETER_STATUS);
     WireStrings.write(output, name);
     WireStrings.write(output, value);
     endMessage(output, lengthIndex);

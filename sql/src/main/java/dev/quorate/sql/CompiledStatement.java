@@ -1,5 +1,7 @@
 package dev.quorate.sql;
 
+import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.binder.LiteralCheck;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogLookups;
@@ -42,12 +44,20 @@ record CompiledStatement(
     boolean dependsOnConstants,
     List<TypedLiteral> sessionLiterals,
     Map<Integer, List<Integer>> labelOidsByOffset,
+    List<LiteralCheck> literalChecks,
     LengthPredictor lengthPredictor,
     StatementPlan plan,
     NestedStatement.@Nullable InlineExpression inlineExpression,
     long sizeBytes,
     AtomicLong addedBytes,
     CatalogLookups lookups) {
+  /** Precedes each execution of the plan. */
+  void checkLiterals(ExecutionContext context) {
+    for (int index = 0; index < literalChecks.size(); index++) {
+      literalChecks.get(index).run(context);
+    }
+  }
+
   /** Returns this plan for {@code other}, or null unless it is known to be valid there. */
   @Nullable CompiledStatement tryReuseIn(Catalog other) {
     if (!(plan instanceof DataPlan) || !lookups.areUnchanged(catalog, other)) {
@@ -66,6 +76,7 @@ record CompiledStatement(
         dependsOnConstants,
         sessionLiterals,
         labelOidsByOffset,
+        literalChecks,
         lengthPredictor,
         plan,
         inlineExpression,

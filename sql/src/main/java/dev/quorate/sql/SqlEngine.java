@@ -430,6 +430,7 @@ public final class SqlEngine {
       boolean startsLater) {
     ExecutionContext context = createContext(session, transaction, parameters);
     CompiledStatement compiled = prepareExecution(query, context);
+    compiled.checkLiterals(context);
     boolean mayReadAhead =
         ((DataPlan) compiled.plan()).getQueryTraits().isImmutable()
             && isPureQuery(query, session, transaction);
@@ -487,6 +488,7 @@ public final class SqlEngine {
         .getActiveStatements()
         .enter(compiled.tableOids(), statement.getSyntacticEffects().contains(Effect.WRITES_ROWS));
     try {
+      compiled.checkLiterals(context);
       CommandResult result =
           context.isNested() && compiled.hasScans()
               ? executeNestedScan(statement, compiled, context, sink)
@@ -498,7 +500,7 @@ public final class SqlEngine {
                       compiled.tableOids(),
                       () -> choosePlan(statement, compiled, context, transaction.isBlocking()))
                   .execute(context, sink);
-      refuseNestedWrite(statement, compiled, context);
+      refuseNestedWrite(statement, context);
       hasSucceeded = true;
       context.flushNotices(sink);
       if (!transaction.isBlocking()) {
@@ -506,7 +508,7 @@ public final class SqlEngine {
       }
       return result;
     } catch (StatementStoppedException stopped) {
-      refuseNestedWrite(statement, compiled, context);
+      refuseNestedWrite(statement, context);
       hasSucceeded = true;
       context.flushNotices(sink);
       throw stopped;
@@ -641,13 +643,12 @@ public final class SqlEngine {
   }
 
   /**
-   * No plan shows that a STABLE function calls a writing one. This follows the query's execution,
+   * No plan shows every write, as that of a function which a STABLE one calls. This follows the query's execution,
    * where no exception handler of a routine can catch the refusal. The wrapper runs the query
    * again, and knows this case by the error's detail.
    */
-  private void refuseNestedWrite(
-      SqlStatement statement, CompiledStatement compiled, ExecutionContext context) {
-    if (compiled.effects().contains(Effect.RUNS_UNANALYZED_CODE)
+  private void refuseNestedWrite(SqlStatement statement, ExecutionContext context) {
+    if (context.hasCalledRoutine()
         && context.getTransaction().hasEffects()
         && forbidsHiddenWrite(statement, context)) {
       AdvisoryLocks.undoSessionLockChanges(context.getSession());

@@ -139,7 +139,10 @@ final class StatementClassifier {
 
   /** Returns whether a client without a parser or a catalog can see a call of a user's function. */
   boolean callsEvidentUserFunction(Statement statement) {
-    return streamUserFunctionNames(statement)
+    return Trees.findAll(statement, Expr.FunctionCall.class).stream()
+        .filter(call -> !"pg_catalog".equals(call.name().schema()))
+        .map(call -> call.name().name())
+        .filter(name -> !effectsByFunctionName.containsKey(name))
         .anyMatch(name -> !Keywords.isKeyword(name) && !SYSTEM_PREFIX.matcher(name).lookingAt());
   }
 

@@ -152,9 +152,12 @@ final class StatementCompiler {
         plan instanceof DataPlan
             ? binder.getEnumLiterals().findLabelOids(statement.getSyntaxTree())
             : Map.of(),
+        binder.getLiteralChecks(),
         new LengthPredictor(),
         plan,
-        findInlineExpression(plan, directEffects.union(indirectEffects)),
+        binder.getLiteralChecks().isEmpty()
+            ? findInlineExpression(plan, directEffects.union(indirectEffects))
+            : null,
         // The plan also retains the session's temporary definitions.
         HeapMonitor.getAllocatedBytes()
             - startBytes
@@ -191,6 +194,7 @@ final class StatementCompiler {
     context.setVariables(statement.getVariables());
     Binder binder = DmlPlanner.createBinder(context, resolver, parameterTypes);
     binder.enableVariables();
+    binder.deferLiteralChecks();
     if (usesAnnotations) {
       binder
           .getEnumLiterals()

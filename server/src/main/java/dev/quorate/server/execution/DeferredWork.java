@@ -72,7 +72,7 @@ final class DeferredWork {
   private void announceEffect(RunningStatement statement) {
     if (mayAnnounce && !isEffectAnnounced) {
       isEffectAnnounced = true;
-      statement.announceCommit(Reply.NO_OUTPUT, Reply.COMMITTING_TAG);
+      statement.announce(Reply.NO_OUTPUT, Reply.COMMITTING_TAG);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.execution;
 
+import java.util.UUID;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -142,11 +143,26 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
 
   /** The session's node finds a call in the text by itself, but none in a view or a default. */
   @Override
-  public void announceEffect() {
+  public void announceEffect(boolean isWrapperSession) {
     if (!isEffectAnnounced && !statement.getSyntacticEffects().contains(Effect.PREVENTS_RETRY)) {
-      running.announceStart();
+      if (isWrapperSession) {
+        running.announce(encodeEffectReport(), "");
+      } else {
+        running.announceStart();
+      }
     }
     isEffectAnnounced = true;
+  }
+
+  /**
+   * The session sends this message to the JDBC wrapper before the effect starts, so the wrapper has
+   * it even if the node then fails.
+   */
+  private static byte[] encodeEffectReport() {
+    ByteBuf message = Unpooled.buffer();
+    BackendEncoder.writeParameterStatus(
+        message, "quorate.immediate_effect_id", UUID.randomUUID().toString());
+    return ByteBufUtil.getBytes(message);
   }
 
   /** It also sends the notices so far, which show the progress of a long procedure. */
@@ -156,7 +172,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
         || (changesSettings && reportsCommittedSettings())
         || unsentNotices != null) {
       running.forbidRefusal();
-      running.announceCommit(takeOutput(), Reply.COMMITTING_TAG);
+      running.announce(takeOutput(), Reply.COMMITTING_TAG);
     }
     isCommitAnnounced = true;
   }
@@ -164,7 +180,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
   @Override
   public void confirmCommit() {
     if (reportsCommittedSettings()) {
-      running.announceCommit(Reply.NO_OUTPUT, Reply.COMMITTED_TAG);
+      running.announce(Reply.NO_OUTPUT, Reply.COMMITTED_TAG);
     }
   }
 
@@ -214,6 +230,10 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
       ExecutionContext context;
       try {
         description = engine.describe(statement, session, transaction);
+        // This precedes the input, whose checks the original text would repeat.
+        if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
+          return Reply.TEMPLATE_REJECTED;
+        }
         context = decodeParameters(description.parameterTypes(), engine, session);
       } catch (SqlException error) {
         // The original text may be valid, and if it is not, its error has the right position.
@@ -223,9 +243,6 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
         throw error;
       }
       engine.refuseInputWrite(statement, context, hadEffects);
-      if (isTemplate && engine.dependsOnConstants(statement, session, transaction)) {
-        return Reply.TEMPLATE_REJECTED;
-      }
       clusterVersion = context.getCatalog().getClusterVersion();
       if (request.hasFlag(Execute.STANDALONE)
           && engine.findEffects(statement, session, transaction).contains(Effect.READS_RELATIONS)) {

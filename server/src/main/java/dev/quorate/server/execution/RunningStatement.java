@@ -300,8 +300,8 @@ final class RunningStatement implements Supplier<Reply>, MemoryConsumer {
     }
   }
 
-  /** Sends {@code output}, and waits until the session knows what {@code tag} says of a commit. */
-  void announceCommit(byte[] output, String tag) {
+  /** Sends {@code output}, and waits until the session knows what {@code tag} says. */
+  void announce(byte[] output, String tag) {
     sendIntermediate(Reply.Status.PARTIAL, output, tag);
     awaitFollowUp();
   }

@@ -162,6 +162,10 @@ final class BufferedResult implements AutoCloseable {
     if (rows.size() > 0) {
       reformatter.recordSettings();
     }
+    if (messages.length > 0 && messages[0] == BackendEncoder.PARAMETER_STATUS) {
+      // It announces an effect, which must not start before the client can learn of it.
+      output.flush();
+    }
     String replyTag = reply.tag();
     return (rows.size() > 0 ? spool.append(rows.toByteArray(), reply.countRows()) : Steps.DONE)
         .thenRun(() -> {

@@ -1,5 +1,7 @@
 package dev.quorate.server.session;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.server.session.TestCluster.assertSqlState;
 import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.queryValue;
@@ -14,7 +16,6 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** What a node refuses for the JDBC wrapper. {@code JdbcWrapperIT} has the wrapper's part. */
@@ -138,15 +139,72 @@ class WrapperSessionTest extends WireSessionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("A cached plan has the literal's value, so the check does not run again")
-  void eachStatementRunsTheDomainCheckOfItsLiteral() throws IOException, SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT '{a}'::logged_text[]",
+        "SELECT '(1,a)'::logged_pair FROM generate_series(1, 5000)",
+        "SELECT '(2020-01-01,a)'::logged_event",
+        "SELECT '{a}'::logged_text[] FROM item WHERE false",
+        "INSERT INTO tagged VALUES (1, '{a}')",
+        "UPDATE tagged SET tags = '{a}' WHERE id = 1",
+        "SELECT get_tags()",
+        "CREATE TEMP TABLE copied ON COMMIT DROP AS SELECT '{a}'::logged_text[]",
+        "DECLARE tags CURSOR FOR SELECT '{a}'::logged_text[]"
+      })
+  void eachStatementRunsTheDomainCheckOfItsLiteral(String sql) throws IOException, SQLException {
     createLoggedDomain();
-    try (Connection connection = cluster.connect(nodeId, "user=quorate")) {
-      execute(connection, "SELECT '{a}'::logged_text[]");
-      execute(connection, "SELECT '{a}'::logged_text[]");
+    client.query(
+        """
+        CREATE TYPE logged_event AS (time timestamptz, name logged_text);
+        CREATE TABLE tagged (id int, tags logged_text[]); CREATE INDEX ON tagged (id) WHERE id > 0;
+        CREATE FUNCTION get_tags() RETURNS logged_text[] LANGUAGE plpgsql AS $$BEGIN RETURN '{a}'::logged_text[]; END$$\
+        """);
+    int expectedCount = 0;
+    for (String queryMode : List.of("simple", "extended")) {
+      for (String start : List.of("BEGIN", "BEGIN; INSERT INTO tagged VALUES (2)")) {
+        try (Connection connection =
+            cluster.connect(nodeId, "user=quorate&preferQueryMode=" + queryMode)) {
+          for (int index = 0; index < 2; index++) {
+            execute(connection, start);
+            execute(connection, sql);
+            execute(connection, "COMMIT");
 
-      assertThat(queryValue(connection, "SELECT count(*) FROM check_log")).isEqualTo("2");
+            assertThat(queryValue(connection, "SELECT count(*) FROM check_log"))
+                .as("%s, %s", queryMode, start)
+                .isEqualTo(Integer.toString(++expectedCount));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void cachedPlanAppliesADomainCheckThatReadsATable() throws IOException {
+    client.query(
+        """
+        CREATE FUNCTION is_item(int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT $1 IN (SELECT id FROM item)';
+        CREATE DOMAIN item_id AS int CHECK (is_item(VALUE));
+        """);
+    String sql = "SELECT '{1}'::item_id[]; SELECT 1";
+    assertThat(client.query(sql)).doesNotContain("E(");
+    client.query("DELETE FROM item");
+
+    assertThat(client.query(sql)).contains("E(23514)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM pg_catalog.jsonb_to_record('{\"a\": \"b\"}') AS t(a logged_text)",
+        "SELECT * FROM pg_catalog.json_to_recordset('[{\"a\": \"b\"}]') AS t(a logged_text)",
+        "SELECT pg_catalog.json_populate_recordset(NULL::logged_pair, '[{\"name\": \"b\"}]')"
+      })
+  void writeOfADomainCheckInAJsonRecordIsRefused(String sql) throws IOException, SQLException {
+    createLoggedDomain();
+    try (Connection connection = connectAsWrapper()) {
+      assertSqlState("25P01", () -> execute(connection, sql));
+      assertThat(queryValue(connection, "SELECT count(*) FROM check_log")).isEqualTo("0");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import java.util.Objects;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -484,6 +485,15 @@ public final class Binder {
 
   public EnumLiterals getEnumLiterals() {
     return statement.literals.enumLiterals;
+  }
+
+  /** Makes binding collect the checks for {@link #getLiteralChecks}, instead of running them. */
+  public void deferLiteralChecks() {
+    statement.literals.deferredChecks = new ArrayList<>(0);
+  }
+
+  public List<LiteralCheck> getLiteralChecks() {
+    return List.copyOf(Objects.requireNonNull(statement.literals.deferredChecks));
   }
 
   /** Returns the date, time and OID alias literals of {@code tree}; call it after binding that. */

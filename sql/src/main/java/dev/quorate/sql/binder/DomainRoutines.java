@@ -51,7 +51,8 @@ final class DomainRoutines {
         List.of(value));
   }
 
-  private static boolean addEffects(DataType type, StatementState statement) {
+  /** Adds the effects of the routines that the checks of {@code type} call, if there are any. */
+  static boolean addEffects(DataType type, StatementState statement) {
     Catalog catalog = statement.resolver.getCatalog();
     boolean callsRoutine = false;
     DomainType domain = catalog.find(DomainType.class, type.getDeclaredOid());

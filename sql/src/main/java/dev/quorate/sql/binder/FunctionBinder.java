@@ -174,6 +174,9 @@ final class FunctionBinder {
           SqlState.SYNTAX_ERROR,
           "a column definition list is required for functions returning \"record\"");
     }
+    if (routine.name().endsWith("_populate_recordset")) {
+      DomainRoutines.addEffects(routine.resultType(), statement);
+    }
     return new FromCall(
         switch (routine.implementation()) {
           case Implementation.SetReturning _ -> new SetCall(routine, bound.arguments());

@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.function.FunctionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateStyle;
@@ -11,19 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A context for the input function of a literal. It records the session state that was read. */
 final class InputContext implements FunctionContext {
-  private final FunctionContext session;
+  private final ExecutionContext session;
   private final List<Integer> annotatedOids;
   private final List<Integer> labelOids = new ArrayList<>();
+  private final List<LiteralCheck> deferredChecks = new ArrayList<>(0);
   private boolean hasReadClock;
   private boolean hasReadTimeZone;
   private boolean hasReadDateStyle;
 
-  InputContext(FunctionContext session) {
+  InputContext(ExecutionContext session) {
     this(session, List.of());
   }
 
   /** The enum labels of the input are {@code annotatedOids}, in order, whatever their names. */
-  InputContext(FunctionContext session, List<Integer> annotatedOids) {
+  InputContext(ExecutionContext session, List<Integer> annotatedOids) {
     this.session = session;
     this.annotatedOids = annotatedOids;
   }
@@ -31,6 +33,11 @@ final class InputContext implements FunctionContext {
   /** Returns the enum labels that have been read, in order. */
   List<Integer> getLabelOids() {
     return labelOids;
+  }
+
+  /** Returns the checks of the input that are not immutable, which have not run. */
+  List<LiteralCheck> getDeferredChecks() {
+    return deferredChecks;
   }
 
   boolean hasReadClock() {
@@ -109,8 +116,13 @@ final class InputContext implements FunctionContext {
   public void checkDomain(int domainOid, @Nullable Object value) {
     // A stored literal passed the check when it was defined. Any role can bind it, as a dump does,
     // and must not run the routines of the check.
-    if (!session.isForStoredExpressions()) {
+    if (session.isForStoredExpressions() || session.isBindingOnly()) {
+      return;
+    }
+    if (session.getEnvironment().domainChecker().isImmutable(session, domainOid)) {
       session.checkDomain(domainOid, value);
+    } else {
+      deferredChecks.add(new LiteralCheck(domainOid, value));
     }
   }
 }

@@ -61,6 +61,7 @@ final class JsonRecords {
         List.of(
             new Constant(rowType, null),
             new ExpressionBinder(scope).bindOperand(argument, jsonType, name));
+    DomainRoutines.addEffects(rowType, scope.statement);
     boolean returnsSet = name.endsWith("set");
     Routine routine =
         new Routine(

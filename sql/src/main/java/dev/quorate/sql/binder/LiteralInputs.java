@@ -1,5 +1,6 @@
 package dev.quorate.sql.binder;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
@@ -36,8 +37,16 @@ final class LiteralInputs {
 
   final EnumLiterals enumLiterals = new EnumLiterals();
   private final List<Input> inputs = new ArrayList<>();
+
+  /** The literals with deferred checks. A clause can be bound more than once. */
+  private final IdentityHashMap<String, DataType> checkedTypesByText = new IdentityHashMap<>(1);
+
   private final StatementState statement;
   private ExecutionContext context;
+
+  /** Null unless the caller runs them; see {@link Binder#deferLiteralChecks}. */
+  @Nullable List<LiteralCheck> deferredChecks;
+
   private int nestingDepth;
   private boolean hasContextualInputs;
 
@@ -101,6 +110,14 @@ final class LiteralInputs {
     BindingTrace trace = statement.findTrace();
     if (trace != null) {
       trace.recordLiteral(type, value, source.getCatalog());
+    }
+    if (!input.getDeferredChecks().isEmpty()) {
+      DomainRoutines.addEffects(type, statement);
+      if (deferredChecks == null) {
+        input.getDeferredChecks().forEach(check -> check.run(source));
+      } else if (!input.hasReadClock() && !type.equals(checkedTypesByText.put(text, type))) {
+        deferredChecks.addAll(input.getDeferredChecks());
+      }
     }
     if (!input.hasReadClock()) {
       return new Constant(type, value);

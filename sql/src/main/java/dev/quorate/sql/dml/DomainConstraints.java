@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import dev.quorate.sql.expression.Scalars;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.catalog.Catalog;
@@ -25,7 +26,14 @@ public final class DomainConstraints implements DomainChecker {
   private record Check(String name, Scalar condition) {}
 
   /** {@code checks} has those of the parent domains first, and each domain's in name order. */
-  private record Compiled(boolean isNotNull, List<Check> checks) {}
+  private record Compiled(boolean isNotNull, List<Check> checks, boolean isImmutable) {
+    Compiled(boolean isNotNull, List<Check> checks) {
+      this(
+          isNotNull,
+          checks,
+          checks.stream().allMatch(check -> Scalars.isImmutable(check.condition())));
+    }
+  }
 
   private final Cache<Object, Map<Integer, Compiled>> compiledByCatalog =
       Caffeine.newBuilder()
@@ -37,19 +45,8 @@ public final class DomainConstraints implements DomainChecker {
   @Override
   public void checkValue(ExecutionContext context, int domainOid, @Nullable Object value) {
     Catalog catalog = context.getCatalog().getPermanent();
-    DomainType domain = catalog.find(DomainType.class, domainOid);
-    if (domain == null) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT, "the domain with OID " + domainOid + " has been dropped");
-    }
-    Map<Integer, Compiled> compiledByOid =
-        compiledByCatalog.get(catalog.getVersionKey(), _ -> new ConcurrentHashMap<>());
-    // Compiling can check a literal of another domain, which computeIfAbsent does not allow.
-    Compiled compiled = compiledByOid.get(domainOid);
-    if (compiled == null) {
-      compiled = compile(context.withCatalog(catalog), domain);
-      compiledByOid.put(domainOid, compiled);
-    }
+    DomainType domain = resolveDomain(catalog, domainOid);
+    Compiled compiled = getCompiled(context, domain);
     if (value == null && compiled.isNotNull()) {
       throw createViolation(
           catalog,
@@ -69,6 +66,34 @@ public final class DomainConstraints implements DomainChecker {
             .with(SqlException.Field.CONSTRAINT, check.name());
       }
     }
+  }
+
+  @Override
+  public boolean isImmutable(ExecutionContext context, int domainOid) {
+    return getCompiled(context, resolveDomain(context.getCatalog().getPermanent(), domainOid))
+        .isImmutable();
+  }
+
+  private static DomainType resolveDomain(Catalog catalog, int domainOid) {
+    DomainType domain = catalog.find(DomainType.class, domainOid);
+    if (domain == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "the domain with OID " + domainOid + " has been dropped");
+    }
+    return domain;
+  }
+
+  private Compiled getCompiled(ExecutionContext context, DomainType domain) {
+    Catalog catalog = context.getCatalog().getPermanent();
+    Map<Integer, Compiled> compiledByOid =
+        compiledByCatalog.get(catalog.getVersionKey(), _ -> new ConcurrentHashMap<>());
+    // Compiling can check a literal of another domain, which computeIfAbsent does not allow.
+    Compiled compiled = compiledByOid.get(domain.oid());
+    if (compiled == null) {
+      compiled = compile(context.withCatalog(catalog), domain);
+      compiledByOid.put(domain.oid(), compiled);
+    }
+    return compiled;
   }
 
   private static Compiled compile(ExecutionContext context, DomainType domain) {

@@ -95,6 +95,7 @@ public final class ExecutionContext implements QueryContext {
   private int triggerDepth;
 
   private boolean isRoutine;
+  private boolean hasCalledRoutine;
   private boolean isBindingOnly;
   private boolean isNonVolatileRoutine;
   private @Nullable TriggerData trigger;
@@ -226,6 +227,11 @@ public final class ExecutionContext implements QueryContext {
                   + RoutineInvoker.MAX_DEPTH
                   + " deep.");
     }
+    for (ExecutionContext context = this;
+        context != null && !context.hasCalledRoutine;
+        context = context.caller) {
+      context.hasCalledRoutine = true;
+    }
     ExecutionContext routine = createNested(catalog, parameters);
     routine.routineDepth++;
     routine.triggerDepth += event == null ? 0 : 1;
@@ -248,6 +254,11 @@ public final class ExecutionContext implements QueryContext {
    */
   public boolean isNonVolatileRoutine() {
     return isNonVolatileRoutine;
+  }
+
+  /** Returns whether a routine has started in this context, or in one that it has derived. */
+  public boolean hasCalledRoutine() {
+    return hasCalledRoutine;
   }
 
   /** Returns whether this is a volatile routine whose next statement may have a newer schema. */
@@ -327,6 +338,10 @@ public final class ExecutionContext implements QueryContext {
     derived.reader = reader;
     derived.isBindingOnly = true;
     return isForStoredExpressions() ? derived.forStoredExpressions() : derived;
+  }
+
+  public boolean isBindingOnly() {
+    return isBindingOnly;
   }
 
   /** Returns a context whose binder lacks what the releases of {@code version} lack. */

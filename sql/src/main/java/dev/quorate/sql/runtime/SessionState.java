@@ -290,7 +290,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   void announceEffect() {
     unrepeatableEffectCount++;
     if (statementHost != null) {
-      statementHost.announceEffect();
+      statementHost.announceEffect(getSettings().isWrapperSession());
     } else if (deferredEffectAnnouncer != null) {
       deferredEffectAnnouncer.run();
     }

@@ -2,8 +2,8 @@ package dev.quorate.sql.runtime;
 
 /** Lets a running statement wait for its session. Only a statement that may block can wait. */
 public interface StatementHost {
-  /** Blocks until the session's node knows that it must not send the statement again. */
-  void announceEffect();
+  /** Blocks until the session's node, and a JDBC wrapper, know not to send the statement again. */
+  void announceEffect(boolean isWrapperSession);
 
   /**
    * Blocks until the session's node knows that a part of the statement may have committed, and with

@@ -579,7 +579,7 @@ public final class SqlEngine {
     transaction.setLockTimeout(session.getSettings().getLockTimeoutMillis());
     ExecutionContext context = createContext(session, transaction);
     context.setClientSink(notices);
-    DeferredTriggers.fireAll(context);
+    DeferredTriggers.fireForCommit(context);
     DeferredChecks.checkAll(context);
     if (hasCommitActions(session) && transaction.hasEffects()) {
       context.runInNewFrame(current -> TemporaryDdl.runCommitActions(current, catalogStore));

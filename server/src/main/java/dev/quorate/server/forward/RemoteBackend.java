@@ -201,7 +201,7 @@ final class RemoteBackend implements Backend {
     // An allocation begins no transaction on the coordinator, whose flag may be an earlier one's.
     exchange.changes =
         exchange.request instanceof Request.AllocateSequenceValues
-            ? new StateSynchronizer.Changes(changes.settings(), changes.sequences(), false)
+            ? new StateSynchronizer.Changes(changes.settings(), changes.sequences(), null, false)
             : changes;
     Reply reply = ForwardingCodec.readReply(body);
     // A coordinator of an earlier release reports none while a worker runs the statement.

@@ -121,6 +121,21 @@ final class SettingsCodec {
         InetAddress.ofLiteral(entry.getKey()), Integer.parseInt(entry.getValue()));
   }
 
+  /** Adds a fourth map, whose keys are {@code names}, which a node of an older release ignores. */
+  static List<Map<String, String>> addCursorNames(
+      List<Map<String, String>> maps, Set<String> names) {
+    List<Map<String, String>> extended = new ArrayList<>(maps);
+    extended.add(names.stream().collect(Collectors.toMap(name -> name, _ -> "")));
+    return extended;
+  }
+
+  /** Undoes {@link #addCursorNames}, or returns null if {@code maps} has no names. */
+  static @Nullable Set<String> removeCursorNames(List<Map<String, String>> maps) {
+    return maps.size() <= SETTINGS_MAP_COUNT
+        ? null
+        : Set.copyOf(maps.remove(SETTINGS_MAP_COUNT).keySet());
+  }
+
   private static SessionSettings decode(String user, List<Map<String, String>> maps) {
     Settings initial = decodeSettings(user, maps.get(0), null);
     Settings session = decodeSettings(user, maps.get(1), initial);

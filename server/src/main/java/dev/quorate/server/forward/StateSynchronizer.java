@@ -1,5 +1,6 @@
 package dev.quorate.server.forward;
 
+import java.util.Set;
 import static dev.quorate.server.forward.ForwardingCodec.readString;
 import static dev.quorate.server.forward.ForwardingCodec.writeString;
 
@@ -25,6 +26,7 @@ final class StateSynchronizer {
   record Changes(
       @Nullable SessionSettings settings,
       @Nullable SequenceValues sequences,
+      @Nullable Set<String> cursorNames,
       boolean hasIrreversibleEffect) {}
 
   private static final int SETTINGS_CHANGED = 1;
@@ -36,6 +38,7 @@ final class StateSynchronizer {
   private final SessionState state;
   private SessionSettings sharedSettings;
   private SequenceValues sharedSequences = SequenceValues.EMPTY;
+  private Set<String> sharedCursorNames = Set.of();
 
   /** Starts from the state that {@link #writeIdentity} describes. */
   StateSynchronizer(SessionState state) {
@@ -92,16 +95,21 @@ final class StateSynchronizer {
     return hasNewSettings() || hasNewSequences();
   }
 
-  /** Writes what a statement may change: the settings, and the values of currval. */
+  /** Writes what a statement may change: the settings, the values of currval, and the names of declared cursors. */
   void writeChanges(ByteBuf output) {
-    boolean hasNewSettings = hasNewSettings();
+    Set<String> cursorNames = state.getDeclaredCursorNames();
+    boolean hasNewCursorNames = !cursorNames.equals(sharedCursorNames);
+    boolean hasNewSettings = hasNewCursorNames || hasNewSettings();
     boolean hasNewSequences = hasNewSequences();
     output.writeByte(
         (hasNewSettings ? SETTINGS_CHANGED : 0)
             | (hasNewSequences ? SEQUENCES_CHANGED : 0)
             | (state.hasIrreversibleEffect() ? IRREVERSIBLE_EFFECT : 0));
     if (hasNewSettings) {
-      writeSettings(output);
+      sharedSettings = state.getSessionSettings();
+      sharedCursorNames = cursorNames;
+      List<Map<String, String>> maps = SettingsCodec.toMaps(sharedSettings);
+      writeMaps(output, hasNewCursorNames ? SettingsCodec.addCursorNames(maps, cursorNames) : maps);
     }
     if (hasNewSequences) {
       sharedSequences = state.getSequenceValues();
@@ -116,11 +124,14 @@ final class StateSynchronizer {
 
   Changes readChanges(ByteBuf input) {
     int flags = input.readByte();
+    List<Map<String, String>> maps = (flags & SETTINGS_CHANGED) != 0 ? readMaps(input) : null;
+    Set<String> cursorNames = maps == null ? null : SettingsCodec.removeCursorNames(maps);
     return new Changes(
-        (flags & SETTINGS_CHANGED) != 0 ? readSettings(input) : null,
+        maps == null ? null : decodeSettings(maps),
         (flags & SEQUENCES_CHANGED) != 0
             ? SequenceValues.fromArray(ForwardingCodec.readLongs(input))
             : null,
+        cursorNames,
         (flags & IRREVERSIBLE_EFFECT) != 0);
   }
 
@@ -132,6 +143,10 @@ final class StateSynchronizer {
     if (changes.sequences() != null) {
       sharedSequences = changes.sequences();
       state.setSequenceValues(sharedSequences);
+    }
+    if (changes.cursorNames() != null) {
+      sharedCursorNames = changes.cursorNames();
+      state.setDeclaredCursorNames(sharedCursorNames);
     }
     if (changes.hasIrreversibleEffect()) {
       state.markIrreversibleEffect();
@@ -169,11 +184,6 @@ final class StateSynchronizer {
     return state.getSettings().getEnvironment().authenticatedUser().name();
   }
 
-  private void writeSettings(ByteBuf output) {
-    sharedSettings = state.getSessionSettings();
-    writeSettings(output, sharedSettings);
-  }
-
   static void writeSettings(ByteBuf output, SessionSettings settings) {
     writeMaps(output, SettingsCodec.toMaps(settings));
   }
@@ -190,7 +200,11 @@ final class StateSynchronizer {
   }
 
   SessionSettings readSettings(ByteBuf input) {
-    return SettingsCodec.fromMaps(getUser(), readMaps(input)).shareComponents(sharedSettings);
+    return decodeSettings(readMaps(input));
+  }
+
+  private SessionSettings decodeSettings(List<Map<String, String>> maps) {
+    return SettingsCodec.fromMaps(getUser(), maps).shareComponents(sharedSettings);
   }
 
   private static List<Map<String, String>> readMaps(ByteBuf input) {

@@ -28,6 +28,9 @@ final class Portal {
   /** Whether DECLARE created it. */
   boolean isCursor;
 
+  /** The name that the client has given it in DECLARE, until it is closed. */
+  @Nullable String declaredName;
+
   /** Whether it is the copy of a routine's cursor; see {@link RoutineCursorPortals}. */
   boolean isRoutineCursor;
 

@@ -1,5 +1,8 @@
 package dev.quorate.server.session;
 
+import dev.quorate.sql.runtime.SessionState;
+import java.util.HashSet;
+import java.util.Set;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -22,6 +25,7 @@ final class Portals {
   private static final int MAX_UNRESERVED_BYTES = 8 << 10;
 
   final PortalRequests requests;
+  private final SessionState session;
   private final SessionMemory memory;
   private final Map<String, Portal> namedPortals = new HashMap<>();
 
@@ -32,7 +36,8 @@ final class Portals {
 
   private boolean isClosed;
 
-  Portals(SessionMemory memory, RoutedTransaction transaction) {
+  Portals(SessionState session, SessionMemory memory, RoutedTransaction transaction) {
+    this.session = session;
     requests = new PortalRequests(transaction);
     this.memory = memory;
   }
@@ -83,6 +88,15 @@ final class Portals {
     } else {
       namedPortals.put(name, portal);
     }
+  }
+
+  /** Is {@link #add} for DECLARE. Routines cannot use {@code name} until the cursor is closed. */
+  void addDeclaredCursor(String name, Portal cursor) {
+    add(name, cursor);
+    cursor.declaredName = name;
+    Set<String> names = new HashSet<>(session.getDeclaredCursorNames());
+    names.add(name);
+    session.setDeclaredCursorNames(Set.copyOf(names));
   }
 
   /** Gives {@code portal} the result of the statement that the transaction is running. */
@@ -213,6 +227,12 @@ final class Portals {
   }
 
   private void release(Portal portal) {
+    if (portal.declaredName != null) {
+      Set<String> names = new HashSet<>(session.getDeclaredCursorNames());
+      names.remove(portal.declaredName);
+      session.setDeclaredCursorNames(Set.copyOf(names));
+      portal.declaredName = null;
+    }
     if (portal.reservation != null) {
       memory.release(portal.reservation);
       portal.reservation = null;

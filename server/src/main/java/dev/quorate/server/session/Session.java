@@ -131,7 +131,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     state.setCommitListener(this::followChannels);
     transaction.setRequestAge(
         () -> TimeUnit.MILLISECONDS.toNanos(RequestWaits.readMillisSinceArrival(channel)));
-    portals = new Portals(services.memory(), transaction);
+    portals = new Portals(state, services.memory(), transaction);
     Counters<DatabaseCounter> counters =
         services.diagnostics().getDatabaseCounters(state.getDatabaseOid());
     counters.increment(DatabaseCounter.SESSIONS);

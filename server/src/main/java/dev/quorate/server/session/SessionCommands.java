@@ -309,7 +309,7 @@ final class SessionCommands {
                   query, portal.parameters, declare.binary() ? Formats.BINARY : Formats.TEXT);
           cursor.isCursor = true;
           cursor.isHoldable = declare.hold();
-          session.portals.add(declare.name(), cursor);
+          session.portals.addDeclaredCursor(declare.name(), cursor);
           boolean isAlone = options.isLast() && !session.state.isInTransactionBlock();
           return startCursor(cursor, declare, isAlone);
         })

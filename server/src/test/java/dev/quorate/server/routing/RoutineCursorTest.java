@@ -65,6 +65,22 @@ class RoutineCursorTest extends ScriptedClusterTest {
         SELECT open_numbers(10, 0)
         DECLARE numbers CURSOR FOR SELECT 7 => E(42P03)
         """),
+    ROUTINE_FINDS_A_DECLARED_NAME_IN_USE(
+        """
+        DECLARE numbers CURSOR FOR SELECT 7; SAVEPOINT step
+        SELECT open_numbers(10, 0) => E(42P03)
+        ROLLBACK TO step; FETCH numbers => D(7) C(FETCH 1)
+        CLOSE numbers; SELECT open_numbers(20, 0); FETCH numbers => D(20) C(FETCH 1)
+        CLOSE numbers; DECLARE numbers CURSOR FOR SELECT 8; ROLLBACK TO step
+        SELECT open_numbers(30, 0); FETCH numbers => D(30) C(FETCH 1)
+        """),
+    HELD_CURSOR_KEEPS_ITS_NAME(
+        """
+        DECLARE numbers CURSOR WITH HOLD FOR SELECT 7; COMMIT
+        SELECT open_numbers(10, 0) => E(42P03)
+        CLOSE ALL; BEGIN; DECLARE numbers CURSOR FOR SELECT 8; COMMIT
+        BEGIN; SELECT open_numbers(20, 0); FETCH numbers => D(20) C(FETCH 1)
+        """),
     COMMIT_CLOSES_THE_CURSOR(
         """
         SELECT open_numbers(10, 0); FETCH numbers; COMMIT

@@ -19,13 +19,6 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("Routines do not know the names of the client's cursors")
-  void routineCannotReuseTheNameOfADeclaredCursor() throws IOException {
-    assertThat(client.query("BEGIN; DECLARE items CURSOR FOR SELECT 2; SELECT open_items()"))
-        .contains("E(42P03)");
-  }
-
-  @Test
   @ExpectedToFail("The session looks for a reader's cursors only on its own node")
   void readerFetchesFromACursorOnTheCoordinator() throws IOException {
     try (WireClient reader = new WireClient(cluster.getPort(TestCluster.FOLLOWER))) {
@@ -74,23 +67,6 @@ class RoutineKnownIssuesTest extends WireSessionTest {
         """);
 
     assertThat(client.query("SELECT pg_try_advisory_lock(1)")).contains("D(t)");
-  }
-
-  @Test
-  @ExpectedToFail("A commit fires all deferred triggers before it checks constraints")
-  void deferredCheckPrecedesALaterTrigger() throws IOException {
-    client.query(
-        """
-        CREATE TABLE part (item_id int REFERENCES item DEFERRABLE INITIALLY DEFERRED);
-        CREATE FUNCTION add_item() RETURNS trigger LANGUAGE plpgsql AS $$
-        BEGIN INSERT INTO item VALUES (2); RETURN NULL; END $$;
-        CREATE TABLE request (id int);
-        CREATE CONSTRAINT TRIGGER adds AFTER INSERT ON request DEFERRABLE INITIALLY DEFERRED
-        FOR EACH ROW EXECUTE FUNCTION add_item()
-        """);
-
-    assertThat(client.query("INSERT INTO part VALUES (2); INSERT INTO request VALUES (1)"))
-        .contains("E(23503)");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import java.util.IdentityHashMap;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
@@ -34,10 +35,20 @@ public final class DeferredChecks implements SessionState.Resource {
    *     columns must have no duplicate
    * @param childRow the only child to check, or null for all. A NOT VALID foreign key tolerates the
    *     others
+   * @param position see {@link DeferredTriggers#getPosition}; 0 unless the check is deferred
    */
-  record PendingCheck(Object[] values, boolean isFromChild, @Nullable ChildRow childRow) {
+  record PendingCheck(
+      Object[] values, boolean isFromChild, @Nullable ChildRow childRow, long position) {
+    PendingCheck(Object[] values, boolean isFromChild, @Nullable ChildRow childRow) {
+      this(values, isFromChild, childRow, 0);
+    }
+
     PendingCheck(Object[] values, boolean isFromChild) {
       this(values, isFromChild, null);
+    }
+
+    PendingCheck withPosition(long newPosition) {
+      return new PendingCheck(values, isFromChild, childRow, newPosition);
     }
 
     boolean isMove() {
@@ -47,6 +58,42 @@ public final class DeferredChecks implements SessionState.Resource {
 
   /** A row that moved from {@code previousKey} needs a check only if it needed one there. */
   record ChildRow(byte[] key, byte @Nullable [] previousKey) {}
+
+  /**
+   * Runs checks ahead of the deferred triggers of later writes, as PostgreSQL does. They stay
+   * pending, so the order decides only which transactions fail, and never what can commit.
+   */
+  static final class EarlyRunner {
+    private final boolean includesDeferred;
+    private final IdentityHashMap<List<PendingCheck>, Integer> runCountsByList =
+        new IdentityHashMap<>();
+
+    EarlyRunner(boolean includesDeferred) {
+      this.includesDeferred = includesDeferred;
+    }
+
+    /** Runs the checks before {@code position} that this has yet to run. */
+    void runChecksBefore(ExecutionContext context, long position) {
+      Map<ConstraintId, List<PendingCheck>> due = new LinkedHashMap<>();
+      getInstance(context.getSession())
+          .checksByConstraint
+          .forEach((id, checks) -> {
+            int start = runCountsByList.getOrDefault(checks, 0);
+            int end = start;
+            while (end < checks.size() && checks.get(end).position() < position) {
+              end++;
+            }
+            if (end > start) {
+              runCountsByList.put(checks, end);
+              due.put(id, List.copyOf(checks.subList(start, end)));
+            }
+          });
+      if (!due.isEmpty()) {
+        context.runInNewFrame(current ->
+            due.forEach((id, checks) -> tryRunChecks(current, id, checks, includesDeferred)));
+      }
+    }
+  }
 
   private static final int CHECK_OVERHEAD_BYTES = 24;
 
@@ -81,7 +128,7 @@ public final class DeferredChecks implements SessionState.Resource {
         .addChecks(
             context.getSession(),
             new ConstraintId(table.oid(), constraint.oid()),
-            List.of(new PendingCheck(row, false)));
+            List.of(new PendingCheck(row, false, null, Long.MAX_VALUE)));
   }
 
   public static boolean hasPendingChecks(SessionState session) {
@@ -231,21 +278,32 @@ public final class DeferredChecks implements SessionState.Resource {
   private void checkInFrame(ExecutionContext context, boolean includesDeferred) {
     new LinkedHashMap<>(checksByConstraint)
         .forEach((id, checks) -> {
-          Table table = context.getCatalog().find(Table.class, id.tableOid());
-          if (table != null) {
-            for (Constraint constraint : table.constraints()) {
-              if (constraint.oid() == id.constraintOid()
-                  && (includesDeferred || !isDeferred(context.getSession(), table, constraint))) {
-                runChecks(context, table, constraint, checks);
-                // Every child row leaves a check, so each SET CONSTRAINTS must run only the new
-                // ones.
-                if (!includesDeferred && constraint instanceof Constraint.ForeignKey) {
-                  removeChecks(context.getSession(), id);
-                }
-              }
-            }
+          // Every child row leaves a check, so each SET CONSTRAINTS must run only the new ones.
+          if (tryRunChecks(context, id, checks, includesDeferred) instanceof Constraint.ForeignKey
+              && !includesDeferred) {
+            removeChecks(context.getSession(), id);
           }
         });
+  }
+
+  /** Returns the constraint of {@code id}, or null if that is dropped or its checks are not due. */
+  private static @Nullable Constraint tryRunChecks(
+      ExecutionContext context,
+      ConstraintId id,
+      List<PendingCheck> checks,
+      boolean includesDeferred) {
+    Table table = context.getCatalog().find(Table.class, id.tableOid());
+    if (table == null) {
+      return null;
+    }
+    for (Constraint constraint : table.constraints()) {
+      if (constraint.oid() == id.constraintOid()
+          && (includesDeferred || !isDeferred(context.getSession(), table, constraint))) {
+        runChecks(context, table, constraint, checks);
+        return constraint;
+      }
+    }
+    return null;
   }
 
   private static void runChecks(

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -17,7 +18,26 @@ import java.util.stream.Stream;
 
 /** The events of constraint triggers that wait for the commit of a session's transaction. */
 public final class DeferredTriggers implements SessionState.Resource {
+  /** PostgreSQL fires a row's triggers in name order, and its checks have names up to this. */
+  private static final String LAST_CHECK_NAME = "Unique_ConstraintTrigger";
+
   private List<RowTriggers.RowEvent> events = new ArrayList<>();
+  private long position;
+
+  /** Returns the position of a check that is left now. It precedes the events of higher ones. */
+  static long getPosition(SessionState session) {
+    DeferredTriggers deferred = session.findResource(DeferredTriggers.class);
+    return deferred == null ? 0 : deferred.position;
+  }
+
+  /** Returns the position of an event of {@code trigger} for the row that was just written. */
+  static long allocatePosition(SessionState session, Trigger trigger) {
+    if (!trigger.isDeferrable()) {
+      return 0;
+    }
+    DeferredTriggers deferred = getInstance(session);
+    return trigger.name().compareTo(LAST_CHECK_NAME) < 0 ? deferred.position : ++deferred.position;
+  }
 
   public static boolean hasPendingEvents(SessionState session) {
     DeferredTriggers deferred = session.findResource(DeferredTriggers.class);
@@ -46,17 +66,30 @@ public final class DeferredTriggers implements SessionState.Resource {
     return true;
   }
 
-  /** Fires every event, and those that they leave, as a commit does. */
+  /** Fires every event, and those that they leave, and runs no pending check. */
   public static void fireAll(ExecutionContext context) {
-    fireEvents(context, _ -> true);
+    fireEvents(context, _ -> true, null);
+  }
+
+  /** Is {@link #fireAll}, but runs the checks of earlier writes before each event. */
+  public static void fireForCommit(ExecutionContext context) {
+    if (hasPendingEvents(context.getSession())) {
+      fireEvents(context, _ -> true, new DeferredChecks.EarlyRunner(true));
+    }
   }
 
   /** Fires the events that SET CONSTRAINTS has made immediate. */
   static void fireImmediateEvents(ExecutionContext context) {
-    fireEvents(context, event -> !isDeferred(context.getSession(), event));
+    fireEvents(
+        context,
+        event -> !isDeferred(context.getSession(), event),
+        new DeferredChecks.EarlyRunner(false));
   }
 
-  private static void fireEvents(ExecutionContext context, Predicate<RowTriggers.RowEvent> isDue) {
+  private static void fireEvents(
+      ExecutionContext context,
+      Predicate<RowTriggers.RowEvent> isDue,
+      DeferredChecks.@Nullable EarlyRunner checks) {
     SessionState session = context.getSession();
     while (hasPendingEvents(session)) {
       DeferredTriggers deferred = getInstance(session);
@@ -70,17 +103,35 @@ public final class DeferredTriggers implements SessionState.Resource {
       session.addUndoAction(() -> deferred.events = previous);
       context.runInNewFrame(current -> {
         Map<CompiledTrigger, CompiledTrigger> currentTriggers = new HashMap<>();
-        for (RowTriggers.RowEvent event : due) {
+        long[] minPositions = computeMinPositions(due);
+        for (int index = 0; index < due.size(); index++) {
+          RowTriggers.RowEvent event = due.get(index);
           CompiledTrigger trigger =
               currentTriggers.computeIfAbsent(event.trigger(), old -> old.findCurrent(current));
           // The event of a trigger that has been dropped since is void.
           if (trigger != null) {
-            new RowTriggers.RowEvent(trigger, event.oldRow(), event.newRow(), event.state())
-                .fire(current);
+            if (checks != null) {
+              checks.runChecksBefore(current, minPositions[index]);
+            }
+            event.withTrigger(trigger).fire(current);
           }
         }
       });
     }
+  }
+
+  /**
+   * Returns the lowest position from each of {@code events} on. A nested statement can defer its
+   * events ahead of those of earlier writes.
+   */
+  private static long[] computeMinPositions(List<RowTriggers.RowEvent> events) {
+    long[] positions = new long[events.size()];
+    long minimum = Long.MAX_VALUE;
+    for (int index = positions.length - 1; index >= 0; index--) {
+      minimum = Math.min(minimum, events.get(index).position());
+      positions[index] = minimum;
+    }
+    return positions;
   }
 
   private static boolean isDeferred(SessionState session, RowTriggers.RowEvent event) {

@@ -330,7 +330,9 @@ public final class IndexWriter {
       deferDuplicates(context, rows);
       return false;
     }
-    List<PendingCheck> checks = rows.stream().map(row -> new PendingCheck(row, false)).toList();
+    long position = DeferredTriggers.getPosition(context.getSession());
+    List<PendingCheck> checks =
+        rows.stream().map(row -> new PendingCheck(row, false, null, position)).toList();
     if (DeferredChecks.tryDefer(context, table, getConstraint(), checks)) {
       return true;
     }

@@ -1,5 +1,6 @@
 package dev.quorate.sql.dml;
 
+import java.nio.ByteBuffer;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
@@ -23,13 +24,22 @@ final class RowTriggers {
   /** The transition tables of the table that the statement names. */
   private record Capture(int relationOid, ColumnMap columns, boolean keepsOld, boolean keepsNew) {}
 
-  /** One call of an AFTER ROW trigger. */
+  /**
+   * One call of an AFTER ROW trigger.
+   *
+   * @param position see {@link DeferredTriggers#allocatePosition}
+   */
   record RowEvent(
       CompiledTrigger trigger,
       Object @Nullable [] oldRow,
       Object @Nullable [] newRow,
-      @Nullable TriggerState state)
+      @Nullable TriggerState state,
+      long position)
       implements AfterEvent {
+    RowEvent withTrigger(CompiledTrigger newTrigger) {
+      return new RowEvent(newTrigger, oldRow, newRow, state, position);
+    }
+
     @Override
     public void run(ExecutionContext context, ChildFinders finders) {
       if (!DeferredTriggers.tryDefer(context, this)) {
@@ -49,7 +59,7 @@ final class RowTriggers {
       return new EncodedEvent(
           new RowEventDecoder(trigger, state),
           Arrays.asList(
-              trigger.rowCodec.encodeNullable(oldRow), trigger.rowCodec.encodeNullable(newRow)));
+              trigger.rowCodec.encodeNullable(oldRow), trigger.rowCodec.encodeNullable(newRow), position == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(position).array()));
     }
 
     void fire(ExecutionContext context) {
@@ -68,7 +78,7 @@ final class RowTriggers {
     public RowEvent decode(byte[][] fields) {
       TableRowCodec codec = trigger.rowCodec;
       return new RowEvent(
-          trigger, codec.decodeNullable(fields[0]), codec.decodeNullable(fields[1]), state);
+          trigger, codec.decodeNullable(fields[0]), codec.decodeNullable(fields[1]), state, fields[2] == null ? 0 : ByteBuffer.wrap(fields[2]).getLong());
     }
   }
 
@@ -166,9 +176,10 @@ final class RowTriggers {
             trigger.trigger.action().transitionNames().isEmpty()
                 ? null
                 : TriggerState.open(context, trigger.relation.oid(), event);
+        long position = DeferredTriggers.allocatePosition(context.getSession(), trigger.trigger);
         context
             .getAfterEvents()
-            .addEndAction(AfterEvent.QUEUE, new RowEvent(trigger, oldRow, newRow, state));
+            .addEndAction(AfterEvent.QUEUE, new RowEvent(trigger, oldRow, newRow, state, position));
       }
     }
   }

@@ -44,7 +44,7 @@ final class RoutineCursors implements SessionState.Resource {
     String name;
     do {
       name = "<unnamed portal " + ++lastUnnamedNumber + ">";
-    } while (entriesByName.containsKey(name));
+    } while (isInUse(name, context));
     return name;
   }
 
@@ -52,7 +52,7 @@ final class RoutineCursors implements SessionState.Resource {
   RoutineCursor open(String name, ExecutionContext context, Supplier<RoutineCursor> opening) {
     // A replay would not restore the cursor on another node.
     context.forbidReplay();
-    checkCapacity(name);
+    checkCapacity(name, context);
     RoutineCursor cursor = opening.get();
     Runnable undoAction =
         () -> {
@@ -65,13 +65,18 @@ final class RoutineCursors implements SessionState.Resource {
         };
     context.getSession().addUndoAction(undoAction);
     // The query may have opened cursors too.
-    checkCapacity(name);
+    checkCapacity(name, context);
     entriesByName.put(name, new Entry(cursor, context.getOutermost(), undoAction));
     return cursor;
   }
 
-  private void checkCapacity(String name) {
-    if (entriesByName.containsKey(name)) {
+  private boolean isInUse(String name, ExecutionContext context) {
+    return entriesByName.containsKey(name)
+        || context.getSession().getDeclaredCursorNames().contains(name);
+  }
+
+  private void checkCapacity(String name, ExecutionContext context) {
+    if (isInUse(name, context)) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already in use");
     }
     if (entriesByName.size() >= MAX_COUNT) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.runtime;
 
+import java.util.Set;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryObjectOwner;
 import dev.quorate.sql.catalog.TemporaryObjects;
@@ -58,6 +59,7 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
 
   private SequenceValues sequenceValues = SequenceValues.EMPTY;
   private boolean hasIrreversibleEffect;
+  private volatile Set<String> declaredCursorNames = Set.of();
   private long unrepeatableEffectCount;
   private PlanEffects planEffects = PlanEffects.NONE;
   private @Nullable StatementHost statementHost;
@@ -270,6 +272,16 @@ public final class SessionState implements TypeContext, TemporaryObjectOwner {
   /** See {@link StatementHost#hasSentOutput}. */
   public boolean hasSentOutput() {
     return statementHost != null && statementHost.hasSentOutput();
+  }
+
+  /** Returns the names of the client's cursors, which no routine can give to another. */
+  public Set<String> getDeclaredCursorNames() {
+    return declaredCursorNames;
+  }
+
+  /** {@code names} must never change. */
+  public void setDeclaredCursorNames(Set<String> names) {
+    declaredCursorNames = names;
   }
 
   /** Returns null for an internal session. */

@@ -110,6 +110,34 @@ final class PublisherHistoryIT {
   }
 
   @Test
+  void continuesAfterACommitThatOverlapsAChangeOfThePublication() throws Exception {
+    execute(source, "ALTER PUBLICATION pub SET TABLE item WHERE (id < 10), draft");
+    try (Connection writer = postgres.connect()) {
+      execute(writer, "BEGIN", "INSERT INTO item VALUES (10)");
+      execute(source, "ALTER PUBLICATION pub SET TABLE item, draft", "INSERT INTO item VALUES (1)");
+      waitForRows(
+          source,
+          "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots"
+              .formatted(queryValue(source, "SELECT pg_current_wal_lsn()")),
+          "t");
+      queryValue(source, "SELECT pg_copy_logical_replication_slot('sub', 'earlier')");
+      execute(writer, "COMMIT");
+    }
+    waitForRows(target, "SELECT id FROM item WHERE id = 10", "10");
+
+    // The slot returns to its position before the confirmation of that commit.
+    execute(target, "ALTER SUBSCRIPTION sub DISABLE");
+    waitForRows(source, "SELECT slot_name FROM pg_replication_slots WHERE active");
+    execute(
+        source,
+        "SELECT pg_drop_replication_slot('sub')",
+        "SELECT pg_copy_logical_replication_slot('earlier', 'sub')",
+        "SELECT pg_drop_replication_slot('earlier')");
+    execute(target, "ALTER SUBSCRIPTION sub ENABLE");
+    assertFollows();
+  }
+
+  @Test
   void continuesAnInterruptedCatchUpAfterARestart() throws Exception {
     interruptCatchUp(false);
     createBackup();

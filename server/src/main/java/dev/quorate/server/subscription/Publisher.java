@@ -215,6 +215,35 @@ final class Publisher implements AutoCloseable {
     }
   }
 
+  /** Returns when the server started, in microseconds, or 0 unless it is a PostgreSQL primary. */
+  long readStartTimestamp() throws SQLException {
+    try {
+      return isPostgresPrimary()
+          ? Long.parseLong(
+              queryColumn("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8")
+                  .getFirst())
+          : 0;
+    } catch (SQLException e) {
+      if (!SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(e.getSQLState())) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
+  /** Returns whether a transaction that the slot can send may overlap a change of a publication. */
+  boolean hasRecentPublicationChange() throws SQLException {
+    return !query(
+            """
+            SELECT 1 FROM pg_catalog.pg_replication_slots,
+              (SELECT xmin FROM pg_catalog.pg_publication
+                UNION ALL SELECT xmin FROM pg_catalog.pg_publication_rel) change (id)
+            WHERE slot_name = %s AND age(id) <= age(catalog_xmin) LIMIT 1\
+            """
+                .formatted(Identifiers.quoteLiteral(getSlotName())))
+        .isEmpty();
+  }
+
   private boolean isPostgresPrimary() throws SQLException {
     return query(
             "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution' OR pg_is_in_recovery() LIMIT 1")

@@ -1,5 +1,6 @@
 package dev.quorate.server.subscription;
 
+import dev.quorate.sql.catalog.SubscriptionState.Sender;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -103,6 +104,10 @@ final class StreamApplier {
   /** Whether the stream reads a copy of the slot, which need not keep the changes of the copies. */
   private boolean confirmsAppliedLsn;
 
+  /** It is stored once the stream has passed {@link #initialAppliedLsn}, and so its checks. */
+  private @Nullable Sender unverifiedSender;
+
+  private final long initialAppliedLsn;
   private int groupChangeCount;
   private int groupTransactionCount;
 
@@ -138,6 +143,7 @@ final class StreamApplier {
       }
     });
     appliedLsn = progress.appliedLsn();
+    initialAppliedLsn = appliedLsn;
     resumeLsn = progress.resumeLsn();
     skipLsn = progress.skipLsn();
     lastCommitLsn = progress.lastCommitLsn();
@@ -155,7 +161,7 @@ final class StreamApplier {
     try (Publisher publisher = Publisher.connect(subscription, cancellation)) {
       // Commits that wait for a confirmation would block the copies, whose slots wait for them.
       confirmsAppliedLsn = isCopying && publisher.hasSynchronousStandbys();
-      takeOverSlot(publisher);
+      boolean isSameServer = takeOverSlot(publisher);
       long slotLsn = publisher.readSlotLsn();
       if (slotLsn != 0) {
         requireNoRewind(publisher.readCurrentLsn());
@@ -172,7 +178,11 @@ final class StreamApplier {
         forgetCommitsBefore(appliedLsn);
       }
       Map<Integer, QualifiedName> namesByOid = readTableNames();
-      Progress storedProgress = createProgress(lastCommitLsn);
+      // PostgreSQL's streams can disagree on a commit that overlaps a change of a publication.
+      Progress storedProgress =
+          isSameServer && publisher.hasRecentPublicationChange()
+              ? createProgress(lastCommitLsn).withUnknownCommits()
+              : createProgress(lastCommitLsn);
       if (!laggingTables.isEmpty()) {
         prepareCatchUp(publisher, namesByOid);
       }
@@ -197,20 +207,25 @@ final class StreamApplier {
     }
   }
 
-  /** Ends this subscription's previous stream, and records this one for its successor. */
-  private void takeOverSlot(Publisher publisher) throws SQLException {
+  /**
+   * Ends this subscription's previous stream, and records this one for its successor. Returns
+   * whether the server has run since it sent the applied commits, and so has not been restored.
+   */
+  private boolean takeOverSlot(Publisher publisher) throws SQLException {
     storesLastCommit = session.hasClusterVersion(ClusterVersion.V5);
-    int formerProcessId =
-        session.evaluateStatement(context -> state.readSenderProcessId(context.getTransaction()));
+    Sender former = session.evaluateStatement(context -> state.readSender(context.getTransaction()));
     session.rollback();
-    publisher.awaitFreeSlot(formerProcessId);
-    if (storesLastCommit) {
-      int processId = publisher.getProcessId();
-      beginGroup();
-      session.runStatement(
-          context -> state.writeSenderProcessId(context.getTransaction(), processId));
-      session.commit().join();
+    publisher.awaitFreeSlot(former.processId());
+    if (!storesLastCommit) {
+      return false;
     }
+    Sender sender = new Sender(publisher.getProcessId(), publisher.readStartTimestamp());
+    Sender stored = new Sender(sender.processId(), former.serverStartTimestamp());
+    beginGroup();
+    session.runStatement(context -> state.writeSender(context.getTransaction(), stored));
+    session.commit().join();
+    unverifiedSender = sender.equals(stored) ? null : sender;
+    return unverifiedSender == null && sender.serverStartTimestamp() != 0;
   }
 
   private Map<Integer, QualifiedName> readTableNames() {
@@ -464,9 +479,16 @@ final class StreamApplier {
       laggingTables.remove(oid);
       tables.put(oid, Objects.requireNonNull(tables.get(oid)).asReady());
     }
+    Sender verifiedSender = appliedLsn > initialAppliedLsn ? unverifiedSender : null;
+    if (verifiedSender != null) {
+      unverifiedSender = null;
+    }
     session.runStatement(context -> {
       Transaction transaction = context.getTransaction();
       state.updateProgress(transaction, _ -> progress);
+      if (verifiedSender != null) {
+        state.writeSender(transaction, verifiedSender);
+      }
       readyOids.forEach(
           oid -> state.writeTable(transaction, oid, Objects.requireNonNull(tables.get(oid))));
     });

@@ -54,10 +54,23 @@ public record SubscriptionState(int subscriptionOid) {
           appliedLsn, resumeLsn, newSkipLsn, lastCommitLsn, sendTimestamp, receiptTimestamp, false);
     }
 
+    /** Returns this for a replay that may have any commits before {@link #appliedLsn}. */
+    public Progress withUnknownCommits() {
+      return new Progress(appliedLsn, resumeLsn, skipLsn, appliedLsn, 0, receiptTimestamp, isStreaming);
+    }
+
     public Progress withoutLastCommit() {
       return new Progress(appliedLsn, resumeLsn, skipLsn, 0, 0, receiptTimestamp, isStreaming);
     }
   }
+
+  /**
+   * The publisher's side of the stream. An unknown component is 0.
+   *
+   * @param processId the process that has last served the slot to its consumer
+   * @param serverStartTimestamp the start of a server whose log has all applied commits
+   */
+  public record Sender(int processId, long serverStartTimestamp) {}
 
   /** The failed attempts. {@code lastTimestamp} is 0 if there was none. */
   public record Errors(long applyCount, long copyCount, long lastTimestamp, String lastMessage) {}
@@ -139,25 +152,32 @@ public record SubscriptionState(int subscriptionOid) {
 
   /** Makes {@code clusterId} the slot's consumer, in place of any other. */
   public void assignSlot(Transaction transaction, long clusterId) {
-    writeValue(transaction, CONSUMER_ID, allocateValue(Long.BYTES).putLong(clusterId));
+    byte[] value = lockValue(transaction, CONSUMER_ID);
+    if (value == null || openValue(value).getLong() != clusterId) {
+      writeValue(transaction, CONSUMER_ID, allocateValue(Long.BYTES).putLong(clusterId));
+    }
   }
 
-  /** Returns the publisher's process that has last served the slot to its consumer, or 0. */
-  public int readSenderProcessId(KeyReader reader) {
+  public Sender readSender(KeyReader reader) {
     byte[] value = readValue(reader, CONSUMER_ID);
-    return value == null || value.length == 1 + Long.BYTES
-        ? 0
-        : openValue(value).getInt(1 + Long.BYTES);
+    if (value == null || value.length == 1 + Long.BYTES) {
+      return new Sender(0, 0);
+    }
+    ByteBuffer input = openValue(value).position(1 + Long.BYTES);
+    return new Sender(input.getInt(), readOptionalLong(input));
   }
 
   /** It needs {@link ClusterVersion#V5}, and a claimed slot. */
-  public void writeSenderProcessId(Transaction transaction, int processId) {
+  public void writeSender(Transaction transaction, Sender sender) {
     long clusterId =
         openValue(Objects.requireNonNull(lockValue(transaction, CONSUMER_ID))).getLong();
     writeValue(
         transaction,
         CONSUMER_ID,
-        allocateValue(Long.BYTES + Integer.BYTES).putLong(clusterId).putInt(processId));
+        allocateValue(2 * Long.BYTES + Integer.BYTES)
+            .putLong(clusterId)
+            .putInt(sender.processId())
+            .putLong(sender.serverStartTimestamp()));
   }
 
   public Errors readErrors(KeyReader reader) {

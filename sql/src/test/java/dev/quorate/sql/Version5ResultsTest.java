@@ -3,7 +3,6 @@ package dev.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.catalog.ClusterVersion;
-import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.upgrade.CatalogRecords;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results that cluster version 5 corrects, and how the raise keeps those that were stored. */
 class Version5ResultsTest {
@@ -273,23 +271,82 @@ class Version5ResultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A dump omits the mark, so a restored routine uses its arguments' collation",
-      withExceptions = AssertionError.class)
   void restoredGeneratedColumnKeepsItsResult() {
     session.execute("ALTER TABLE item ADD result text GENERATED ALWAYS AS (fold(code)) STORED");
     database.raiseClusterVersion();
+    String sourceQuery = "SELECT prosrc FROM pg_proc WHERE proname = 'fold'";
+    List<String> source = session.query(sourceQuery);
+
+    session.execute("SET synchronize_seqscans = off");
+    session.execute(
+        "CREATE OR REPLACE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$%s$$"
+            .formatted(session.query(sourceQuery).getFirst()));
     restoreFunction("fold");
-    session.execute("UPDATE item SET code = code");
+    session.execute("RESET synchronize_seqscans; UPDATE item SET code = code");
+
     assertThat(session.query("SELECT result FROM item WHERE id = 1")).containsExactly("éa");
+    assertThat(session.query(sourceQuery)).isEqualTo(source);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The literal is printed with the base type, so it is no longer rounded",
-      withExceptions = SqlException.class)
+  void restoredStandardBodyKeepsTheResultOfItsCheck() {
+    session.execute(
+        """
+        CREATE FUNCTION get_standard(amount) RETURNS text STABLE RETURN get_kind(NULLIF($1, 0));
+        ALTER TABLE item ADD CHECK (get_standard(price) = 'domain')
+        """);
+    database.raiseClusterVersion();
+    session.execute("SET synchronize_seqscans = off");
+    restoreFunction("get_standard");
+    session.execute("UPDATE item SET price = 3");
+  }
+
+  @Test
   void restoredCheckRoundsItsArrayLiteral() {
     restoredCheckAcceptsItsRows("sizes = '{1.54}'");
+  }
+
+  @Test
+  void restoredViewRoundsItsArrayLiteral() {
+    session.execute("CREATE VIEW original AS SELECT id FROM item WHERE sizes = '{1.54}'");
+    database.raiseClusterVersion();
+    session.execute(
+        "CREATE VIEW restored AS " + session.query("SELECT pg_get_viewdef('original')").getFirst());
+    assertThat(session.query("TABLE original UNION ALL TABLE restored")).containsExactly("1", "1");
+  }
+
+  @Test
+  void onlyNewViewsAndStandardBodiesHaveBaseTypes() {
+    String definitions =
+        """
+        CREATE VIEW %1$s AS SELECT get_kind(NULLIF(price, 0)) AS kind FROM item WHERE id = 1;
+        CREATE MATERIALIZED VIEW %1$s_copy AS SELECT get_kind(NULLIF(price, 0)) FROM item WHERE id = 1;
+        CREATE FUNCTION %1$s(amount) RETURNS text RETURN get_kind(NULLIF($1, 0))
+        """;
+    session.execute(definitions.formatted("earlier"));
+    database.raiseClusterVersion();
+    session.execute(definitions.formatted("later"));
+    session.execute(
+        """
+        ALTER TABLE item RENAME price TO cost; ALTER FUNCTION later IMMUTABLE;
+        REFRESH MATERIALIZED VIEW earlier_copy; REFRESH MATERIALIZED VIEW later_copy;
+        CREATE VIEW both_kinds AS SELECT earlier.kind AS earlier, later.kind FROM earlier, later
+        """);
+    database.switchEngine();
+
+    assertThat(
+            session.query(
+                "SELECT *, earlier(2), later(2) FROM both_kinds, earlier_copy, later_copy"))
+        .containsExactly("domain|base|domain|base|domain|base");
+  }
+
+  @Test
+  void earlierViewCanBeReplacedWithItsOwnText() {
+    String sql = "CREATE OR REPLACE VIEW price AS SELECT NULLIF(price, 2) AS value FROM item";
+    session.execute(sql);
+    database.raiseClusterVersion();
+    session.execute(sql);
+    assertThat(session.query("SELECT DISTINCT pg_typeof(value) FROM price")).containsExactly("amount");
   }
 
   @Test

@@ -101,10 +101,9 @@ class DomainValueTest extends WireSessionTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "VIEW result AS SELECT get_kind(NULLIF(value, 1)) FROM target | TABLE result",
         "TABLE result (value amount, kind text GENERATED ALWAYS AS (get_kind(NULLIF(value, 1)))"
             + " STORED) | INSERT INTO result VALUES (2) RETURNING kind",
-        "FUNCTION wrap(amount) RETURNS text RETURN get_kind(NULLIF($1, 1)) | SELECT wrap(2)",
+        "FUNCTION wrap(amount) RETURNS text IMMUTABLE RETURN get_kind(NULLIF($1, 1)) | SELECT wrap(2)",
         "FUNCTION wrap(amount) RETURNS text IMMUTABLE LANGUAGE sql"
             + " AS $$SELECT get_kind(NULLIF($1, 1))$$ | SELECT wrap(2)",
         "FUNCTION wrap(amount) RETURNS text IMMUTABLE LANGUAGE plpgsql"
@@ -285,14 +284,12 @@ class DomainValueTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("In a definition, NULLIF keeps the domain, as in earlier releases")
   void nullIfInDefinitionHasBaseType() throws IOException {
     run("CREATE FUNCTION clear_one(amount) RETURNS amount[] RETURN ARRAY[NULLIF($1, 1)]");
     assertThat(client.query("SELECT clear_one(1)")).contains("E(23502)");
   }
 
   @Test
-  @ExpectedToFail("In a definition, the literal is cast to the domain, as in earlier releases")
   void comparandOfArrayDomainInViewHasBaseType() throws IOException {
     run(
         """
@@ -301,6 +298,17 @@ class DomainValueTest extends WireSessionTest {
         CREATE VIEW matching AS SELECT count(*) FROM garment WHERE sizes = '{1.54}'
         """);
     assertThat(queryValue("TABLE matching")).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail("Stored keys and values depend on the operand types of a table's expressions")
+  void comparandOfArrayDomainInCheckHasBaseType() throws IOException {
+    run(
+        """
+        CREATE DOMAIN measurements AS numeric(4, 1)[];
+        CREATE TABLE garment (sizes measurements CHECK (sizes <> '{1.54}'));
+        INSERT INTO garment VALUES ('{1.5}')
+        """);
   }
 
   private void run(String sql) throws IOException {

@@ -54,6 +54,12 @@ public sealed interface RoutineStatement extends DdlStatement.Extended {
   }
 
   /**
+   * Starts the body of a routine with the rules of cluster version 4, in a dump. PostgreSQL would
+   * accept a SET clause for them only from a superuser.
+   */
+  String VERSION_4_COMMENT = "/* quorate.rules_version = 4 */ ";
+
+  /**
    * {@code CREATE FUNCTION} or {@code CREATE PROCEDURE}.
    *
    * @param standardBody the text of {@code RETURN expression} or {@code BEGIN ATOMIC ... END}

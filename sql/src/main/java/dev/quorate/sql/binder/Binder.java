@@ -187,8 +187,9 @@ public final class Binder {
   }
 
   /** Plans the query of a new view by the rules that will bind its stored text. */
-  public QueryPlan planViewDefinition(Query query) {
+  public QueryPlan planViewDefinition(Query query, boolean usesBaseTypes) {
     statement.definesView = true;
+    statement.resolver.setUsesBaseTypes(usesBaseTypes);
     return planStatement(query);
   }
 

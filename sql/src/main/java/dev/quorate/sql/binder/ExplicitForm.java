@@ -218,7 +218,7 @@ public final class ExplicitForm {
       }
       return node;
     }
-    Object cast = casts.addCast(bound, node);
+    Object cast = casts.addPrintedCast(bound, node);
     addedCasts.put(cast, new AddedCast(source, target));
     return cast;
   }

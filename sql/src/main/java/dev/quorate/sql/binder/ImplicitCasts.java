@@ -44,6 +44,9 @@ final class ImplicitCasts {
   private final Set<Object> nodesWithIgnoredCollation =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The literals to which a domain over an array has applied its modifier. */
+  private final IdentityHashMap<Object, DataType> arrayDomainsByNode = new IdentityHashMap<>();
+
   final StatementState statement;
 
   private ImplicitCasts(StatementState statement) {
@@ -162,6 +165,22 @@ final class ImplicitCasts {
         arguments.stream().skip(types.size() - 1L).forEach(syntaxByValue::remove);
       }
     }
+  }
+
+  void recordArrayDomain(Scalar literal, DataType domain) {
+    Expr syntax = syntaxByValue.get(literal);
+    DataType baseType = domain.getBaseType();
+    if (syntax != null && !baseType.equals(baseType.withoutTypmod())) {
+      arrayDomainsByNode.put(syntax, domain);
+    }
+  }
+
+  /** Is {@link #addCast}, but keeps the domain without which a literal would not be rounded. */
+  Object addPrintedCast(Object bound, Object copy) {
+    DataType domain = arrayDomainsByNode.get(bound);
+    return domain == null
+        ? addCast(bound, copy)
+        : new Expr.Cast((Expr) copy, toTypeName(domain, statement), Position.NONE);
   }
 
   void recordIgnoredCollation(Scalar argument) {

@@ -102,6 +102,9 @@ final class OperatorBinder {
     }
     boolean keepsDomain =
         otherType.isDomain() && !(operand instanceof Parameter) && scope.keepsOperandDomain();
+    if (keepsDomain && scope.statement.implicitCasts != null) {
+      scope.statement.implicitCasts.recordArrayDomain(operand, otherType);
+    }
     return coercions.coerceArgument(operand, keepsDomain ? otherType : otherType.getBaseType());
   }
 

@@ -72,10 +72,14 @@ public final class Scope {
 
   /**
    * Returns whether an operand keeps a domain where PostgreSQL gives it the base type. It does in
-   * definitions, because stored keys, values and column types depend on the result. Before cluster
-   * version 5 it does in every routine, which an index's function can call.
+   * the definitions of tables and of earlier views, because stored keys, values and column types
+   * depend on the result. Before cluster version 5 it does in every routine, which an index's
+   * function can call.
    */
   boolean keepsOperandDomain() {
+    if (resolver.usesBaseTypes()) {
+      return false;
+    }
     return clause.isStoredExpression()
         || statement.definesView
         || resolver.isForStoredText()

@@ -47,6 +47,8 @@ public final class NameResolver {
   /** Set for a RETURN or BEGIN ATOMIC body: the routines that its calls can denote. */
   private @Nullable Predicate<RoutineDefinition> isCallableFromBody;
 
+  private boolean usesBaseTypes;
+
   /** {@code searchPath} lists schema names; it may contain {@code $user} and missing schemas. */
   public NameResolver(Catalog catalog, Role role, List<String> searchPath) {
     this(
@@ -134,7 +136,7 @@ public final class NameResolver {
   }
 
   private NameResolver forQuery(ViewDefinition view, Role queryRole) {
-    return new NameResolver(
+    NameResolver resolver = new NameResolver(
         catalog,
         queryRole,
         invoker,
@@ -143,6 +145,17 @@ public final class NameResolver {
         view.references(),
         usedTableOids,
         readIds);
+    resolver.usesBaseTypes = view.usesBaseTypes();
+    return resolver;
+  }
+
+  /** Returns whether this resolves the text of a view with {@link ViewDefinition#usesBaseTypes}. */
+  public boolean usesBaseTypes() {
+    return usesBaseTypes;
+  }
+
+  public void setUsesBaseTypes(boolean usesBaseTypes) {
+    this.usesBaseTypes = usesBaseTypes;
   }
 
   /** Returns whether the role could itself read every row that {@code view} reads. */

@@ -71,15 +71,26 @@ public record RoutineDefinition(
    * @param isStandard whether {@code source} is RETURN or BEGIN ATOMIC. It then qualifies the name
    *     of every object that is not built in.
    * @param usedOids the objects that a standard body names
+   * @param usesBaseTypes see {@link #keepsOperandDomain}. It is fixed with the overloads of a
+   *     standard body, and false for any other.
    */
   public record Body(
       String language,
       String source,
       boolean isStandard,
       List<Integer> usedOids,
-      @Nullable Aggregation aggregation) {
+      @Nullable Aggregation aggregation,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean usesBaseTypes) {
     public Body(String language, String source, boolean isStandard, List<Integer> usedOids) {
-      this(language, source, isStandard, usedOids, null);
+      this(language, source, isStandard, usedOids, null, false);
+    }
+
+    public Body withSource(String newSource, List<Integer> newUsedOids) {
+      return new Body(language, newSource, isStandard, newUsedOids, aggregation, usesBaseTypes);
+    }
+
+    public Body withBaseTypes() {
+      return new Body(language, source, isStandard, usedOids, aggregation, true);
     }
   }
 
@@ -277,9 +288,11 @@ public record RoutineDefinition(
 
   /** Returns whether stored results can depend on the domains of the body's operands. */
   public boolean keepsOperandDomain() {
-    return body.isStandard()
-        || attributes.volatility == Volatility.IMMUTABLE
-        || attributes.usesVersion4Rules();
+    return body.isStandard() ? !body.usesBaseTypes() : mayHaveStoredResults();
+  }
+
+  public boolean mayHaveStoredResults() {
+    return attributes.volatility == Volatility.IMMUTABLE || attributes.usesVersion4Rules();
   }
 
   public boolean isRangeConstructor() {

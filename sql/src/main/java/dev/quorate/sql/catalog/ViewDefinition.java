@@ -16,6 +16,8 @@ import java.util.Map;
  * @param query the SQL text
  * @param references the relations that the text names; empty for a built-in view
  * @param options those of WITH, as written
+ * @param usesBaseTypes whether operands have PostgreSQL's types. In a view from before cluster
+ *     version 5, NULLIF and a literal beside a domain over an array keep the domain.
  */
 public record ViewDefinition(
     int oid,
@@ -26,7 +28,8 @@ public record ViewDefinition(
     String query,
     List<Reference> references,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, String> options)
+        Map<String, String> options,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean usesBaseTypes)
     implements Relation {
   private static final String CONDITION_PREFIX = "the condition with the OID ";
 
@@ -52,7 +55,7 @@ public record ViewDefinition(
   public static ViewDefinition ofSystem(
       int oid, int schemaOid, String name, List<Column> columns, String query) {
     return new ViewDefinition(
-        oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of(), Map.of());
+        oid, schemaOid, name, Acl.PUBLIC_READ, columns, query, List.of(), Map.of(), false);
   }
 
   /** Returns this view as the query of the materialized view {@code tableOid}. */
@@ -105,23 +108,23 @@ public record ViewDefinition(
   }
 
   public ViewDefinition withOptions(Map<String, String> newOptions) {
-    return new ViewDefinition(oid, schemaOid, name, acl, columns, query, references, newOptions);
+    return new ViewDefinition(oid, schemaOid, name, acl, columns, query, references, newOptions, usesBaseTypes);
   }
 
   public ViewDefinition withName(int newSchemaOid, String newName) {
-    return new ViewDefinition(oid, newSchemaOid, newName, acl, columns, query, references, options);
+    return new ViewDefinition(oid, newSchemaOid, newName, acl, columns, query, references, options, usesBaseTypes);
   }
 
   public ViewDefinition withAcl(Acl newAcl) {
-    return new ViewDefinition(oid, schemaOid, name, newAcl, columns, query, references, options);
+    return new ViewDefinition(oid, schemaOid, name, newAcl, columns, query, references, options, usesBaseTypes);
   }
 
   public ViewDefinition withColumns(List<Column> newColumns) {
     return new ViewDefinition(
-        oid, schemaOid, name, acl, List.copyOf(newColumns), query, references, options);
+        oid, schemaOid, name, acl, List.copyOf(newColumns), query, references, options, usesBaseTypes);
   }
 
   public ViewDefinition withQuery(String newQuery) {
-    return new ViewDefinition(oid, schemaOid, name, acl, columns, newQuery, references, options);
+    return new ViewDefinition(oid, schemaOid, name, acl, columns, newQuery, references, options, usesBaseTypes);
   }
 }

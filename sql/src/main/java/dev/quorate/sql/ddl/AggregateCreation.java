@@ -120,7 +120,8 @@ final class AggregateCreation {
                 "aggregate_dummy",
                 false,
                 listUsedOids(context.getCatalog(), aggregation),
-                aggregation),
+                aggregation,
+                false),
             new RoutineDefinition.Attributes(
                 Volatility.IMMUTABLE,
                 false,

@@ -59,6 +59,7 @@ final class RoutineCreation {
             body,
             RoutineAttributes.createDefaults(statement.returnsSet()));
     routine = RoutineAttributes.applyClauses(context, routine, statement.clauses());
+    routine = chooseRules(context.getCatalog(), routine);
     checkPseudoTypes(context.getCatalog(), routine);
     if (body.isStandard()) {
       routine = StandardBodies.resolveNames(context, routine);
@@ -73,6 +74,23 @@ final class RoutineCreation {
       context.editor.publish();
       StandardBodies.requireValid(routine, context.createExecutionContext());
     }
+  }
+
+  /** Turns the comment of a dump into the mark, and fixes the operand types of a standard body. */
+  private static RoutineDefinition chooseRules(Catalog catalog, RoutineDefinition routine) {
+    boolean isVersion5 = catalog.getClusterVersion().isAtLeast(ClusterVersion.V5);
+    RoutineDefinition.Body body = routine.body();
+    if (body.source().startsWith(RoutineStatement.VERSION_4_COMMENT)) {
+      String source = body.source().substring(RoutineStatement.VERSION_4_COMMENT.length());
+      RoutineDefinition restored =
+          routine.withCode(routine.parameters(), body.withSource(source, body.usedOids()));
+      return isVersion5
+          ? restored.withAttributes(restored.attributes().withVersion4Rules())
+          : restored;
+    }
+    return isVersion5 && body.isStandard() && !routine.mayHaveStoredResults()
+        ? routine.withCode(routine.parameters(), body.withBaseTypes())
+        : routine;
   }
 
   /** Stores {@code routine}, whose OID is ignored, and returns it with its OID. */

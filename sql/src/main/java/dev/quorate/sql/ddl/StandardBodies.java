@@ -96,7 +96,7 @@ final class StandardBodies {
                 .collect(Collectors.joining("", "BEGIN ATOMIC\n", "END"));
     return routine.withCode(
         routine.parameters(),
-        new RoutineDefinition.Body(SqlLanguage.NAME, source, true, List.copyOf(resolver.usedOids)));
+        routine.body().withSource(source, List.copyOf(resolver.usedOids)));
   }
 
   /**
@@ -192,7 +192,7 @@ final class StandardBodies {
     RoutineDefinition.Body body = routine.body();
     return routine.withCode(
         routine.parameters(),
-        new RoutineDefinition.Body(body.language(), source, true, body.usedOids()));
+        body.withSource(source, body.usedOids()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import java.util.stream.IntStream;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.FromItem;
@@ -48,6 +49,15 @@ final class ViewDdl {
 
   /** Returns a view of {@code query} that has no name or owner yet. */
   static ViewDefinition defineQuery(DdlContext context, Query query, List<String> columnNames) {
+    return defineQuery(
+        context,
+        query,
+        columnNames,
+        context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5));
+  }
+
+  private static ViewDefinition defineQuery(
+      DdlContext context, Query query, List<String> columnNames, boolean usesBaseTypes) {
     StoredExpressions.requireNoParameters(query);
     if (Trees.findAll(query, With.Cte.class).stream()
         .anyMatch(cte -> !(cte.statement() instanceof Query))) {
@@ -59,7 +69,7 @@ final class ViewDdl {
     NameResolver resolver = execution.createResolver();
     Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
     List<Column> columns =
-        ColumnDefinitions.fromResult(binder.planViewDefinition(query).columns(), columnNames);
+        ColumnDefinitions.fromResult(binder.planViewDefinition(query, usesBaseTypes).columns(), columnNames);
     if (resolver.getResolvedRelations().values().stream().anyMatch(Relation::isTemporary)) {
       throw SqlException.unsupported("a view of a temporary table");
     }
@@ -83,7 +93,7 @@ final class ViewDdl {
                 execution));
 
     return new ViewDefinition(
-        context.editor.allocateId(), 0, "", Acl.PUBLIC_READ, columns, text, references, Map.of());
+        context.editor.allocateId(), 0, "", Acl.PUBLIC_READ, columns, text, references, Map.of(), usesBaseTypes);
   }
 
   static void create(DdlContext context, DdlStatement.CreateView statement) {
@@ -93,6 +103,9 @@ final class ViewDdl {
     Relation existing = context.getCatalog().findRelation(schema.oid(), name);
     ViewDefinition view;
     if (existing != null && statement.orReplace()) {
+      if (existing instanceof ViewDefinition old && needsOperandDomains(old, query)) {
+        query = defineQuery(context, statement.query(), statement.columnNames(), false);
+      }
       checkReplacement(context, existing, query.columns(), query.references());
       context.lockTable(existing.oid(), TableLockMode.EXCLUSIVE);
       view =
@@ -108,7 +121,8 @@ final class ViewDdl {
                   .toList(),
               query.query(),
               query.references(),
-              Map.of());
+              Map.of(),
+              query.usesBaseTypes());
     } else {
       context.checkRelationNameIsFree(schema.oid(), name, false);
       context.checkTypeNameIsFree(schema.oid(), name);
@@ -118,6 +132,15 @@ final class ViewDdl {
               .withAcl(context.createAcl(schema, DefaultPrivileges.Target.TABLES));
     }
     storeWithOptions(context, view, statement.options(), false);
+  }
+
+  /** Returns whether {@code old} may have got the domain of a column from an operand. */
+  private static boolean needsOperandDomains(ViewDefinition old, ViewDefinition replacement) {
+    return !old.usesBaseTypes()
+        && replacement.usesBaseTypes()
+        && IntStream.range(0, Math.min(old.columns().size(), replacement.columns().size()))
+            .anyMatch(index ->
+                !old.columns().get(index).type().equals(replacement.columns().get(index).type()));
   }
 
   /** Stores {@code view} with {@code options} set, or with {@code resets}, removed. */

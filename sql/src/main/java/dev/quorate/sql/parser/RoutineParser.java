@@ -139,7 +139,9 @@ final class RoutineParser {
     if (!tokens.isAtStatementEnd()) {
       int start = tokens.peek().start();
       parseStandardBody(tokens);
-      standardBody = tokens.getSourceFrom(start);
+      String comment = RoutineStatement.VERSION_4_COMMENT;
+      standardBody =
+          tokens.getSourceFrom(tokens.hasTextBefore(start, comment) ? start - comment.length() : start);
       // They are the routine's parameters, not the statement's.
       tokens.takeParameterCount();
     }

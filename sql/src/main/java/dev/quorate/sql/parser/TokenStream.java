@@ -354,6 +354,10 @@ final class TokenStream {
     return peek().getPosition();
   }
 
+  boolean hasTextBefore(int offset, String text) {
+    return sql.startsWith(text, offset - text.length());
+  }
+
   /** Returns the source from {@code start} to the end of the last consumed token. */
   String getSourceFrom(int start) {
     return sql.substring(start, consumedEnd);

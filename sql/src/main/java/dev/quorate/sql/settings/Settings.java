@@ -225,6 +225,11 @@ public final class Settings {
     return "on".equals(findCustom("quorate.refuse_hidden_writes"));
   }
 
+  /** Returns whether the client is pg_dump, which turns off a setting that has no effect here. */
+  public boolean isDumpSession() {
+    return get("synchronize_seqscans").equals("off");
+  }
+
   public int getMaxHelperCount() {
     return Integer.parseInt(get("max_parallel_workers_per_gather"));
   }

@@ -69,7 +69,7 @@ final class Procedures {
                 });
       }
     }
-    RoutineRows.writeRoutines(context.getCatalog(), rows);
+    RoutineRows.writeRoutines(context, rows);
   }
 
   static @Nullable Signature findSignature(ExecutionContext context, int oid) {

@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.binder.NameTranslator;
@@ -115,7 +116,16 @@ final class RoutinePrinter {
   }
 
   private String printStandardBody() {
-    return new StandardBodyPrinter(context, routine).printBody();
+    return printMark(context, routine) + new StandardBodyPrinter(context, routine).printBody();
+  }
+
+  /** Only a dump shows the mark: a tool that compares schemas would replace the routine. */
+  static String printMark(ExecutionContext context, RoutineDefinition routine) {
+    return routine.attributes().usesVersion4Rules()
+            && routine.body().aggregation() == null
+            && context.getSession().getSettings().isDumpSession()
+        ? RoutineStatement.VERSION_4_COMMENT
+        : "";
   }
 
   private String printDefinition() {
@@ -146,6 +156,7 @@ final class RoutinePrinter {
     quote.append('$');
     return text.append("AS ")
         .append(quote)
+        .append(printMark(context, routine))
         .append(body.source())
         .append(quote)
         .append('\n')

@@ -1,5 +1,6 @@
 package dev.quorate.sql.system;
 
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineDefinition.Mode;
@@ -56,7 +57,8 @@ final class RoutineRows {
     }
   }
 
-  static void writeRoutines(Catalog catalog, CatalogRowBuilder rows) {
+  static void writeRoutines(ExecutionContext context, CatalogRowBuilder rows) {
+    Catalog catalog = context.getCatalog();
     for (RoutineDefinition routine : catalog.list(RoutineDefinition.class)) {
       RoutineDefinition.Attributes attributes = routine.attributes();
       RoutineDefinition.Body body = routine.body();
@@ -76,7 +78,7 @@ final class RoutineRows {
           .setCode("provolatile", attributes.volatility().getCode())
           .setCode("proparallel", attributes.parallelSafety())
           .set("prorettype", routine.resultTypeOid())
-          .set("prosrc", body.isStandard() ? "" : body.source())
+          .set("prosrc", body.isStandard() ? "" : RoutinePrinter.printMark(context, routine) + body.source())
           .set("prosqlbody", body.isStandard() ? body.source() : null)
           .set("proconfig", formatSettings(attributes.listVisibleSettings()))
           .set("proacl", AclItems.formatRoutineAcl(catalog, routine.acl()));

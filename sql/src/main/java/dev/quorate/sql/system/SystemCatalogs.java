@@ -123,7 +123,11 @@ public final class SystemCatalogs implements Extension {
       return recordWholeCatalog(cacheRows(layout, DependencyRows::writeDependencies));
     }
     if (tableName.equals("pg_proc")) {
-      return recordWholeCatalog(cacheRows(layout, Procedures::writeProcedures));
+      VirtualTable.RowSource cached = cacheRows(layout, Procedures::writeProcedures);
+      VirtualTable.RowSource cachedForDumps = cacheRows(layout, Procedures::writeProcedures);
+      return recordWholeCatalog(context ->
+          (context.getSession().getSettings().isDumpSession() ? cachedForDumps : cached)
+              .getRows(context));
     }
     BiConsumer<ExecutionContext, CatalogRowBuilder> contextTable =
         CONTEXT_TABLES.getOrDefault(tableName, SubscriptionRows.TABLES.get(tableName));

@@ -17,7 +17,8 @@
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |
 | Domains as the types of parameters | [prepare-drops-domain](bugs/prepare-drops-parameter-domain.md) |
 | The discarded volatile calls beside a set-returning function and under `DISTINCT ON` | [volatile-calls](bugs/volatile-call-missing-after-last-set-row.md) |
-| A subscription's last commit position, its copies' markers and its sender's process ID; the second reverse publication | [A publisher's rewind](leads/streams.md) |
+| A subscription's last commit position, its copies' markers, and its sender's process ID and start time; the second reverse publication | [A publisher's rewind](leads/streams.md) |
+| The operand types of a new view or SQL-standard body | [operand domains](bugs/definition-keeps-operand-domain.md) |
 | The functions by which a session adopts a routine's cursor | [routine cursors](leads/routines.md) |
 | The labels of a prepared statement's enum literals; the casts of `EXECUTE`; a composite operand of `BETWEEN` | [values](leads/values.md) |
 
@@ -41,7 +42,7 @@ in routines that are not `IMMUTABLE`. The rule is that a migration changes no st
 
 `Version4Routines` takes every routine whose name's words occur in a reachable body, in any schema, and all functions if a body has dynamic SQL or names a
 view. The mark is stored as the clause `SET quorate.rules_version = 4`, so templates and backups copy it, and its removal is a change of code that rebuilds
-indexes. Its costs are that a marked routine keeps both old bugs until then, and that [a dump loses it](bugs/dump-omits-rules-mark.md).
+indexes. A marked routine keeps both old bugs until then. [A dump has the mark as a comment](bugs/dump-omits-rules-mark.md).
 
 Verifying the indexes on users' functions at the raise, to repair what 8459effd may have damaged, was rejected. The repair cannot know its writers'
 search path, and would disable healthy indexes. Scans now recheck such entries, and `quorate verify` reports the index.

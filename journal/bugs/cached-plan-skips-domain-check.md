@@ -1,15 +1,20 @@
 # A cached plan skips the write of a domain's check in a literal
 
-Status: open
+Status: fixed
 
 **Found by** a developer (a model), in the test of [the wrapper's refusal](wrapper-reports-40001-for-domain-input.md).
 
-**Symptom.** Through pgjdbc, two executions of `SELECT '{a}'::logged_text[]`, whose check inserts a row, insert one row. In a transaction block even the first execution lost its row.
+**Symptom.** Through pgjdbc, two executions of `SELECT '{a}'::logged_text[]`, whose check inserts a row, inserted one row. In a transaction block even the first execution lost its row.
+A check that reads a table kept its first verdict.
 
-**Cause.** `LiteralInputs.bindLiteral` runs the check during planning and leaves a constant. Later executions and replays use the cached plan.
+**Cause.** `LiteralInputs.bindLiteral` ran the check during planning and left a constant. Later executions and replays used the cached plan.
 
-**Partial fix.** If planning gives a transaction its first effect, the statement runs on the coordinator and is not replayed. A write after earlier effects is not detected.
+**Fix.** Planning runs only the immutable checks. It keeps each other one with its value as a `LiteralCheck`, which every execution runs once, before its plan, and adds the
+check's effects, so routing sees them. The literal stays a constant that an index can use. A template is now rejected before its parameters are read, since the original text repeated their checks.
 
-**Not tried.** Converting such a literal at execution, as for one that reads the clock, would run the check for each row. Leaving the plan uncached would run it for each of a statement's several plan lookups.
+**Rejected.** Forbidding the replay if planning gave the transaction its first effect landed first, and missed a write after earlier effects. Converting the literal at execution
+would run the check for each row, and an uncached plan for each of a statement's several plan lookups.
 
-**Test.** `WrapperSessionTest.eachStatementRunsTheDomainCheckOfItsLiteral`, expected to fail.
+**Cost.** PostgreSQL runs the check once for a prepared statement, and reports its error at Parse.
+
+**Test.** `WrapperSessionTest.eachStatementRunsTheDomainCheckOfItsLiteral` and `cachedPlanAppliesADomainCheckThatReadsATable`.

@@ -9,7 +9,7 @@ Status: open
 
 **Cause.** Stored keys and values had those results, so definitions kept the earlier rules.
 
-**Fix.** None; three attempts were undone. Each gave definitions the base type from cluster version 5. The first two repaired the stored results
+**Fix.** Only for new views and standard bodies; see below. Three attempts were undone. Each gave definitions the base type from cluster version 5. The first two repaired the stored results
 and [missed or overwrote some](../cluster-version-5.md#the-raise). The third (790998d5) wrote the earlier types into table definitions as casts,
 and an independent tester (a model) found five bugs in it:
 
@@ -21,11 +21,14 @@ and an independent tester (a model) found five bugs in it:
 | `raise_cast_prevents_attach_partition.py` | The rewritten check no longer matched the original text |
 | `dump_after_raise_refuses_own_rows.py` | The printed text selected another overload. The [printer](printed-nullif-selects-base-overload.md) had a part in that |
 
-Those were worse than this bug, so definitions and `IMMUTABLE` routines keep the rules of 8459effd at every version. A fix needs a rule version in each
-stored expression, and a printed form for it.
+Those were worse than this bug. The fourth attempt rewrites nothing: a view, a policy or a standard body that is not `IMMUTABLE` stores whether it was created at version 5, and then has
+PostgreSQL's types. `CREATE OR REPLACE VIEW` keeps the earlier rule if a column's type needs it. A literal that a domain rounds is printed with that domain, so a restored definition rounds it too.
 
-**Cost.** As in 8459effd, a dump prints the array literal with the base type, so a restored definition does not round it.
+Table definitions and `IMMUTABLE` routines keep the rules of 8459effd at every version. A restore would give a flag's new value to an old check, which could then refuse its own rows, and
+`NULLIF` of the earlier type has no printed form: a cast runs the domain's checks on the null.
 
-**Test.** `DomainValueTest.nullIfInDefinitionHasBaseType`, `comparandOfArrayDomainInViewHasBaseType` and
-`Version5ResultsTest.restoredCheckRoundsItsArrayLiteral` are expected to fail. `Version5ResultsTest` has the cases of the five scripts. Its tests of
-the casts and of the index repair were removed with them.
+**Cost.** A restored view or standard body has PostgreSQL's `NULLIF`, and so can select another overload than its original.
+
+**Test.** `DomainValueTest.comparandOfArrayDomainInCheckHasBaseType` is expected to fail. `nullIfInDefinitionHasBaseType`, `comparandOfArrayDomainInViewHasBaseType` and
+`Version5ResultsTest.onlyNewViewsAndStandardBodiesHaveBaseTypes` show the fix. `nullIfInDefinitionKeepsOverloadOfEarlierReleases` demanded the bug of a new view and a new standard
+body; the last test now demands it of earlier ones. `Version5ResultsTest` has the cases of the five scripts.

@@ -1,6 +1,6 @@
 # A restored routine loses the rules of version 4
 
-Status: open
+Status: fixed
 
 **Found by** a developer (a model), as the cost of [hiding the mark](raise-mark-prevents-restore.md).
 
@@ -9,8 +9,11 @@ values and keys.
 
 **Cause.** The restored routine has PostgreSQL's rules.
 
-**Fix.** Only for a check's own arguments. Printing the mark was tried, and broke restores into PostgreSQL that this bug does not affect.
+**Fix.** A dump has the mark as a comment at the start of the body, and `CREATE FUNCTION` turns that into the mark again. PostgreSQL accepts it from any role.
 
-**Cost.** The operator must set the mark again before the rows are restored.
+**Rejected.** A `SET` clause broke restores into PostgreSQL. A comment that every session sees would make a tool that compares schemas replace the routine, which removes the mark.
+So only a session with `synchronize_seqscans = off` sees it. `pg_dump` always sets that, while its `application_name` can be overridden.
 
-**Test.** `Version5ResultsTest.restoredGeneratedColumnKeepsItsResult` is expected to fail.
+**Cost.** The dumps before and after the raise differ by those comments. A dump from an earlier release has none.
+
+**Test.** `Version5ResultsTest.restoredGeneratedColumnKeepsItsResult` and `restoredStandardBodyKeepsTheResultOfItsCheck`.

@@ -1,6 +1,6 @@
 # A subscription can take a change of its publication for a restore
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), with `publication_change_reads_as_restore.py`.
 
@@ -8,8 +8,12 @@ Status: open
 
 **Cause.** A regression of [the check for a rewind](rewind-without-published-commit-is-missed.md). By reading: pgoutput caches a table's filter for each stream, so the replay omits a transaction that the first stream sent.
 
-**Fix.** None yet; the error names the way to resume. The check stays, since the bug that it fixed was silent. A fingerprint of the publications beside the position could excuse such a range.
+**Fix.** A stream does not compare the replayed commits if two facts hold. The publisher's server has the start time that it had when it sent them, so it was not restored. And a publication's
+catalog row is no older than the slot's `catalog_xmin`. A new start time is stored only once a stream has passed the applied position, and so its checks.
 
-**Cost.** None.
+**Rejected.** A fingerprint of the publications, or the second fact alone: a restore to before a change, or to just after one, would be excused too, and that loss is silent.
+The first fact alone would excuse a virtual machine that is restored with its memory.
 
-**Test.** None: it depends on timing.
+**Cost.** Three queries at the start of a stream, and one stored field, from cluster version 5. The false alarm remains if the server itself restarts in those 200 ms, or is a standby.
+
+**Test.** `PublisherHistoryIT.continuesAfterACommitThatOverlapsAChangeOfThePublication`, which moves the slot back instead of racing with the confirmation.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** `proconfig` and `pg_get_functiondef` omit it, and `RESET ALL` keeps it. That alone would make a restored check refuse its rows, so a check
 prints an argument whose collation is ignored with `COLLATE "default"`. Indexes and partition keys do not, since queries would no longer match them.
 
-**Cost.** No catalog shows the mark, and [a dump loses it](dump-omits-rules-mark.md).
+**Cost.** No catalog shows the mark, and [a dump at first lost it](dump-omits-rules-mark.md).
 
 **Test.** `Version5ResultsTest.markIsHiddenAndOutlastsResetAll` and `restoredCheckAcceptsItsRows`.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** The annotation of each test gives it.
 
-**Fix.** None yet. A routine could refuse a declared cursor's name only if the names travelled with each request, or each DECLARE made another one. A
+**Fix.** None yet for the others than [cursor names](routine-reuses-declared-cursor-name.md) and [the order of deferred checks](deferred-triggers-precede-checks.md). A
 fetched cursor also keeps the fields that a composite type had at OPEN, where PostgreSQL follows a later ALTER TYPE.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ or if `EXISTS` or `ANY` had an inequality. `(... LIMIT 1) s FOR UPDATE SKIP LOCK
 
 **Fix.** `FullRecheckPlanner` finds the row that the scanned version matched, and repeats the subquery's conjuncts against it, recursively. A derived table that PostgreSQL does not flatten
 inherits the locking clause, and a correlated subquery stays above an inner lock. That made the binder's list of directly named tables unnecessary. One wrong guess: a `MERGE`
-is an outer join only with an `INSERT` action, not with `WHEN NOT MATCHED THEN DO NOTHING`. A join with a `UNION ALL` of constants still differs, and the manual lists it.
+is an outer join only with an `INSERT` action, not with `WHEN NOT MATCHED THEN DO NOTHING`. A join with a `UNION ALL` of constants [came later](union-of-constants-keeps-its-row.md).
 
 **Cost.** As in PostgreSQL, `FOR UPDATE` of a view with `ORDER BY` locks the rows that an outer join or sort then discards.
 

@@ -86,22 +86,42 @@ class KnownDifferencesTest extends DatabaseTest {
     assertThat(session.query("SELECT currval('counter')")).containsExactly("" + expectedCount);
   }
 
-  @Test
-  @ExpectedToFail("The row is rechecked against the constant that it matched")
-  void joinWithAUnionOfConstantsMatchesAgainAfterALockWait() {
+  /** The blocker changes the code from 1 to 2. The results are those of PostgreSQL 15. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE item SET code = 9 FROM (SELECT 1 AS n UNION ALL SELECT 2) c WHERE n = code | 9
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c WHERE n = code | 20
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c WHERE n = code AND v < 15 | 2
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c WHERE n <= code | 10
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 3, 30) c WHERE n = code | 2
+          UPDATE item SET code = w FROM (SELECT n, v + 1 AS w FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) u) c WHERE n = code | 21
+          UPDATE item SET code = c.v + d.v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) d USING (n) WHERE n = code | 40
+          UPDATE item SET code = v FROM (VALUES (1, 10), (2, 20)) c (n, v) WHERE n = code | 2
+          INSERT INTO item SELECT v FROM item JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c ON n = code FOR UPDATE OF item | 22
+          """)
+  void joinWithAUnionOfConstantsMatchesAgainAfterALockWait(String sql, String expectedCode) {
     session.execute("CREATE TABLE item AS SELECT 1 AS code");
     session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET code = 2");
     CompletableFuture<String> sqlState =
-        startBlocked(
-            """
-            BEGIN ISOLATION LEVEL READ COMMITTED;
-            UPDATE item SET code = 9 FROM (SELECT 1 AS n UNION ALL SELECT 2) c WHERE n = code;
-            COMMIT
-            """);
+        startBlocked("BEGIN ISOLATION LEVEL READ COMMITTED; " + sql + "; COMMIT");
     session.execute("COMMIT");
-    sqlState.join();
 
-    assertThat(session.query("TABLE item")).containsExactly("9");
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("SELECT sum(code) FROM item")).containsExactly(expectedCode);
+  }
+
+  @Test
+  @ExpectedToFail("The row is rechecked against the constant that it matched")
+  void outerJoinWithAUnionOfConstantsMatchesAgainAfterALockWait() {
+    joinWithAUnionOfConstantsMatchesAgainAfterALockWait(
+        """
+        INSERT INTO item SELECT coalesce(v, 5) FROM item
+        LEFT JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c ON n = code FOR UPDATE OF item
+        """,
+        "22");
   }
 
   @Test

@@ -11,9 +11,11 @@ import java.util.List;
  * tables, as PostgreSQL does at READ COMMITTED. The other relations keep the rows that were joined.
  *
  * @param capture stores what {@code steps} need of the scanned versions
+ * @param unions for each joined UNION ALL of constants, the scalars that load its rows. PostgreSQL
+ *     tries them all again, and takes the first that matches
  * @param steps a condition that also writes the slots that it computes again
  */
-public record FullRecheck(List<LockedTable> tables, Scalar capture, Scalar steps)
+public record FullRecheck(List<LockedTable> tables, Scalar capture, List<List<Scalar>> unions, Scalar steps)
     implements Condition {
   /** See {@link LockRows.Recheck} for {@code scannedValueSlot}. */
   public record LockedTable(TableReader reader, int scannedValueSlot) {}
@@ -42,6 +44,19 @@ public record FullRecheck(List<LockedTable> tables, Scalar capture, Scalar steps
     for (int index = 0; index < tables.size(); index++) {
       tables.get(index).reader.loadValue(newestValues.get(index), frame);
     }
-    return steps.test(frame, context);
+    return findMatch(0, frame, context);
+  }
+
+  private boolean findMatch(int unionIndex, Object[] frame, EvaluationContext context) {
+    if (unionIndex == unions.size()) {
+      return steps.test(frame, context);
+    }
+    for (Scalar row : unions.get(unionIndex)) {
+      row.evaluate(frame, context);
+      if (findMatch(unionIndex + 1, frame, context)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -42,6 +42,9 @@ final class FullRecheckPlanner {
   /** Collected from the last to the first, so that only what a later one reads is computed. */
   private final List<Scalar> reversedSteps = new ArrayList<>();
 
+  /** See {@link FullRecheck#unions}. */
+  private final List<List<Scalar>> unions = new ArrayList<>();
+
   private boolean isVolatile;
 
   /** The slots that keep a subquery of a condition from being a join. */
@@ -63,6 +66,7 @@ final class FullRecheckPlanner {
       lockedSlots.or(Scalars.getSlots(table.getColumns()));
     }
     changingSlots.or(lockedSlots);
+    findUnions(rows);
     findChangingSlots(rows);
     addSteps(rows);
   }
@@ -74,6 +78,11 @@ final class FullRecheckPlanner {
   /** Returns whether the recheck calls a volatile function. */
   boolean isVolatile() {
     return isVolatile;
+  }
+
+  /** Returns whether a row can match other rows than those that it was joined with. */
+  boolean hasUnions() {
+    return !unions.isEmpty();
   }
 
   BitSet getReadSlots() {
@@ -92,6 +101,9 @@ final class FullRecheckPlanner {
     return new FullRecheck(
         tables,
         planner.compiler.compileSimplified(Junction.and(captures)),
+        unions.stream()
+            .map(rows -> Scalars.mapAll(rows, planner.compiler::compileSimplified))
+            .toList(),
         planner.compiler.compileSimplified(Junction.and(reversedSteps.reversed())));
   }
 
@@ -117,6 +129,50 @@ final class FullRecheckPlanner {
       case LogicalNode.Join join -> join.type() != FromItem.JoinType.FULL;
       default -> node.getProducedSlots().intersects(lockedSlots);
     };
+  }
+
+  private void findUnions(LogicalNode node) {
+    if (isUnionOfConstants(node)) {
+      if (hasOnlyPlainValues(node) && node.getFreeSlots().isEmpty()) {
+        unions.add(createRowLoaders(node));
+        changingSlots.or(node.getProducedSlots());
+        writtenSlots.or(node.getProducedSlots());
+      }
+    } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
+      findUnions(join.left());
+    } else if (isRepeated(node)) {
+      node.getInputs().forEach(this::findUnions);
+    }
+  }
+
+  private static boolean hasOnlyPlainValues(LogicalNode node) {
+    return node.getExpressions().stream()
+            .noneMatch(value -> Scalars.isVolatile(value) || Subquery.isPartOf(value))
+        && node.getInputs().stream().allMatch(FullRecheckPlanner::hasOnlyPlainValues);
+  }
+
+  /** Returns a scalar for each row of {@code constants}, which stores it in its slots. */
+  private static List<Scalar> createRowLoaders(LogicalNode constants) {
+    return switch (constants) {
+      case LogicalNode.Values values ->
+          List.of(createLoader(Constant.TRUE, values.slots(), values.rows().getFirst()));
+      case LogicalNode.Project project ->
+          Scalars.mapAll(
+              createRowLoaders(project.input()),
+              input -> createLoader(input, project.slots(), project.values()));
+      default ->
+          constants.getInputs().stream()
+              .flatMap(input -> createRowLoaders(input).stream())
+              .toList();
+    };
+  }
+
+  private static Scalar createLoader(Scalar input, List<Slot> slots, List<Scalar> values) {
+    List<Scalar> steps = new ArrayList<>(List.of(input));
+    for (int index = 0; index < slots.size(); index++) {
+      steps.add(new Let(slots.get(index), Simplifier.simplify(values.get(index)), Constant.TRUE));
+    }
+    return Junction.and(steps);
   }
 
   private void findChangingSlots(LogicalNode node) {

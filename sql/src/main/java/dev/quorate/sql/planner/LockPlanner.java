@@ -210,6 +210,7 @@ final class LockPlanner {
     List<Scalar> repeatable = new ArrayList<>();
     for (Scalar condition : conditions) {
       if (condition instanceof Subquery
+          || full.hasUnions()
           || Subquery.findAntiJoinInput(condition) != null
           || Scalars.isVolatile(condition)
           || (barrierSlots.intersects(ownSlots) && !Scalars.isLeakproof(condition))

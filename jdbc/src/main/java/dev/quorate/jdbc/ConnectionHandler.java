@@ -1,10 +1,10 @@
 package dev.quorate.jdbc;
 
-import java.sql.SQLTransactionRollbackException;
 import dev.quorate.jdbc.NodeConnector.NodeConnection;
 import java.sql.Connection;
 import java.sql.SQLClientInfoException;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.util.Map;
 import java.util.Objects;

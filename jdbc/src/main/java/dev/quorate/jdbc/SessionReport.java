@@ -18,7 +18,9 @@ final class SessionReport {
     return "on".equals(physical.getParameterStatus("quorate.holds_session_locks"));
   }
 
-  /** The result changes before an effect that needs no commit, unless its statement's text shows it. */
+  /**
+   * The result changes before an effect that needs no commit, unless its statement's text shows it.
+   */
   static String getImmediateEffectId(BaseConnection physical) {
     return String.valueOf(physical.getParameterStatus("quorate.immediate_effect_id"));
   }

@@ -1,12 +1,12 @@
 package dev.quorate.sql;
 
-import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.binder.LiteralCheck;
 import dev.quorate.sql.binder.TypedLiteral;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogLookups;
 import dev.quorate.sql.dml.DataPlan;
 import dev.quorate.sql.effect.PlanEffects;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.runtime.NestedStatement;
 import dev.quorate.sql.runtime.StatementPlan;
 import dev.quorate.sql.settings.Settings;

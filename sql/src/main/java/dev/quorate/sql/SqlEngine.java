@@ -643,9 +643,9 @@ public final class SqlEngine {
   }
 
   /**
-   * No plan shows every write, as that of a function which a STABLE one calls. This follows the query's execution,
-   * where no exception handler of a routine can catch the refusal. The wrapper runs the query
-   * again, and knows this case by the error's detail.
+   * No plan shows every write, as that of a function which a STABLE one calls. This follows the
+   * query's execution, where no exception handler of a routine can catch the refusal. The wrapper
+   * runs the query again, and knows this case by the error's detail.
    */
   private void refuseNestedWrite(SqlStatement statement, ExecutionContext context) {
     if (context.hasCalledRoutine()

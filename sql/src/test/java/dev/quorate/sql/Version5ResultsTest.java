@@ -346,7 +346,8 @@ class Version5ResultsTest {
     session.execute(sql);
     database.raiseClusterVersion();
     session.execute(sql);
-    assertThat(session.query("SELECT DISTINCT pg_typeof(value) FROM price")).containsExactly("amount");
+    assertThat(session.query("SELECT DISTINCT pg_typeof(value) FROM price"))
+        .containsExactly("amount");
   }
 
   @Test

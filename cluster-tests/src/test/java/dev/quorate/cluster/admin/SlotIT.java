@@ -535,7 +535,8 @@ class SlotIT {
       })
   void writeBetweenTwoPublicationsOfOneNameEndsTheStream(String write) throws Exception {
     List<String> steps =
-        List.of("DROP PUBLICATION everything", write, "CREATE PUBLICATION everything FOR TABLE item");
+        List.of(
+            "DROP PUBLICATION everything", write, "CREATE PUBLICATION everything FOR TABLE item");
     for (List<String> transactions : List.of(steps, List.of(String.join("; ", steps)))) {
       createSlot("billing");
       for (String sql : transactions) {

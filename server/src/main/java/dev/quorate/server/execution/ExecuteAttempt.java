@@ -1,6 +1,5 @@
 package dev.quorate.server.execution;
 
-import java.util.UUID;
 import dev.quorate.pgwire.BackendEncoder;
 import dev.quorate.pgwire.BackendEncoder.Column;
 import dev.quorate.server.execution.Request.Execute;
@@ -40,6 +39,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**

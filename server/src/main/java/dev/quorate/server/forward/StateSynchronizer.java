@@ -1,6 +1,5 @@
 package dev.quorate.server.forward;
 
-import java.util.Set;
 import static dev.quorate.server.forward.ForwardingCodec.readString;
 import static dev.quorate.server.forward.ForwardingCodec.writeString;
 
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +95,10 @@ final class StateSynchronizer {
     return hasNewSettings() || hasNewSequences();
   }
 
-  /** Writes what a statement may change: the settings, the values of currval, and the names of declared cursors. */
+  /**
+   * Writes what a statement may change: the settings, the values of currval, and the names of
+   * declared cursors.
+   */
   void writeChanges(ByteBuf output) {
     Set<String> cursorNames = state.getDeclaredCursorNames();
     boolean hasNewCursorNames = !cursorNames.equals(sharedCursorNames);

@@ -1,10 +1,9 @@
 package dev.quorate.server.logical;
 
-import dev.quorate.sql.catalog.Catalog;
-import dev.quorate.sql.catalog.Table;
-import java.util.Set;
 import dev.quorate.replication.LogEvent;
+import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogHistory;
+import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.Annotation;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Payload;
@@ -17,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;

@@ -1,18 +1,18 @@
 package dev.quorate.server.logical;
 
-import dev.quorate.sql.error.SqlException;
-import dev.quorate.sql.catalog.PublicationMember;
-import dev.quorate.sql.catalog.Table;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.ArrayList;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Publication;
+import dev.quorate.sql.catalog.PublicationMember;
+import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.error.SqlException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the publications that a consumer has named, in each version of the catalog. Where no

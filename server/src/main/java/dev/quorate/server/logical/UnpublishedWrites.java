@@ -1,8 +1,5 @@
 package dev.quorate.server.logical;
 
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
@@ -12,7 +9,10 @@ import dev.quorate.transaction.apply.Change;
 import dev.quorate.transaction.apply.Payload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

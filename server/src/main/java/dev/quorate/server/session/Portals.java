@@ -1,14 +1,14 @@
 package dev.quorate.server.session;
 
-import dev.quorate.sql.runtime.SessionState;
-import java.util.HashSet;
-import java.util.Set;
 import dev.quorate.server.routing.RoutedTransaction;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import dev.quorate.sql.runtime.SessionState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

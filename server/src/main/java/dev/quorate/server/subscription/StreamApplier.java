@@ -1,6 +1,5 @@
 package dev.quorate.server.subscription;
 
-import dev.quorate.sql.catalog.SubscriptionState.Sender;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -8,6 +7,7 @@ import dev.quorate.sql.catalog.Subscription;
 import dev.quorate.sql.catalog.SubscriptionState;
 import dev.quorate.sql.catalog.SubscriptionState.Phase;
 import dev.quorate.sql.catalog.SubscriptionState.Progress;
+import dev.quorate.sql.catalog.SubscriptionState.Sender;
 import dev.quorate.sql.catalog.SubscriptionState.TableState;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.error.SqlException;
@@ -213,7 +213,8 @@ final class StreamApplier {
    */
   private boolean takeOverSlot(Publisher publisher) throws SQLException {
     storesLastCommit = session.hasClusterVersion(ClusterVersion.V5);
-    Sender former = session.evaluateStatement(context -> state.readSender(context.getTransaction()));
+    Sender former =
+        session.evaluateStatement(context -> state.readSender(context.getTransaction()));
     session.rollback();
     publisher.awaitFreeSlot(former.processId());
     if (!storesLastCommit) {

@@ -1,7 +1,5 @@
 package dev.quorate.server.session;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.quorate.server.session.TestCluster.assertSqlState;
 import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.queryValue;
@@ -16,6 +14,8 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** What a node refuses for the JDBC wrapper. {@code JdbcWrapperIT} has the wrapper's part. */

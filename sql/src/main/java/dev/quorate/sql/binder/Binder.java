@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import java.util.Objects;
 import dev.quorate.sql.ast.DataStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.FromItem;
@@ -52,6 +51,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;

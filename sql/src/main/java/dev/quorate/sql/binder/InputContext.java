@@ -1,7 +1,7 @@
 package dev.quorate.sql.binder;
 
-import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.function.FunctionContext;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.type.DataType;
 import dev.quorate.sql.type.DateStyle;
 import dev.quorate.sql.type.EnumLabel;

@@ -1,6 +1,5 @@
 package dev.quorate.sql.binder;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.Trees;
 import dev.quorate.sql.error.SqlException;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the quoted literals of one statement to values, and records the type of each.

@@ -136,15 +136,16 @@ public final class NameResolver {
   }
 
   private NameResolver forQuery(ViewDefinition view, Role queryRole) {
-    NameResolver resolver = new NameResolver(
-        catalog,
-        queryRole,
-        invoker,
-        Catalog.STORED_SEARCH_PATH,
-        false,
-        view.references(),
-        usedTableOids,
-        readIds);
+    NameResolver resolver =
+        new NameResolver(
+            catalog,
+            queryRole,
+            invoker,
+            Catalog.STORED_SEARCH_PATH,
+            false,
+            view.references(),
+            usedTableOids,
+            readIds);
     resolver.usesBaseTypes = view.usesBaseTypes();
     return resolver;
   }

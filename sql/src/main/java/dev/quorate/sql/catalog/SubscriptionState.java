@@ -56,7 +56,8 @@ public record SubscriptionState(int subscriptionOid) {
 
     /** Returns this for a replay that may have any commits before {@link #appliedLsn}. */
     public Progress withUnknownCommits() {
-      return new Progress(appliedLsn, resumeLsn, skipLsn, appliedLsn, 0, receiptTimestamp, isStreaming);
+      return new Progress(
+          appliedLsn, resumeLsn, skipLsn, appliedLsn, 0, receiptTimestamp, isStreaming);
     }
 
     public Progress withoutLastCommit() {

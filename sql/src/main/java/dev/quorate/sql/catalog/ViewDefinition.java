@@ -108,23 +108,35 @@ public record ViewDefinition(
   }
 
   public ViewDefinition withOptions(Map<String, String> newOptions) {
-    return new ViewDefinition(oid, schemaOid, name, acl, columns, query, references, newOptions, usesBaseTypes);
+    return new ViewDefinition(
+        oid, schemaOid, name, acl, columns, query, references, newOptions, usesBaseTypes);
   }
 
   public ViewDefinition withName(int newSchemaOid, String newName) {
-    return new ViewDefinition(oid, newSchemaOid, newName, acl, columns, query, references, options, usesBaseTypes);
+    return new ViewDefinition(
+        oid, newSchemaOid, newName, acl, columns, query, references, options, usesBaseTypes);
   }
 
   public ViewDefinition withAcl(Acl newAcl) {
-    return new ViewDefinition(oid, schemaOid, name, newAcl, columns, query, references, options, usesBaseTypes);
+    return new ViewDefinition(
+        oid, schemaOid, name, newAcl, columns, query, references, options, usesBaseTypes);
   }
 
   public ViewDefinition withColumns(List<Column> newColumns) {
     return new ViewDefinition(
-        oid, schemaOid, name, acl, List.copyOf(newColumns), query, references, options, usesBaseTypes);
+        oid,
+        schemaOid,
+        name,
+        acl,
+        List.copyOf(newColumns),
+        query,
+        references,
+        options,
+        usesBaseTypes);
   }
 
   public ViewDefinition withQuery(String newQuery) {
-    return new ViewDefinition(oid, schemaOid, name, acl, columns, newQuery, references, options, usesBaseTypes);
+    return new ViewDefinition(
+        oid, schemaOid, name, acl, columns, newQuery, references, options, usesBaseTypes);
   }
 }

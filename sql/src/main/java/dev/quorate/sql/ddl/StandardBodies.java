@@ -95,8 +95,7 @@ final class StandardBodies {
                 .map(text -> " " + text + ";\n")
                 .collect(Collectors.joining("", "BEGIN ATOMIC\n", "END"));
     return routine.withCode(
-        routine.parameters(),
-        routine.body().withSource(source, List.copyOf(resolver.usedOids)));
+        routine.parameters(), routine.body().withSource(source, List.copyOf(resolver.usedOids)));
   }
 
   /**
@@ -190,9 +189,7 @@ final class StandardBodies {
 
   private static RoutineDefinition replaceSource(RoutineDefinition routine, String source) {
     RoutineDefinition.Body body = routine.body();
-    return routine.withCode(
-        routine.parameters(),
-        body.withSource(source, body.usedOids()));
+    return routine.withCode(routine.parameters(), body.withSource(source, body.usedOids()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.quorate.sql.ddl;
 
-import java.util.stream.IntStream;
 import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.FromItem;
@@ -41,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Creates and alters views. */
@@ -69,7 +69,8 @@ final class ViewDdl {
     NameResolver resolver = execution.createResolver();
     Binder binder = DmlPlanner.createBinder(execution, resolver, List.of());
     List<Column> columns =
-        ColumnDefinitions.fromResult(binder.planViewDefinition(query, usesBaseTypes).columns(), columnNames);
+        ColumnDefinitions.fromResult(
+            binder.planViewDefinition(query, usesBaseTypes).columns(), columnNames);
     if (resolver.getResolvedRelations().values().stream().anyMatch(Relation::isTemporary)) {
       throw SqlException.unsupported("a view of a temporary table");
     }
@@ -93,7 +94,15 @@ final class ViewDdl {
                 execution));
 
     return new ViewDefinition(
-        context.editor.allocateId(), 0, "", Acl.PUBLIC_READ, columns, text, references, Map.of(), usesBaseTypes);
+        context.editor.allocateId(),
+        0,
+        "",
+        Acl.PUBLIC_READ,
+        columns,
+        text,
+        references,
+        Map.of(),
+        usesBaseTypes);
   }
 
   static void create(DdlContext context, DdlStatement.CreateView statement) {

@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import java.util.IdentityHashMap;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.UtilityStatement;
 import dev.quorate.sql.catalog.Catalog;
@@ -16,6 +15,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.ConstraintModes;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Schema;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The events of constraint triggers that wait for the commit of a session's transaction. */
 public final class DeferredTriggers implements SessionState.Resource {

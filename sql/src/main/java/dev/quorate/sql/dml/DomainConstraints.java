@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import dev.quorate.sql.expression.Scalars;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.catalog.Catalog;
@@ -10,6 +9,7 @@ import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.DomainChecker;
 import dev.quorate.sql.runtime.ExecutionContext;
 import java.util.ArrayList;

@@ -356,7 +356,10 @@ final class ForeignKeyEnforcer {
   private void addCheck(ExecutionContext context, Reference reference, PendingCheck check) {
     if (DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint)) {
       context.getTransaction().reserveMemory(DeferredChecks.estimateBytes(check));
-      context.getAfterEvents().addFinalAction(checkAction, check.withPosition(DeferredTriggers.getPosition(context.getSession())));
+      context
+          .getAfterEvents()
+          .addFinalAction(
+              checkAction, check.withPosition(DeferredTriggers.getPosition(context.getSession())));
     } else {
       context
           .getAfterEvents()

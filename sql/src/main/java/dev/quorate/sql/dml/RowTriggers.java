@@ -1,6 +1,5 @@
 package dev.quorate.sql.dml;
 
-import java.nio.ByteBuffer;
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.ast.TriggerStatement.Event;
 import dev.quorate.sql.ast.TriggerStatement.Timing;
@@ -12,6 +11,7 @@ import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
 import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.table.ColumnMap;
 import dev.quorate.sql.type.Values;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -59,7 +59,9 @@ final class RowTriggers {
       return new EncodedEvent(
           new RowEventDecoder(trigger, state),
           Arrays.asList(
-              trigger.rowCodec.encodeNullable(oldRow), trigger.rowCodec.encodeNullable(newRow), position == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(position).array()));
+              trigger.rowCodec.encodeNullable(oldRow),
+              trigger.rowCodec.encodeNullable(newRow),
+              position == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(position).array()));
     }
 
     void fire(ExecutionContext context) {
@@ -78,7 +80,11 @@ final class RowTriggers {
     public RowEvent decode(byte[][] fields) {
       TableRowCodec codec = trigger.rowCodec;
       return new RowEvent(
-          trigger, codec.decodeNullable(fields[0]), codec.decodeNullable(fields[1]), state, fields[2] == null ? 0 : ByteBuffer.wrap(fields[2]).getLong());
+          trigger,
+          codec.decodeNullable(fields[0]),
+          codec.decodeNullable(fields[1]),
+          state,
+          fields[2] == null ? 0 : ByteBuffer.wrap(fields[2]).getLong());
     }
   }
 

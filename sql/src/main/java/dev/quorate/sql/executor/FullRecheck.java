@@ -15,7 +15,8 @@ import java.util.List;
  *     tries them all again, and takes the first that matches
  * @param steps a condition that also writes the slots that it computes again
  */
-public record FullRecheck(List<LockedTable> tables, Scalar capture, List<List<Scalar>> unions, Scalar steps)
+public record FullRecheck(
+    List<LockedTable> tables, Scalar capture, List<List<Scalar>> unions, Scalar steps)
     implements Condition {
   /** See {@link LockRows.Recheck} for {@code scannedValueSlot}. */
   public record LockedTable(TableReader reader, int scannedValueSlot) {}

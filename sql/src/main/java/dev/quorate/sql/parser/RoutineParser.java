@@ -141,7 +141,8 @@ final class RoutineParser {
       parseStandardBody(tokens);
       String comment = RoutineStatement.VERSION_4_COMMENT;
       standardBody =
-          tokens.getSourceFrom(tokens.hasTextBefore(start, comment) ? start - comment.length() : start);
+          tokens.getSourceFrom(
+              tokens.hasTextBefore(start, comment) ? start - comment.length() : start);
       // They are the routine's parameters, not the statement's.
       tokens.takeParameterCount();
     }

@@ -1,6 +1,5 @@
 package dev.quorate.sql.runtime;
 
-import java.util.Set;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.TemporaryObjectOwner;
 import dev.quorate.sql.catalog.TemporaryObjects;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
+import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineDefinition.Mode;

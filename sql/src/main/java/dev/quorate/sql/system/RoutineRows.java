@@ -1,11 +1,11 @@
 package dev.quorate.sql.system;
 
-import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineDefinition.Mode;
 import dev.quorate.sql.catalog.RoutineDefinition.Parameter;
 import dev.quorate.sql.catalog.RoutineTypes;
+import dev.quorate.sql.runtime.ExecutionContext;
 import dev.quorate.sql.settings.SettingDefinition;
 import dev.quorate.sql.settings.SettingDefinitions;
 import dev.quorate.sql.type.ArrayValue;
@@ -78,7 +78,9 @@ final class RoutineRows {
           .setCode("provolatile", attributes.volatility().getCode())
           .setCode("proparallel", attributes.parallelSafety())
           .set("prorettype", routine.resultTypeOid())
-          .set("prosrc", body.isStandard() ? "" : RoutinePrinter.printMark(context, routine) + body.source())
+          .set(
+              "prosrc",
+              body.isStandard() ? "" : RoutinePrinter.printMark(context, routine) + body.source())
           .set("prosqlbody", body.isStandard() ? body.source() : null)
           .set("proconfig", formatSettings(attributes.listVisibleSettings()))
           .set("proacl", AclItems.formatRoutineAcl(catalog, routine.acl()));

@@ -3,6 +3,9 @@ package dev.quorate.server.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.replication.MalformedDataException;
+import dev.quorate.replication.MessageBody.Acknowledgment;
+import dev.quorate.replication.MessageBody.CommitReport;
+import dev.quorate.replication.MessageBody.TermConfirmation;
 import dev.quorate.replication.MessageCodec;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.sql.catalog.ClusterVersion;
@@ -35,8 +38,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The replication protocol's channels: to each peer, one of kind CONTROL and one of kind LOG. A
- * node sends only on channels that it opened. Messages are framed by a 4-byte length. All methods,
- * and all calls to the listener, run on one event loop.
+ * node sends on channels that it opened, except for the frequent replies. Messages are framed by a
+ * 4-byte length. All methods, and all calls to the listener, run on one event loop.
  *
  * <p>Each side of an idle channel sends empty frames, and a silent channel is replaced. Otherwise
  * TCP's backoff could keep a link down for minutes after a partition has healed.
@@ -119,8 +122,7 @@ public final class PeerLinks {
 
   /** Queues a message until {@link #flushMessages}; a closed or full channel drops it. */
   public void sendMessage(int peerId, PeerMessage message) {
-    Connection connection =
-        getLink(peerId).outbound.get(message.isBulk() ? ChannelKind.LOG : ChannelKind.CONTROL);
+    Connection connection = chooseConnection(getLink(peerId), message);
     if (connection == null || connection.isFull()) {
       return;
     }
@@ -131,6 +133,23 @@ public final class PeerLinks {
     if (!unflushedChannels.contains(channel)) {
       unflushedChannels.add(channel);
     }
+  }
+
+  /**
+   * A reply returns on the channel of its request, so that each carries TCP's acknowledgment of the
+   * other. On a one-way channel, every message costs a second packet.
+   */
+  private @Nullable Connection chooseConnection(Link link, PeerMessage message) {
+    Connection inbound =
+        switch (message.body()) {
+          case Acknowledgment _ -> link.inbound.get(ChannelKind.LOG);
+          case CommitReport _, TermConfirmation _ -> link.inbound.get(ChannelKind.CONTROL);
+          default -> null;
+        };
+    return inbound != null
+            && endpoint.getVersions().getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? inbound
+        : link.outbound.get(message.isBulk() ? ChannelKind.LOG : ChannelKind.CONTROL);
   }
 
   private boolean compressesAppends() {
@@ -308,7 +327,8 @@ public final class PeerLinks {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-      if (!message.isReadable()) {
+      // A reply that follows the last disconnection would make a dead peer seem alive.
+      if (!message.isReadable() || getLink(peerId).inbound.isEmpty()) {
         return;
       }
       PeerMessage decoded =

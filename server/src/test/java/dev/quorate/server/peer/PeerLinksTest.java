@@ -13,7 +13,17 @@ import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.MessageBody;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.sql.catalog.ClusterVersion;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import dev.quorate.replication.MessageCodec;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -159,6 +169,90 @@ class PeerLinksTest implements PeerLinks.Listener {
       } while (received.equals(probe));
       assertThat(received).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void sendsFrequentRepliesOnTheChannelsOfTheirRequests() throws Exception {
+    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
+    PeerEndpoint endpoint = endpoints.createEndpoint(1, 7, null);
+    endpoint.getVersions().setClusterVersion(ClusterVersion.V5);
+    PeerLinks links = new PeerLinks(endpoint, eventLoops.next(), 60_000, this);
+    eventLoops.submit(links::start).sync();
+    endpoint.startListening(eventLoops);
+    PeerEndpoint peer = endpoints.createEndpoint(2, 7, null);
+    BlockingQueue<MessageBody> controlBodies = openReceivingChannel(peer, ChannelKind.CONTROL);
+    BlockingQueue<MessageBody> logBodies = openReceivingChannel(peer, ChannelKind.LOG);
+    MessageBody acknowledgment = new MessageBody.Acknowledgment(1, 2, 2, 1, true);
+    MessageBody report = new MessageBody.CommitReport(5, 6, 2, List.of(1, 2, 3));
+    MessageBody confirmation = new MessageBody.TermConfirmation(5, 6);
+
+    eventLoops.execute(() -> {
+      Stream.of(new MessageBody.Resignation(0), acknowledgment, report, confirmation)
+          .forEach(body -> links.sendMessage(2, createMessage(1, body)));
+      links.flushMessages();
+    });
+
+    assertThat(logBodies.take()).isEqualTo(acknowledgment);
+    assertThat(controlBodies.take()).isEqualTo(report);
+    assertThat(controlBodies.take()).isEqualTo(confirmation);
+  }
+
+  @Test
+  void dropsRepliesOfAPeerWhoseOwnChannelsAreClosed() throws Exception {
+    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
+    BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
+    PeerEndpoint peer = endpoints.createEndpoint(1, 7, null);
+    peer.setAcceptor(ChannelKind.LOG, eventLoops, (_, channel) -> acceptedChannels.add(channel));
+    peer.startListening(eventLoops);
+    PeerLinks links =
+        new PeerLinks(endpoints.createEndpoint(2, 7, null), eventLoops.next(), 60_000, this);
+    eventLoops.execute(() -> {
+      links.start();
+      links.setPeers(Set.of(1));
+    });
+    PeerMessage reply = createMessage(1, new MessageBody.Acknowledgment(1, 2, 2, 1, true));
+    ByteBuffer frame = ByteBuffer.allocate(MessageCodec.getEncodedSize(reply));
+    MessageCodec.encode(reply, frame.duplicate());
+    Channel channel = acceptedChannels.take();
+    // The first bytes after the handshake are the opener's.
+    CompletableFuture<?> firstRead = new CompletableFuture<>();
+    addBodyReader(channel, _ -> firstRead.complete(null));
+    while (!firstRead.isDone()) {
+      sendMessages(links, List.of(createAppend(0)));
+      Thread.sleep(10);
+    }
+
+    channel
+        .writeAndFlush(Unpooled.wrappedBuffer(Unpooled.copyInt(frame.limit()), Unpooled.wrappedBuffer(frame)))
+        .addListener(ChannelFutureListener.CLOSE);
+
+    // The next channel is opened only after the first has been read to its end.
+    acceptedChannels.take();
+    assertThat(messages).isEmpty();
+  }
+
+  private BlockingQueue<MessageBody> openReceivingChannel(PeerEndpoint peer, ChannelKind kind) {
+    BlockingQueue<MessageBody> bodies = new LinkedBlockingQueue<>();
+    peer.openChannel(1, kind, eventLoops.next(), (_, channel) -> addBodyReader(channel, bodies::add))
+        .join();
+    return bodies;
+  }
+
+  private static void addBodyReader(Channel channel, Consumer<MessageBody> consumer) {
+    channel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(1 << 20, 0, Integer.BYTES, 0, Integer.BYTES),
+            new SimpleChannelInboundHandler<ByteBuf>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+                consumer.accept(MessageCodec.decode(frame.nioBuffer()).body());
+              }
+            });
+  }
+
+  private static PeerMessage createMessage(int senderId, MessageBody body) {
+    return new PeerMessage(senderId, 1, IncarnationVector.EMPTY, body);
   }
 
   private void sendMessages(PeerLinks links, List<PeerMessage> sent) {

@@ -20,6 +20,15 @@ import org.jspecify.annotations.Nullable;
 // A failed write closes the channel, which is all the handling that it needs.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ClientOutput implements RowDestination {
+  private enum FlushRequest {
+    NONE,
+    /** Is {@link #DUE} until {@link #deferFlush}. */
+    DEFERRABLE,
+    /** The messages wait for the next request or keep-alive. */
+    DEFERRED,
+    DUE
+  }
+
   private static final int INITIAL_BUFFER_BYTES = 512;
   private static final int MAX_BATCHED_BYTES = 4 << 10;
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
@@ -57,7 +66,7 @@ final class ClientOutput implements RowDestination {
   private boolean isCopyInStarted;
 
   private long resultByteCount;
-  private boolean isFlushRequested;
+  private FlushRequest flushRequest = FlushRequest.NONE;
 
   /** Whether steps have run since the channel became unwritable. Their output is reserved. */
   private boolean hasRunAhead;
@@ -92,9 +101,9 @@ final class ClientOutput implements RowDestination {
 
   /** Flushes, and leaves a requested flush due for the messages that follow. */
   private void flushEarly() {
-    boolean wasFlushRequested = isFlushRequested;
+    FlushRequest request = flushRequest;
     flush();
-    isFlushRequested = wasFlushRequested;
+    flushRequest = request;
   }
 
   /** Returns the total size of the arguments of {@link #writeMessages}. */
@@ -176,18 +185,34 @@ final class ClientOutput implements RowDestination {
 
   /** Marks the messages so far to be sent once the session has nothing more to do right away. */
   void requestFlush() {
-    isFlushRequested = true;
+    flushRequest = FlushRequest.DUE;
+  }
+
+  /** Is {@link #requestFlush} for a reply that the client does not need before the next one. */
+  void requestDeferrableFlush() {
+    flushRequest = flushRequest == FlushRequest.NONE ? FlushRequest.DEFERRABLE : FlushRequest.DUE;
+  }
+
+  /** Lets a deferrable reply share the packet of the next, whose request has arrived in full. */
+  void deferFlush() {
+    if (flushRequest == FlushRequest.DEFERRABLE) {
+      flushRequest = FlushRequest.DEFERRED;
+    }
+  }
+
+  private boolean isFlushRequested() {
+    return flushRequest == FlushRequest.DUE || flushRequest == FlushRequest.DEFERRABLE;
   }
 
   void flushIfRequested() {
-    if (isFlushRequested) {
+    if (isFlushRequested()) {
       flush();
     }
   }
 
   /** Is {@link #flushIfRequested}, but leaves to {@code batch} what cannot stall the channel. */
   void flushIfRequested(FlushBatch batch) {
-    if (isFlushRequested
+    if (isFlushRequested()
         && buffer != null
         && buffer.readableBytes() <= MAX_BATCHED_BYTES
         && backlog == null
@@ -200,7 +225,7 @@ final class ClientOutput implements RowDestination {
 
   /** Returns whether there are messages that no flush has been requested for. */
   boolean hasWithheldMessages() {
-    return !isFlushRequested && buffer != null && buffer.isReadable();
+    return !isFlushRequested() && buffer != null && buffer.isReadable();
   }
 
   void flushIfFull() {
@@ -213,7 +238,7 @@ final class ClientOutput implements RowDestination {
     ByteBuf messages = buffer;
     buffer = null;
     bindEndIndex = -1;
-    isFlushRequested = false;
+    flushRequest = FlushRequest.NONE;
     if (messages != null) {
       send(messages);
     }
@@ -313,6 +338,9 @@ final class ClientOutput implements RowDestination {
 
   /** Sends a message that is valid at any time and changes nothing, ahead of the buffered ones. */
   void sendKeepAlive() {
+    if (flushRequest == FlushRequest.DEFERRED) {
+      flush();
+    }
     if (isCopyInStarted && !allowsCopyInKeepAlives) {
       return;
     }

@@ -167,13 +167,19 @@ final class MessageHandler {
   private CompletableFuture<?> endCycle() {
     hasInheritedCancel = state == State.ENDING_CYCLE_KEEPING_CANCEL;
     state = State.IDLE;
+    boolean isBegin = simpleQuery != null && simpleQuery.isSingleBegin();
     simpleQuery = null;
     if (!hasInheritedCancel) {
       session.clearCancel();
     }
     session.writeNotifications();
     BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
-    output.requestFlush();
+    if (isBegin) {
+      // pgjdbc sends it as a query of its own, together with the transaction's first statement.
+      output.requestDeferrableFlush();
+    } else {
+      output.requestFlush();
+    }
     output.endCopyIn();
     return Steps.DONE;
   }
@@ -395,6 +401,9 @@ final class MessageHandler {
     }
     hasInheritedCancel = false;
     boolean isLast = next == Signal.SYNC;
+    if (isLast) {
+      output.deferFlush();
+    }
     SqlStatement statement = portal.prepared.getStatement();
     isExecutingLastBind =
         portal.number == session.portals.getMark() - 1

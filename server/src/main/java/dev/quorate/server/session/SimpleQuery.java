@@ -26,6 +26,11 @@ final class SimpleQuery {
     return ExecuteOptions.forSimpleQuery(statements.size() > 1, !hasNextStatement());
   }
 
+  boolean isSingleBegin() {
+    return statements.size() == 1
+        && statements.getFirst().getSyntaxTree() instanceof TransactionStatement.Begin;
+  }
+
   /** Returns whether the query has reached its last statement, and that is SAVEPOINT. */
   boolean isEndingWithSavepoint() {
     return nextIndex > 0

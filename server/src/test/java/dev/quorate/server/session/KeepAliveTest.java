@@ -30,6 +30,28 @@ class KeepAliveTest extends WireSessionTest {
     }
   }
 
+  @Test
+  void replyToBeginWaitsForThePipelinedStatementUntilAKeepAliveIsDue() throws IOException {
+    try (WireClient holder = connect()) {
+      holder.query("BEGIN; SELECT id FROM item FOR UPDATE");
+      long startNanos = System.nanoTime();
+
+      client.add('Q', "BEGIN").run("DELETE FROM item").add('S');
+
+      assertThat(client.readUntil('Z')).startsWith("C(BEGIN) Z");
+      assertThat(System.nanoTime() - startNanos)
+          .isGreaterThan(KeepAlivePacer.MIN_INTERVAL_NANOS / 2);
+      holder.query("COMMIT");
+      assertThat(client.readUntil('Z')).contains("C(DELETE 1)");
+    }
+  }
+
+  @Test
+  void replyToBeginIsSentBeforeAnIncompleteStatement() throws IOException {
+    assertThat(client.add('Q', "BEGIN").run("SELECT 1").readUntil('Z')).startsWith("C(BEGIN) Z");
+    assertThat(client.sync()).contains("C(SELECT 1)");
+  }
+
   /** The event loop sends the keep-alives, so they show that the conversion does not block it. */
   @Test
   void binaryFetchOfALargeTextRowSendsKeepAlives() throws IOException {

@@ -17,7 +17,10 @@ final class AcknowledgmentMonitor {
   /** The same as for an idle connection, which keep-alive probes cover. */
   static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int CHECKS_PER_TIMEOUT = 10;
+  /** A check costs a wake-up and a system call, so they are rare while the client answers. */
+  private static final int CHECKS_PER_TIMEOUT = 2;
+
+  private static final int UNANSWERED_CHECKS_PER_TIMEOUT = 10;
 
   private final Channel channel;
   private final long timeoutMillis;
@@ -31,12 +34,13 @@ final class AcknowledgmentMonitor {
   /** Watches the connection until all that has been written is acknowledged. */
   void handleWrite() {
     if (!isCheckScheduled) {
-      isCheckScheduled = true;
-      channel
-          .eventLoop()
-          .schedule(
-              this::checkConnection, timeoutMillis / CHECKS_PER_TIMEOUT, TimeUnit.MILLISECONDS);
+      scheduleCheck(timeoutMillis / CHECKS_PER_TIMEOUT);
     }
+  }
+
+  private void scheduleCheck(long delayMillis) {
+    isCheckScheduled = true;
+    channel.eventLoop().schedule(this::checkConnection, delayMillis, TimeUnit.MILLISECONDS);
   }
 
   private void checkConnection() {
@@ -50,7 +54,8 @@ final class AcknowledgmentMonitor {
     if (isUnanswered && info.lastAckRecv() >= timeoutMillis) {
       channel.close();
     } else if (info.unacked() > 0 || info.backoff() > 0) {
-      handleWrite();
+      scheduleCheck(
+          timeoutMillis / (isUnanswered ? UNANSWERED_CHECKS_PER_TIMEOUT : CHECKS_PER_TIMEOUT));
     }
   }
 }

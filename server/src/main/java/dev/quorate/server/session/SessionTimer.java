@@ -114,6 +114,7 @@ final class SessionTimer {
     lockDeferralCount = 0;
     lockDeadline = listener.hasDeferredLocks() ? readClock() + LOCK_DEFERRAL_NANOS : NEVER;
     startClientWait();
+    cancelTaskIfUnneeded();
   }
 
   void close() {
@@ -138,10 +139,13 @@ final class SessionTimer {
     }
   }
 
+  private long findNextDeadline() {
+    return Math.min(
+        Math.min(statementDeadline, lockDeadline), Math.min(keepAliveDeadline, clientDeadline));
+  }
+
   private void scheduleTask() {
-    long deadline =
-        Math.min(
-            Math.min(statementDeadline, lockDeadline), Math.min(keepAliveDeadline, clientDeadline));
+    long deadline = findNextDeadline();
     if (deadline < taskDeadline) {
       if (task != null) {
         task.cancel(false);
@@ -149,6 +153,15 @@ final class SessionTimer {
       taskDeadline = deadline;
       task =
           eventLoop.schedule(this::handleDeadlines, deadline - readClock(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** With many connections, the task would wake its thread once for each transaction. */
+  private void cancelTaskIfUnneeded() {
+    if (task != null && findNextDeadline() == NEVER && taskDeadline != 0) {
+      task.cancel(false);
+      task = null;
+      taskDeadline = NEVER;
     }
   }
 

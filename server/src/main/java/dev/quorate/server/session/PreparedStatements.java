@@ -71,7 +71,8 @@ final class PreparedStatements {
           name.isEmpty() && !statement.isLong()
               ? null
               : memory.reserve(statement.getStatement(), name.length());
-      entries.put(name, new Entry(statement, reservation));
+      // Sessions use the same names, and a shared key stays in the processor's cache.
+      entries.put(name.isEmpty() ? name : name.intern(), new Entry(statement, reservation));
       namedBytes += addedBytes;
     }
   }

@@ -11,6 +11,7 @@ import dev.quorate.replication.IncarnationVector;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.replication.LogPosition;
 import dev.quorate.replication.MessageBody;
+import dev.quorate.replication.MessageCodec;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.buffer.ByteBuf;
@@ -18,17 +19,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import dev.quorate.replication.MessageCodec;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -38,7 +36,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -223,7 +223,8 @@ class PeerLinksTest implements PeerLinks.Listener {
     }
 
     channel
-        .writeAndFlush(Unpooled.wrappedBuffer(Unpooled.copyInt(frame.limit()), Unpooled.wrappedBuffer(frame)))
+        .writeAndFlush(
+            Unpooled.wrappedBuffer(Unpooled.copyInt(frame.limit()), Unpooled.wrappedBuffer(frame)))
         .addListener(ChannelFutureListener.CLOSE);
 
     // The next channel is opened only after the first has been read to its end.
@@ -233,7 +234,8 @@ class PeerLinksTest implements PeerLinks.Listener {
 
   private BlockingQueue<MessageBody> openReceivingChannel(PeerEndpoint peer, ChannelKind kind) {
     BlockingQueue<MessageBody> bodies = new LinkedBlockingQueue<>();
-    peer.openChannel(1, kind, eventLoops.next(), (_, channel) -> addBodyReader(channel, bodies::add))
+    peer.openChannel(
+            1, kind, eventLoops.next(), (_, channel) -> addBodyReader(channel, bodies::add))
         .join();
     return bodies;
   }

@@ -38,7 +38,13 @@ final class NodeConnector {
   private static final String TOO_MANY_CONNECTIONS = "53300";
   private static final String AVOID_COORDINATOR = "quorate.avoid_coordinator";
 
-  /** Shared by the JVM's connections, so that one timeout warns all of them. */
+  /** A busy node answers each step of a login in time, and a new login elsewhere would repeat them. */
+  private static final int TIMEOUTS_PER_LOGIN = 3;
+
+  /** Of a session. Shared by the JVM's connections, so that one timeout warns all of them. */
+  private static final Map<String, Long> SESSION_FAILURE_NANOS = new ConcurrentHashMap<>();
+
+  /** Of a session or a login. A node that is too busy or full for a login still serves its sessions. */
   private static final Map<String, Long> LAST_FAILURE_NANOS = new ConcurrentHashMap<>();
 
   /** When each address last refused a login as the coordinator. It saves others the handshake. */
@@ -52,7 +58,8 @@ final class NodeConnector {
   record NodeConnection(BaseConnection connection, String address, long connectedNanos) {
     /** A failure from before the connection was made says nothing about it. */
     boolean hasNodeFailed() {
-      return hasFailedRecently(address) && getFailureNanos(address) - connectedNanos > 0;
+      Long failureNanos = SESSION_FAILURE_NANOS.get(address);
+      return failureNanos != null && isRecent(failureNanos) && failureNanos - connectedNanos > 0;
     }
   }
 
@@ -99,6 +106,11 @@ final class NodeConnector {
   }
 
   static void recordFailure(String address) {
+    SESSION_FAILURE_NANOS.put(address, System.nanoTime());
+    avoidForLogins(address);
+  }
+
+  private static void avoidForLogins(String address) {
     LAST_FAILURE_NANOS.put(address, System.nanoTime());
   }
 
@@ -145,7 +157,7 @@ final class NodeConnector {
                 silenceTimeoutSeconds, TimeUnit.NANOSECONDS.toSeconds(deadlineNanos - startNanos));
         try {
           return new NodeConnection(
-              connect(address, (int) Math.min(timeoutSeconds, remainingSeconds), requestsRefusal),
+              connect(address, (int) Math.min(timeoutSeconds, remainingSeconds), Math.min((long) TIMEOUTS_PER_LOGIN * timeoutSeconds, remainingSeconds), requestsRefusal),
               address,
               startNanos);
         } catch (SQLException e) {
@@ -160,7 +172,7 @@ final class NodeConnector {
           if (!SqlErrors.isNodeFailure(e) && !TOO_MANY_CONNECTIONS.equals(e.getSQLState())) {
             throw e;
           }
-          recordFailure(address);
+          avoidForLogins(address);
           timedOut |=
               System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(timeoutSeconds) / 2;
           failures.add(e);
@@ -213,12 +225,11 @@ final class NodeConnector {
     return healthy;
   }
 
-  private BaseConnection connect(String address, int timeoutSeconds, boolean requestsRefusal)
+  private BaseConnection connect(String address, int timeoutSeconds, long loginTimeoutSeconds, boolean requestsRefusal)
       throws SQLException {
     Properties attempt = new Properties();
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
-    // With sslmode=prefer, pgjdbc answers a read timeout by trying the same node again without TLS.
-    attempt.setProperty("loginTimeout", Integer.toString(timeoutSeconds));
+    attempt.setProperty("loginTimeout", Long.toString(loginTimeoutSeconds));
     // A statement does not return before its cancel request has.
     if (silenceTimeoutSeconds > 0) {
       attempt.setProperty("cancelSignalTimeout", Integer.toString(silenceTimeoutSeconds));

@@ -39,9 +39,14 @@ final class NodeSocket extends ForwardingSocket {
   private int silentCheckCount;
 
   private volatile boolean hasWriteTimedOut;
+  private volatile boolean hasReadTimedOut;
 
   NodeSocket(Socket delegate) {
     super(delegate);
+  }
+
+  boolean hasReadTimedOut() {
+    return hasReadTimedOut;
   }
 
   /** Its thread ends when no socket writes, and so does not keep an unloaded driver in memory. */
@@ -78,6 +83,7 @@ final class NodeSocket extends ForwardingSocket {
           return in.read(bytes, offset, length);
         } catch (SocketTimeoutException e) {
           if (getSoTimeout() > POLL_TIMEOUT_MILLIS && !isWaitingForNotifications()) {
+            hasReadTimedOut = true;
             resetConnection();
           }
           throw e;

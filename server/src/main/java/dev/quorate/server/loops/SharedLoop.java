@@ -21,6 +21,9 @@ final class SharedLoop extends SingleThreadIoEventLoop {
   /** Bounds the tasks of one poll, so that they starve neither the sockets nor other loops. */
   private static final long TASK_QUANTUM_NANOS = MILLISECONDS.toNanos(1);
 
+  private static final long DEFAULT_TASK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final int UNCOUNTED = Integer.MAX_VALUE;
+
   private final SharedLoopGroup group;
   private final AtomicReference<@Nullable Thread> owner = new AtomicReference<>();
   private volatile @Nullable Thread homeThread;
@@ -71,18 +74,22 @@ final class SharedLoop extends SingleThreadIoEventLoop {
   }
 
   /**
-   * Runs the queued tasks, and those that follow only until the quantum ends. Netty would go on for
+   * Runs the queued tasks and the due timers, and the tasks that follow only until the quantum ends. Netty would go on for
    * a second, and a few streaming results supply tasks of milliseconds each without end.
    */
   @Override
   protected boolean runAllTasks(long timeoutNanos) {
-    queuedTaskCount = pendingTasks();
+    queuedTaskCount = UNCOUNTED;
     taskDeadlineNanos = System.nanoTime() + TASK_QUANTUM_NANOS;
-    return super.runAllTasks(timeoutNanos);
+    return super.runAllTasks(DEFAULT_TASK_TIMEOUT_NANOS);
   }
 
   @Override
   protected @Nullable Runnable pollTask() {
+    if (queuedTaskCount == UNCOUNTED) {
+      // Only now has Netty added the due timers, which send the keep-alives.
+      queuedTaskCount = pendingTasks();
+    }
     return queuedTaskCount-- > 0 || System.nanoTime() - taskDeadlineNanos < 0
         ? super.pollTask()
         : null;

@@ -129,6 +129,34 @@ class SharedLoopGroupTest {
   }
 
   @Test
+  void dueTimerRunsBeforeTheNextPollDespiteSlowTasks() throws Exception {
+    EventExecutor loop = group.next();
+    List<String> events = new ArrayList<>();
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    Runnable slowTimer =
+        () -> {
+          spinForMillis(2);
+          // It runs at the end of the iteration.
+          ((SharedLoop) loop).executeAfterEventLoopIteration(() -> result.complete(List.copyOf(events)));
+        };
+    loop.execute(() -> {
+      var _ = loop.schedule(slowTimer, 0, MILLISECONDS);
+      IntStream.range(0, 200).forEach(_ -> {
+        var _ = loop.schedule(() -> events.add("timer"), 0, MILLISECONDS);
+      });
+    });
+
+    assertThat(result.get()).hasSize(200);
+  }
+
+  private static void spinForMillis(long millis) {
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(millis);
+    while (System.nanoTime() - endNanos < 0) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @Test
   void endlessSlowTasksDoNotHoldBackTheNextPoll() throws Exception {
     EventExecutor loop = group.next();
     CompletableFuture<Integer> countAtTimer = new CompletableFuture<>();
@@ -142,10 +170,7 @@ class SharedLoopGroupTest {
               // Like a socket, a timer is looked at only between two rounds of tasks.
               var _ = loop.schedule(() -> countAtTimer.complete(runCount), 1, MILLISECONDS);
             }
-            long endNanos = System.nanoTime() + MILLISECONDS.toNanos(2);
-            while (System.nanoTime() - endNanos < 0) {
-              Thread.onSpinWait();
-            }
+            spinForMillis(2);
             if (!countAtTimer.isDone()) {
               loop.execute(this);
             }

@@ -129,8 +129,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     transaction = new RoutedTransaction(state, router);
     // A routine's LISTEN can commit before its client's statement ends.
     state.setCommitListener(this::followChannels);
-    transaction.setRequestAge(
-        () -> TimeUnit.MILLISECONDS.toNanos(RequestWaits.readMillisSinceArrival(channel)));
+    transaction.setRequestAge(this::readRequestAgeNanos);
     portals = new Portals(state, services.memory(), transaction);
     Counters<DatabaseCounter> counters =
         services.diagnostics().getDatabaseCounters(state.getDatabaseOid());
@@ -353,6 +352,11 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       output.sendKeepAlive();
     }
     return isAvailable;
+  }
+
+  @Override
+  public long readRequestAgeNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(RequestWaits.readMillisSinceArrival(channel));
   }
 
   boolean isStreaming() {

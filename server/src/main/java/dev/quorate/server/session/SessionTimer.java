@@ -21,6 +21,9 @@ final class SessionTimer {
 
     boolean trySendKeepAlive();
 
+    /** Returns the time since the client's last data reached this machine. */
+    long readRequestAgeNanos();
+
     boolean hasDeferredLocks();
 
     /** Returns false if there is no coordinator to take them on. */
@@ -28,6 +31,9 @@ final class SessionTimer {
   }
 
   private static final long NEVER = Long.MAX_VALUE;
+
+  /** A request's age costs a system call, so it is read only once the request has taken so long. */
+  static final long AGE_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A shorter time would make every transaction take its locks early under overload. */
   private static final long LOCK_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -42,6 +48,7 @@ final class SessionTimer {
   private long statementDeadline = NEVER;
   private long keepAliveDeadline = NEVER;
   private long pausedKeepAliveDeadline = NEVER;
+  private long ageCheckDeadline = NEVER;
   private long clientDeadline = NEVER;
   private long lockDeadline = NEVER;
   private int lockDeferralCount;
@@ -69,6 +76,9 @@ final class SessionTimer {
     long now = readClock();
     if (statementDeadline == NEVER && timeoutMillis != 0) {
       statementDeadline = now + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    }
+    if (keepAliveDeadline == NEVER) {
+      ageCheckDeadline = now + AGE_CHECK_DELAY_NANOS;
     }
     keepAliveDeadline = findKeepAliveDeadline(now);
     scheduleTask();
@@ -133,6 +143,7 @@ final class SessionTimer {
 
   private void stopKeepAlives() {
     keepAliveDeadline = NEVER;
+    ageCheckDeadline = NEVER;
     if (isCountedAsWaiting) {
       isCountedAsWaiting = false;
       keepAlives.removeWaitingSession();
@@ -141,7 +152,7 @@ final class SessionTimer {
 
   private long findNextDeadline() {
     return Math.min(
-        Math.min(statementDeadline, lockDeadline), Math.min(keepAliveDeadline, clientDeadline));
+        Math.min(statementDeadline, lockDeadline), Math.min(Math.min(keepAliveDeadline, ageCheckDeadline), clientDeadline));
   }
 
   private void scheduleTask() {
@@ -169,7 +180,14 @@ final class SessionTimer {
     task = null;
     taskDeadline = NEVER;
     long now = readClock();
+    if (ageCheckDeadline <= now) {
+      // The client's timeout also ran while the request was unread in the socket.
+      long arrival = now - listener.readRequestAgeNanos();
+      keepAliveDeadline = Math.min(keepAliveDeadline, arrival + keepAlives.getIntervalNanos());
+      ageCheckDeadline = NEVER;
+    }
     if (keepAliveDeadline <= now) {
+      ageCheckDeadline = NEVER;
       if (!isCountedAsWaiting) {
         isCountedAsWaiting = true;
         keepAlives.addWaitingSession();

@@ -38,13 +38,17 @@ final class NodeConnector {
   private static final String TOO_MANY_CONNECTIONS = "53300";
   private static final String AVOID_COORDINATOR = "quorate.avoid_coordinator";
 
-  /** A busy node answers each step of a login in time, and a new login elsewhere would repeat them. */
+  /**
+   * A busy node answers each step of a login in time, and a new login elsewhere would repeat them.
+   */
   private static final int TIMEOUTS_PER_LOGIN = 3;
 
   /** Of a session. Shared by the JVM's connections, so that one timeout warns all of them. */
   private static final Map<String, Long> SESSION_FAILURE_NANOS = new ConcurrentHashMap<>();
 
-  /** Of a session or a login. A node that is too busy or full for a login still serves its sessions. */
+  /**
+   * Of a session or a login. A node that is too busy or full for a login still serves its sessions.
+   */
   private static final Map<String, Long> LAST_FAILURE_NANOS = new ConcurrentHashMap<>();
 
   /** When each address last refused a login as the coordinator. It saves others the handshake. */
@@ -157,7 +161,11 @@ final class NodeConnector {
                 silenceTimeoutSeconds, TimeUnit.NANOSECONDS.toSeconds(deadlineNanos - startNanos));
         try {
           return new NodeConnection(
-              connect(address, (int) Math.min(timeoutSeconds, remainingSeconds), Math.min((long) TIMEOUTS_PER_LOGIN * timeoutSeconds, remainingSeconds), requestsRefusal),
+              connect(
+                  address,
+                  (int) Math.min(timeoutSeconds, remainingSeconds),
+                  Math.min((long) TIMEOUTS_PER_LOGIN * timeoutSeconds, remainingSeconds),
+                  requestsRefusal),
               address,
               startNanos);
         } catch (SQLException e) {
@@ -225,7 +233,8 @@ final class NodeConnector {
     return healthy;
   }
 
-  private BaseConnection connect(String address, int timeoutSeconds, long loginTimeoutSeconds, boolean requestsRefusal)
+  private BaseConnection connect(
+      String address, int timeoutSeconds, long loginTimeoutSeconds, boolean requestsRefusal)
       throws SQLException {
     Properties attempt = new Properties();
     attempt.setProperty("connectTimeout", Integer.toString(timeoutSeconds));

@@ -36,7 +36,8 @@ class NodeConnectorTest {
   @Test
   void silentNodeIsNotTriedAgainWithoutTls() throws Exception {
     try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      NodeConnector connector = createConnector(silent, "loginTimeout=30&connectTimeout=30&failoverTimeout=0");
+      NodeConnector connector =
+          createConnector(silent, "loginTimeout=30&connectTimeout=30&failoverTimeout=0");
 
       assertThatThrownBy(connector::connect).isInstanceOf(SQLException.class);
 
@@ -76,9 +77,14 @@ class NodeConnectorTest {
     login.get().close();
   }
 
-  private static NodeConnector createConnector(ServerSocket node, String options) throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:" + node.getLocalPort() + "/quorate?user=quorate&assumeMinServerVersion=18&";
-    return new NodeConnector(new org.postgresql.Driver(), org.postgresql.Driver.parseURL(url + options, null));
+  private static NodeConnector createConnector(ServerSocket node, String options)
+      throws SQLException {
+    String url =
+        "jdbc:postgresql://127.0.0.1:"
+            + node.getLocalPort()
+            + "/quorate?user=quorate&assumeMinServerVersion=18&";
+    return new NodeConnector(
+        new org.postgresql.Driver(), org.postgresql.Driver.parseURL(url + options, null));
   }
 
   private static FutureTask<Socket> start(Callable<Socket> task) {
@@ -88,12 +94,21 @@ class NodeConnectorTest {
   }
 
   /** Answers a startup packet with six messages, each after {@code delayMillis}. */
-  private static Socket acceptLogin(ServerSocket node, long delayMillis) throws IOException, InterruptedException {
+  private static Socket acceptLogin(ServerSocket node, long delayMillis)
+      throws IOException, InterruptedException {
     Socket socket = node.accept();
     DataInputStream input = new DataInputStream(socket.getInputStream());
     input.readNBytes(input.readInt() - Integer.BYTES);
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-    for (String message : new String[] {"R\0\0\0\0", "Sserver_version\00018.0\0", "Sclient_encoding\0UTF8\0", "SDateStyle\0ISO\0", "Kpid key ", "ZI"}) {
+    for (String message :
+        new String[] {
+          "R\0\0\0\0",
+          "Sserver_version\00018.0\0",
+          "Sclient_encoding\0UTF8\0",
+          "SDateStyle\0ISO\0",
+          "Kpid key ",
+          "ZI"
+        }) {
       Thread.sleep(delayMillis);
       output.writeByte(message.charAt(0));
       output.writeInt(Integer.BYTES + message.length() - 1);

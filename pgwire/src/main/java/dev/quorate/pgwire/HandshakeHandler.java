@@ -45,6 +45,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
 
   private final @Nullable ServerTls tls;
   private final boolean requiresTls;
+  private final HandshakeGate gate;
   private final HandshakeListener listener;
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private State state = State.STARTUP;
@@ -58,21 +59,42 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
    * @param tls null to decline requests for TLS
    * @param requiresTls whether a client whose address is not a loopback one needs TLS to log in. A
    *     cancel request never does, because most drivers send it unencrypted.
+   * @param limiter that of the connection's event loop
    */
   public HandshakeHandler(
-      @Nullable ServerTls tls, boolean requiresTls, HandshakeListener listener) {
+      @Nullable ServerTls tls,
+      boolean requiresTls,
+      HandshakeLimiter limiter,
+      HandshakeListener listener) {
     this.tls = tls;
     this.requiresTls = requiresTls;
     this.listener = listener;
+    gate = new HandshakeGate(limiter);
+  }
+
+  static boolean isCancelRequest(ByteBuf input) {
+    return isPacket(input, 4 * Integer.BYTES, CANCEL_REQUEST_CODE);
+  }
+
+  static boolean isTlsRequest(ByteBuf input) {
+    return isPacket(input, 2 * Integer.BYTES, SSL_REQUEST_CODE);
+  }
+
+  private static boolean isPacket(ByteBuf input, int length, int code) {
+    return input.readableBytes() == length
+        && input.getInt(input.readerIndex()) == length
+        && input.getInt(input.readerIndex() + Integer.BYTES) == code;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    context.pipeline().addBefore(context.name(), null, gate);
     timeout = context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
+    gate.releasePermit();
     if (timeout != null) {
       timeout.cancel(false);
     }
@@ -131,7 +153,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
       isSslRequested = true;
       context.writeAndFlush(context.alloc().buffer(1).writeByte(tls == null ? 'N' : 'S'));
       if (tls != null) {
-        context.pipeline().addFirst(tls.createHandler(context.alloc()));
+        context.pipeline().addBefore(context.name(), null, tls.createHandler(context.alloc()));
       }
     } else if (code == GSS_REQUEST_CODE && !isGssRequested) {
       isGssRequested = true;

@@ -80,17 +80,23 @@ class HandshakeHandlerTest {
 
   private static EmbeddedChannel createChannel(
       String clientAddress, boolean requiresTls, HandshakeListener listener) {
-    return new EmbeddedChannel(new HandshakeHandler(null, requiresTls, listener)) {
-      @Override
-      protected SocketAddress remoteAddress0() {
-        return new InetSocketAddress(InetAddress.ofLiteral(clientAddress), 1);
-      }
-    };
+    EmbeddedChannel channel =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral(clientAddress), 1);
+          }
+        };
+    channel
+        .pipeline()
+        .addLast(
+            new HandshakeHandler(
+                null, requiresTls, new HandshakeLimiter(channel.eventLoop()), listener));
+    return channel;
   }
 
   private static EmbeddedChannel createChannel(boolean isPasswordRequired) {
-    return new EmbeddedChannel(
-        new HandshakeHandler(null, false, new FailingListener(isPasswordRequired)));
+    return createChannel("127.0.0.1", false, new FailingListener(isPasswordRequired));
   }
 
   /** Sends one message, whose {@code type} is empty at startup, and returns all replies. */

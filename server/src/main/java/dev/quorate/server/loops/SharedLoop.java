@@ -74,8 +74,9 @@ final class SharedLoop extends SingleThreadIoEventLoop {
   }
 
   /**
-   * Runs the queued tasks and the due timers, and the tasks that follow only until the quantum ends. Netty would go on for
-   * a second, and a few streaming results supply tasks of milliseconds each without end.
+   * Runs the queued tasks and the due timers, and the tasks that follow only until the quantum
+   * ends. Netty would go on for a second, and a few streaming results supply tasks of milliseconds
+   * each without end.
    */
   @Override
   protected boolean runAllTasks(long timeoutNanos) {

@@ -93,6 +93,7 @@ final class Login implements HandshakeListener {
       router.checkOutage(MAX_OUTAGE);
       startupValues = StartupParameters.getSettings(parameters);
       checkCoordinatorAvoidance();
+      checkSessionCount();
     } catch (SqlException refusal) {
       return CompletableFuture.failedFuture(toRefusal(refusal));
     }
@@ -164,6 +165,10 @@ final class Login implements HandshakeListener {
     }
   }
 
+  private void checkSessionCount() {
+    policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
+  }
+
   private void refuseIfInFailover(CompletableFuture<?> wait) {
     if (router.hadFailoverWithin(MAX_FAILOVER_AGE)) {
       wait.completeExceptionally(
@@ -209,7 +214,7 @@ final class Login implements HandshakeListener {
     if (isReplication) {
       LogicalReplication.requirePrivilege(role);
     }
-    policy.connectionLimit().checkSessionCount(services.registry().getSessions().size());
+    checkSessionCount();
     SessionSettings settings =
         LoginSettings.create(
             opened,

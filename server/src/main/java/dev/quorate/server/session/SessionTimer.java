@@ -152,7 +152,8 @@ final class SessionTimer {
 
   private long findNextDeadline() {
     return Math.min(
-        Math.min(statementDeadline, lockDeadline), Math.min(Math.min(keepAliveDeadline, ageCheckDeadline), clientDeadline));
+        Math.min(statementDeadline, lockDeadline),
+        Math.min(Math.min(keepAliveDeadline, ageCheckDeadline), clientDeadline));
   }
 
   private void scheduleTask() {

@@ -1,6 +1,7 @@
 package dev.quorate.server.session;
 
 import dev.quorate.pgwire.HandshakeHandler;
+import dev.quorate.pgwire.HandshakeLimiter;
 import dev.quorate.pgwire.ScramVerifier;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.diagnostics.Diagnostics;
@@ -29,9 +30,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +48,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** The SQL side of a node: its listener, its sessions, and its service to the sessions of peers. */
 public final class SqlServer implements AutoCloseable {
@@ -53,10 +59,7 @@ public final class SqlServer implements AutoCloseable {
   /** The kernel lowers this to net.core.somaxconn. */
   private static final int ACCEPT_BACKLOG = 65_535;
 
-  /**
-   * By default, Netty's epoll transport accepts one connection in each iteration, so a busy loop
-   * would leave the clients of a failed node waiting for seconds.
-   */
+  /** By default, Netty's epoll transport accepts one connection in each iteration. */
   private static final int MAX_ACCEPTS_PER_ITERATION = 512;
 
   // The kernel closes the connection of a vanished host after 10 + 4 * 5 seconds.
@@ -73,6 +76,10 @@ public final class SqlServer implements AutoCloseable {
   private final SessionServices services;
   private final Map<EventLoop, Router> routers = new HashMap<>();
   private final ClientCredentials credentials;
+
+  /** A busy loop would let the backlog overflow, and a client repeats its SYN only after 1 s. */
+  private final EventLoopGroup acceptor;
+
   private final Channel listener;
   private final TemporaryStorageCollector temporaryStorageCollector;
   private final SessionShedder sessionShedder;
@@ -86,14 +93,18 @@ public final class SqlServer implements AutoCloseable {
                 (EventLoop) executor,
                 new Router(node, services.execution(), (EventLoop) executor)));
     node.setForwardingAcceptor(
-        (peerId, channel) -> getRouter(channel).acceptChannel(peerId, channel));
+        (peerId, channel) -> getRouter(channel.eventLoop()).acceptChannel(peerId, channel));
     node.addCoordinatorListener(_ -> refreshViews());
     refreshViews();
     credentials = new ClientCredentials(node.getConfig().secrets());
+    acceptor =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("acceptor", true), EpollIoHandler.newFactory());
     listener = bindListener(node);
+    EventLoop timerLoop = node.getEventLoopGroup().next();
     temporaryStorageCollector =
-        new TemporaryStorageCollector(node, services, getRouter(listener), listener.eventLoop());
-    sessionShedder = new SessionShedder(node, services.registry(), listener.eventLoop());
+        new TemporaryStorageCollector(node, services, getRouter(timerLoop), timerLoop);
+    sessionShedder = new SessionShedder(node, services.registry(), timerLoop);
     Gauge.builder(
             "quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
         .description("Read-write transactions that wait for admission on this node")
@@ -163,6 +174,7 @@ public final class SqlServer implements AutoCloseable {
     temporaryStorageCollector.close();
     sessionShedder.close();
     listener.close().syncUninterruptibly();
+    stopAcceptor();
     CompletableFuture<?>[] endings =
         services.registry().getSessions().stream()
             .map(Session::requestTermination)
@@ -245,9 +257,10 @@ public final class SqlServer implements AutoCloseable {
             node.getVersionBarrier(),
             node::findSlowReason,
             node::coordinatesReadyNodes);
+    Map<EventLoop, HandshakeLimiter> limiters = new ConcurrentHashMap<>();
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(node.getEventLoopGroup())
+            .group(acceptor, node.getEventLoopGroup())
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
@@ -256,6 +269,7 @@ public final class SqlServer implements AutoCloseable {
                 new ServerChannelRecvByteBufAllocator()
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
+            .handler(new AcceptThrottle(policy.connectionLimit()))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, ClientInput.createReadAllocator())
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
@@ -267,22 +281,22 @@ public final class SqlServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (!policy.connectionLimit().admitSocket(channel)) {
-                      return;
-                    }
                     services.diagnostics().getRequestWaits().recordAccept(channel);
+                    EventLoop eventLoop = channel.eventLoop();
                     channel
                         .pipeline()
                         .addLast(
                             new HandshakeHandler(
                                 credentials.getTls(),
                                 secrets.requiresTls(),
-                                new Login(policy, services, getRouter(channel), channel)));
+                                limiters.computeIfAbsent(eventLoop, HandshakeLimiter::new),
+                                new Login(policy, services, getRouter(eventLoop), channel)));
                   }
                 })
             .bind(config.listenAddress(), config.sqlPort())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      stopAcceptor();
       throw new IOException(
           "cannot listen on --sql-port " + config.sqlPort() + ": " + bound.cause().getMessage(),
           bound.cause());
@@ -290,8 +304,12 @@ public final class SqlServer implements AutoCloseable {
     return bound.channel();
   }
 
-  private Router getRouter(Channel channel) {
-    return Objects.requireNonNull(routers.get(channel.eventLoop()), "router");
+  private void stopAcceptor() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private Router getRouter(EventLoop eventLoop) {
+    return Objects.requireNonNull(routers.get(eventLoop), "router");
   }
 
   private void refreshViews() {

@@ -137,13 +137,15 @@ class SharedLoopGroupTest {
         () -> {
           spinForMillis(2);
           // It runs at the end of the iteration.
-          ((SharedLoop) loop).executeAfterEventLoopIteration(() -> result.complete(List.copyOf(events)));
+          ((SharedLoop) loop)
+              .executeAfterEventLoopIteration(() -> result.complete(List.copyOf(events)));
         };
     loop.execute(() -> {
       var _ = loop.schedule(slowTimer, 0, MILLISECONDS);
-      IntStream.range(0, 200).forEach(_ -> {
-        var _ = loop.schedule(() -> events.add("timer"), 0, MILLISECONDS);
-      });
+      IntStream.range(0, 200)
+          .forEach(_ -> {
+            var _ = loop.schedule(() -> events.add("timer"), 0, MILLISECONDS);
+          });
     });
 
     assertThat(result.get()).hasSize(200);

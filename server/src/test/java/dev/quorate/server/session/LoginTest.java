@@ -245,6 +245,8 @@ class LoginTest {
     try (Connection first = cluster.connect(FOLLOWER, SUPERUSER);
         Connection second = cluster.connect(FOLLOWER, SUPERUSER)) {
       assertSqlState("53300", () -> queryAs(SUPERUSER, "SELECT 1"));
+      // The refusal precedes the password exchange.
+      assertSqlState("53300", () -> queryAs("user=quorate&password=wrong", "SELECT 1"));
       assertThat(first.isValid(5) && second.isValid(5)).isTrue();
     }
   }

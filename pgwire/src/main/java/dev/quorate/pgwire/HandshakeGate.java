@@ -1,0 +1,113 @@
+package dev.quorate.pgwire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a connection's first input until it has a permit of a {@link HandshakeLimiter}. The socket
+ * is read meanwhile, so a client that gives up costs nothing more. It precedes the {@link
+ * HandshakeHandler} and its TLS handler.
+ */
+final class HandshakeGate extends ChannelInboundHandlerAdapter {
+  /**
+   * A client's timeout, of 1 s or more, applies to each reply. So answering its request for TLS
+   * after this time lets it wait as long again.
+   */
+  static final long TLS_REPLY_DELAY_MILLIS = 750;
+
+  /** A slower handshake goes on without its permit, since its client may have vanished. */
+  static final long PERMIT_TIMEOUT_MILLIS = 1_000;
+
+  /** Reading pauses beyond this. It exceeds any message of a handshake. */
+  static final int MAX_HELD_BYTES = 16 << 10;
+
+  private final HandshakeLimiter limiter;
+  private ByteBuf held = Unpooled.EMPTY_BUFFER;
+  private HandshakeLimiter.@Nullable Permit permit;
+  private @Nullable Future<?> timer;
+
+  HandshakeGate(HandshakeLimiter limiter) {
+    this.limiter = limiter;
+  }
+
+  /** Follows the end of the handshake. */
+  void releasePermit() {
+    cancelTimer();
+    if (permit != null) {
+      permit.release();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object input) {
+    held = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), held, (ByteBuf) input);
+    if (HandshakeHandler.isCancelRequest(held)) {
+      // It serves an established session.
+      passInput(context);
+    } else if (permit == null) {
+      Object address =
+          context.channel().remoteAddress() instanceof InetSocketAddress client
+              ? client.getAddress()
+              : context.channel().remoteAddress();
+      permit = limiter.requestPermit(address, () -> open(context));
+      timer =
+          context
+              .executor()
+              .schedule(() -> answerTlsRequest(context), TLS_REPLY_DELAY_MILLIS, MILLISECONDS);
+    }
+    if (held.readableBytes() > MAX_HELD_BYTES) {
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  /** A decoder would answer this by asking for more input. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {}
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    held.release();
+    held = Unpooled.EMPTY_BUFFER;
+  }
+
+  /** In a longer queue the client is to time out now, before it has generated its keys. */
+  private void answerTlsRequest(ChannelHandlerContext context) {
+    if (HandshakeHandler.isTlsRequest(held) && permit != null && permit.tryPromise()) {
+      passInput(context);
+    }
+  }
+
+  private void open(ChannelHandlerContext context) {
+    if (!context.channel().isActive()) {
+      releasePermit();
+      return;
+    }
+    cancelTimer();
+    timer = context.executor().schedule(this::releasePermit, PERMIT_TIMEOUT_MILLIS, MILLISECONDS);
+    context.channel().config().setAutoRead(true);
+    passInput(context);
+    context.pipeline().remove(this);
+  }
+
+  private void passInput(ChannelHandlerContext context) {
+    ByteBuf input = held;
+    if (input.isReadable()) {
+      held = Unpooled.EMPTY_BUFFER;
+      context.fireChannelRead(input).fireChannelReadComplete();
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+}

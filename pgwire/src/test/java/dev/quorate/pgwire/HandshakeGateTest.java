@@ -1,0 +1,189 @@
+package dev.quorate.pgwire;
+
+import static dev.quorate.pgwire.HandshakeLimiter.MAX_ACTIVE_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The server declines TLS here, so each client that has had its reply holds its permit. */
+class HandshakeGateTest implements HandshakeListener {
+  private static final String HOST = "192.0.2.1";
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final HandshakeLimiter limiter = new HandshakeLimiter(tasks::add);
+  private final List<String> calls = new ArrayList<>();
+
+  @Test
+  void furtherClientsWaitUntilAHandshakeEnds() {
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT);
+    List<EmbeddedChannel> waiting = requestTls(HOST, 4);
+    assertThat(countAnswered(active)).isEqualTo(MAX_ACTIVE_COUNT);
+    assertThat(countAnswered(waiting)).isZero();
+
+    send(active.get(0), createStartupPacket());
+    assertThat(calls).containsExactly("authenticate", "create session");
+    assertThat(countAnswered(waiting)).isEqualTo(1);
+    close(active.get(1));
+    assertThat(countAnswered(waiting)).isEqualTo(2);
+    advanceTime(active.get(2), HandshakeGate.PERMIT_TIMEOUT_MILLIS);
+    close(active.get(2));
+    assertThat(countAnswered(waiting)).isEqualTo(3);
+    assertThat(waiting.getLast().outboundMessages()).isEmpty();
+  }
+
+  @Test
+  void clientThatHasLeftCostsNothing() {
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT);
+    EmbeddedChannel departed = connect(HOST);
+    ByteBuf packet = createStartupPacket();
+    send(departed, packet);
+    List<EmbeddedChannel> waiting = requestTls(HOST, 1);
+
+    close(departed);
+    close(active.getFirst());
+
+    assertThat(calls).isEmpty();
+    assertThat(packet.refCnt()).isZero();
+    assertThat(countAnswered(waiting)).isEqualTo(1);
+  }
+
+  @Test
+  void slowHostDoesNotDelayAnother() {
+    List<EmbeddedChannel> slow = requestTls(HOST, 100);
+    List<EmbeddedChannel> other = requestTls("192.0.2.2", 100);
+
+    slow.subList(0, MAX_ACTIVE_COUNT).forEach(this::close);
+
+    assertThat(countAnswered(other)).isEqualTo(MAX_ACTIVE_COUNT / 2);
+  }
+
+  @Test
+  void requestForTlsIsAnsweredEarlyOnlyIfThePermitWillFollowInTime() {
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT + 3);
+    List<EmbeddedChannel> waiting = requestTls(HOST, 10);
+    active.subList(0, 3).forEach(this::close);
+
+    waiting.forEach(client -> advanceTime(client, HandshakeGate.TLS_REPLY_DELAY_MILLIS));
+    send(waiting.getFirst(), createStartupPacket());
+
+    assertThat(countAnswered(waiting)).isEqualTo(3);
+    assertThat(calls).isEmpty();
+    close(active.getLast());
+    waiting.getFirst().runPendingTasks();
+    assertThat(calls).containsExactly("authenticate", "create session");
+  }
+
+  @Test
+  void cancelRequestDoesNotWait() {
+    requestTls(HOST, MAX_ACTIVE_COUNT);
+    ByteBuf request = Unpooled.buffer().writeInt(16).writeInt(80877102).writeLong(0);
+
+    connect(HOST).writeInbound(request.readBytes(5), request);
+
+    assertThat(calls).containsExactly("cancel");
+  }
+
+  @Test
+  void readingPausesWhileTooMuchInputIsHeld() {
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT);
+    EmbeddedChannel client = connect(HOST);
+    send(client, createStartupPacket().writeZero(HandshakeGate.MAX_HELD_BYTES));
+    assertThat(client.config().isAutoRead()).isFalse();
+
+    close(active.getFirst());
+    client.runPendingTasks();
+
+    assertThat(client.config().isAutoRead()).isTrue();
+    assertThat(client.<ByteBuf>readInbound().readableBytes())
+        .isEqualTo(HandshakeGate.MAX_HELD_BYTES);
+  }
+
+  private List<EmbeddedChannel> requestTls(String address, int clientCount) {
+    List<EmbeddedChannel> clients =
+        IntStream.range(0, clientCount).mapToObj(_ -> connect(address)).toList();
+    clients.forEach(client -> send(client, Unpooled.buffer().writeInt(8).writeInt(80877103)));
+    return clients;
+  }
+
+  private EmbeddedChannel connect(String address) {
+    EmbeddedChannel client =
+        new EmbeddedChannel(new HandshakeHandler(null, false, limiter, this)) {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral(address), 1);
+          }
+        };
+    client.freezeTime();
+    return client;
+  }
+
+  private void send(EmbeddedChannel client, ByteBuf input) {
+    client.writeInbound(input);
+    runTasks();
+  }
+
+  private void close(EmbeddedChannel client) {
+    var _ = client.close();
+    runTasks();
+  }
+
+  private void advanceTime(EmbeddedChannel client, long millis) {
+    client.advanceTimeBy(millis, MILLISECONDS);
+    client.runPendingTasks();
+    runTasks();
+  }
+
+  private void runTasks() {
+    for (Runnable task; (task = tasks.poll()) != null; ) {
+      task.run();
+    }
+  }
+
+  private static long countAnswered(List<EmbeddedChannel> clients) {
+    return clients.stream().filter(client -> !client.outboundMessages().isEmpty()).count();
+  }
+
+  private static ByteBuf createStartupPacket() {
+    byte[] parameters = "user\0app\0\0".getBytes(UTF_8);
+    return Unpooled.buffer()
+        .writeInt(8 + parameters.length)
+        .writeInt(3 << 16)
+        .writeBytes(parameters);
+  }
+
+  @Override
+  public CompletableFuture<Authentication> getAuthentication(
+      String user, Map<String, String> parameters) {
+    calls.add("authenticate");
+    return CompletableFuture.completedFuture(new Authentication(null));
+  }
+
+  @Override
+  public ChannelHandler createSessionHandler(Map<String, String> parameters) {
+    calls.add("create session");
+    return new ChannelInboundHandlerAdapter();
+  }
+
+  @Override
+  public CompletableFuture<?> cancelStatement(int processId, int secretKey) {
+    calls.add("cancel");
+    return new CompletableFuture<>();
+  }
+}

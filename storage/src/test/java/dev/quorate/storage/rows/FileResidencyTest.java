@@ -68,7 +68,8 @@ class FileResidencyTest {
     try (RowStore store = RowStore.open(directory, 0);
         RandomAccessFile sparse =
             new RandomAccessFile(directory.resolve("sparse.sst").toFile(), "rw")) {
-      sparse.setLength(1 << 20);
+      // It exceeds any free memory, so it is not loaded.
+      sparse.setLength(4L << 40);
       assertCheckKeepsReadsOnWorkers(store);
     }
   }
@@ -84,8 +85,25 @@ class FileResidencyTest {
     assertThat(isResidentAfterCheck(0)).isTrue();
   }
 
+  @Test
+  void filesThatFitIntoFreeMemoryAreLoadedInSteps() throws IOException {
+    try (RandomAccessFile sparse =
+        new RandomAccessFile(directory.resolve("sparse.sst").toFile(), "rw")) {
+      sparse.setLength(400 << 20);
+    }
+    assertThat(isResidentWithFreeMemory(700 << 20)).isFalse();
+    assertThat(isResidentWithFreeMemory(800 << 20)).isFalse();
+    assertThat(isResidentWithFreeMemory(800 << 20)).isTrue();
+  }
+
+  private boolean isResidentWithFreeMemory(long freeBytes) {
+    FileResidency residency = new FileResidency(directory, () -> freeBytes);
+    residency.checkIfDue(0);
+    return residency.isResident();
+  }
+
   private boolean isResidentAfterCheck(long storedBytes) {
-    FileResidency residency = new FileResidency(directory);
+    FileResidency residency = new FileResidency(directory, () -> 0);
     residency.checkIfDue(storedBytes);
     return residency.isResident();
   }

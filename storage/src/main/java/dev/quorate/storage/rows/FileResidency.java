@@ -31,7 +31,9 @@ final class FileResidency {
   /** A check takes time in proportion to the files, and gets this fraction of a core. */
   private static final int CPU_DIVISOR = 50;
 
-  /** While files are loaded, checks get this fraction of the time, and leave the disk to the log. */
+  /**
+   * While files are loaded, checks get this fraction of the time, and leave the disk to the log.
+   */
   private static final int LOADING_TIME_DIVISOR = 4;
 
   /** Files are loaded into at most this fraction of the free memory, so that they evict nothing. */
@@ -87,7 +89,8 @@ final class FileResidency {
           Math.max(MIN_CHECK_INTERVAL_NANOS, (System.nanoTime() - startNanos) * divisor);
       nextCheckNanos = startNanos + Math.min(intervalNanos, MAX_VALIDITY_NANOS / 2);
       residentUntilNanos =
-          startNanos + (state == State.RESIDENT ? Math.min(2 * intervalNanos, MAX_VALIDITY_NANOS) : 0);
+          startNanos
+              + (state == State.RESIDENT ? Math.min(2 * intervalNanos, MAX_VALIDITY_NANOS) : 0);
     }
   }
 
@@ -138,7 +141,9 @@ final class FileResidency {
     long sizeBytes = channel.size();
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment content = channel.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
-      for (long offset = 0; offset < sizeBytes && evictedChunks.size() <= maxChunkCount; offset += CHUNK_BYTES) {
+      for (long offset = 0;
+          offset < sizeBytes && evictedChunks.size() <= maxChunkCount;
+          offset += CHUNK_BYTES) {
         if (!content.asSlice(offset, Math.min(CHUNK_BYTES, sizeBytes - offset)).isLoaded()) {
           evictedChunks.add(new Chunk(file, offset));
         }

@@ -53,6 +53,7 @@ record RunResult(
     output.printf(
         "%d attempts interrupted, %d uncertain commits, %d transactions failed.%n",
         total.interruptedCount(), history.uncertainCommitCount, total.failedCount());
+    output.printf("%d transactions acknowledged, the warm-up included.%n", history.getRowCount());
     errors.forEach((state, group) ->
         output.printf(
             "  %d x SQLSTATE %s, first: %s%n",

@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +32,23 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
   static final int MAX_HELD_BYTES = 16 << 10;
 
   private final HandshakeLimiter limiter;
+  private final BooleanSupplier hasRetransmitted;
   private ByteBuf held = Unpooled.EMPTY_BUFFER;
   private HandshakeLimiter.@Nullable Permit permit;
   private @Nullable Future<?> timer;
 
-  HandshakeGate(HandshakeLimiter limiter) {
+  HandshakeGate(HandshakeLimiter limiter, BooleanSupplier hasRetransmitted) {
+    this.hasRetransmitted = hasRetransmitted;
     this.limiter = limiter;
   }
 
   /** Follows the end of the handshake. */
-  void releasePermit() {
+  void releasePermit(Channel channel) {
     cancelTimer();
     if (permit != null) {
+      if (channel.isActive()) {
+        permit.recordLoss(hasRetransmitted.getAsBoolean());
+      }
       permit.release();
     }
   }
@@ -87,11 +94,14 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
 
   private void open(ChannelHandlerContext context) {
     if (!context.channel().isActive()) {
-      releasePermit();
+      releasePermit(context.channel());
       return;
     }
     cancelTimer();
-    timer = context.executor().schedule(this::releasePermit, PERMIT_TIMEOUT_MILLIS, MILLISECONDS);
+    timer =
+        context
+            .executor()
+            .schedule(() -> releasePermit(context.channel()), PERMIT_TIMEOUT_MILLIS, MILLISECONDS);
     context.channel().config().setAutoRead(true);
     passInput(context);
     context.pipeline().remove(this);

@@ -69,7 +69,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     this.tls = tls;
     this.requiresTls = requiresTls;
     this.listener = listener;
-    gate = new HandshakeGate(limiter);
+    gate = new HandshakeGate(limiter, listener::hasRetransmitted);
   }
 
   static boolean isCancelRequest(ByteBuf input) {
@@ -94,7 +94,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
-    gate.releasePermit();
+    gate.releasePermit(context.channel());
     if (timeout != null) {
       timeout.cancel(false);
     }

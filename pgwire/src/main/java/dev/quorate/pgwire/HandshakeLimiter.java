@@ -1,19 +1,39 @@
 package dev.quorate.pgwire;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the handshakes that one event loop has in progress. Each has one step or one packet
- * pending, so logins add little to an iteration of the loop or to a queue of the network, and they
- * slow down as soon as either does. It is confined to its loop. See journal/login-limiter.md.
+ * Limits the handshakes that one event loop has in progress. Only a few start in each iteration, so
+ * they get the time that sessions leave, and a bounded part of a saturated loop. Each has one
+ * packet pending at most, and their window shrinks with losses, so they yield to sessions in the
+ * network too. It is confined to its loop. See journal/login-limiter.md.
  */
 public final class HandshakeLimiter {
-  static final int MAX_ACTIVE_COUNT = 16;
+  /**
+   * A busy client takes a quarter of a second for a handshake, so fewer would leave a node idle.
+   */
+  static final int MAX_WINDOW = 64;
+
+  static final int MIN_WINDOW = 16;
+
+  /** The window shrinks once over a fifth of the handshakes, or 3% of the packets, have a loss. */
+  private static final int WINDOW_DECREMENT = 4;
+
+  /** One handshake starts for this much of an iteration, which is a few times its own cost. */
+  static final long ITERATION_NANOS_PER_GRANT = MILLISECONDS.toNanos(3);
+
+  /** The further a loop is behind its sessions, the smaller is the share of handshakes. */
+  static final int MAX_GRANTS_PER_ITERATION = 8;
 
   /** The connections from one address. */
   private static final class Host {
@@ -46,6 +66,14 @@ public final class HandshakeLimiter {
       return isPromised;
     }
 
+    /** Adapts the window to whether the handshake has needed a retransmission so far. */
+    void recordLoss(boolean hasLoss) {
+      if (isActive) {
+        window =
+            Math.clamp(hasLoss ? window - WINDOW_DECREMENT : window + 1, MIN_WINDOW, MAX_WINDOW);
+      }
+    }
+
     /** Withdraws the request or ends the grant. Further calls do nothing. */
     void release() {
       if (isActive) {
@@ -71,22 +99,36 @@ public final class HandshakeLimiter {
     }
 
     private void leaveQueue() {
-      if (host.waiting.remove(this) && isPromised) {
-        host.promisedCount--;
+      if (host.waiting.remove(this)) {
+        waitingCount--;
+        host.promisedCount -= isPromised ? 1 : 0;
       }
     }
   }
 
-  private final Executor eventLoop;
+  private final Executor nextIteration;
+  private final LongSupplier clock;
 
   /** In the order of their last grants. */
   private final SequencedMap<Object, Host> hostsByAddress = new LinkedHashMap<>();
 
+  private int window = MAX_WINDOW;
   private int activeCount;
+  private int waitingCount;
   private boolean areGrantsScheduled;
 
-  public HandshakeLimiter(Executor eventLoop) {
-    this.eventLoop = eventLoop;
+  public HandshakeLimiter(EventLoop eventLoop) {
+    // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets again.
+    this(
+        task -> {
+          var _ = eventLoop.schedule(task, 0, NANOSECONDS);
+        },
+        eventLoop.ticker()::nanoTime);
+  }
+
+  HandshakeLimiter(Executor nextIteration, LongSupplier clock) {
+    this.nextIteration = nextIteration;
+    this.clock = clock;
   }
 
   /** {@code onGrant} runs in a later task, by which time a closed socket has been noticed. */
@@ -94,22 +136,26 @@ public final class HandshakeLimiter {
     Host host = hostsByAddress.computeIfAbsent(address, _ -> new Host());
     Permit permit = new Permit(address, host, onGrant);
     host.waiting.add(permit);
+    waitingCount++;
     scheduleGrants();
     return permit;
   }
 
   private void scheduleGrants() {
-    if (!areGrantsScheduled && activeCount < MAX_ACTIVE_COUNT) {
+    if (!areGrantsScheduled && activeCount < window && waitingCount > 0) {
       areGrantsScheduled = true;
-      eventLoop.execute(this::grantPermits);
+      long scheduledNanos = clock.getAsLong();
+      nextIteration.execute(() -> grantPermits(clock.getAsLong() - scheduledNanos));
     }
   }
 
-  private void grantPermits() {
+  private void grantPermits(long iterationNanos) {
     areGrantsScheduled = false;
-    for (Host host; activeCount < MAX_ACTIVE_COUNT && (host = findNextHost()) != null; ) {
+    int count = Math.clamp(iterationNanos / ITERATION_NANOS_PER_GRANT, 1, MAX_GRANTS_PER_ITERATION);
+    for (Host host; count-- > 0 && activeCount < window && (host = findNextHost()) != null; ) {
       host.waiting.getFirst().grant();
     }
+    scheduleGrants();
   }
 
   /** By the fewest active handshakes, or a slow or dead host would come to hold all permits. */

@@ -29,6 +29,11 @@ public interface HandshakeListener {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Returns whether TCP has sent any of this connection's packets again. */
+  default boolean hasRetransmitted() {
+    return false;
+  }
+
   /**
    * Returns the handler that replaces the handshake after AuthenticationOk. It sends the
    * ParameterStatus, BackendKeyData and ReadyForQuery messages.

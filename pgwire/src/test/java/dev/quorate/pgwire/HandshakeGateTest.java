@@ -1,6 +1,6 @@
 package dev.quorate.pgwire;
 
-import static dev.quorate.pgwire.HandshakeLimiter.MAX_ACTIVE_COUNT;
+import static dev.quorate.pgwire.HandshakeLimiter.MAX_WINDOW;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,20 +21,24 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The server declines TLS here, so each client that has had its reply holds its permit. */
 class HandshakeGateTest implements HandshakeListener {
   private static final String HOST = "192.0.2.1";
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final HandshakeLimiter limiter = new HandshakeLimiter(tasks::add);
+  private long nowNanos;
+  private boolean hasRetransmitted;
+  private final HandshakeLimiter limiter = new HandshakeLimiter(tasks::add, () -> nowNanos);
   private final List<String> calls = new ArrayList<>();
 
   @Test
   void furtherClientsWaitUntilAHandshakeEnds() {
-    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT);
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_WINDOW);
     List<EmbeddedChannel> waiting = requestTls(HOST, 4);
-    assertThat(countAnswered(active)).isEqualTo(MAX_ACTIVE_COUNT);
+    assertThat(countAnswered(active)).isEqualTo(MAX_WINDOW);
     assertThat(countAnswered(waiting)).isZero();
 
     send(active.get(0), createStartupPacket());
@@ -48,9 +52,43 @@ class HandshakeGateTest implements HandshakeListener {
     assertThat(waiting.getLast().outboundMessages()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "12, 4", "500, 8"})
+  void fewHandshakesStartInEachIteration(long iterationMillis, int expectedCount) {
+    List<EmbeddedChannel> clients = IntStream.range(0, 100).mapToObj(_ -> connect(HOST)).toList();
+    clients.forEach(client -> client.writeInbound(createTlsRequest()));
+
+    for (int iteration = 1; iteration <= 3; iteration++) {
+      nowNanos += MILLISECONDS.toNanos(iterationMillis);
+      tasks.remove().run();
+      assertThat(countAnswered(clients)).isEqualTo(iteration * expectedCount);
+    }
+  }
+
+  @Test
+  void windowShrinksWithRetransmissionsAndRecovers() {
+    hasRetransmitted = true;
+    assertThat(measureWindowAfterLogins()).isEqualTo(HandshakeLimiter.MIN_WINDOW);
+    hasRetransmitted = false;
+    assertThat(measureWindowAfterLogins()).isEqualTo(MAX_WINDOW);
+  }
+
+  private long measureWindowAfterLogins() {
+    IntStream.range(0, MAX_WINDOW)
+        .forEach(_ -> {
+          EmbeddedChannel client = connect(HOST);
+          send(client, createStartupPacket());
+          client.runPendingTasks();
+        });
+    List<EmbeddedChannel> clients = requestTls(HOST, 2 * MAX_WINDOW);
+    long answeredCount = countAnswered(clients);
+    clients.forEach(this::close);
+    return answeredCount;
+  }
+
   @Test
   void clientThatHasLeftCostsNothing() {
-    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT);
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_WINDOW);
     EmbeddedChannel departed = connect(HOST);
     ByteBuf packet = createStartupPacket();
     send(departed, packet);
@@ -66,17 +104,17 @@ class HandshakeGateTest implements HandshakeListener {
 
   @Test
   void slowHostDoesNotDelayAnother() {
-    List<EmbeddedChannel> slow = requestTls(HOST, 100);
-    List<EmbeddedChannel> other = requestTls("192.0.2.2", 100);
+    List<EmbeddedChannel> slow = requestTls(HOST, 2 * MAX_WINDOW);
+    List<EmbeddedChannel> other = requestTls("192.0.2.2", MAX_WINDOW);
 
-    slow.subList(0, MAX_ACTIVE_COUNT).forEach(this::close);
+    slow.subList(0, MAX_WINDOW).forEach(this::close);
 
-    assertThat(countAnswered(other)).isEqualTo(MAX_ACTIVE_COUNT / 2);
+    assertThat(countAnswered(other)).isEqualTo(MAX_WINDOW / 2);
   }
 
   @Test
   void requestForTlsIsAnsweredEarlyOnlyIfThePermitWillFollowInTime() {
-    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT + 3);
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_WINDOW + 3);
     List<EmbeddedChannel> waiting = requestTls(HOST, 10);
     active.subList(0, 3).forEach(this::close);
 
@@ -92,7 +130,7 @@ class HandshakeGateTest implements HandshakeListener {
 
   @Test
   void cancelRequestDoesNotWait() {
-    requestTls(HOST, MAX_ACTIVE_COUNT);
+    requestTls(HOST, MAX_WINDOW);
     ByteBuf request = Unpooled.buffer().writeInt(16).writeInt(80877102).writeLong(0);
 
     connect(HOST).writeInbound(request.readBytes(5), request);
@@ -102,7 +140,7 @@ class HandshakeGateTest implements HandshakeListener {
 
   @Test
   void readingPausesWhileTooMuchInputIsHeld() {
-    List<EmbeddedChannel> active = requestTls(HOST, MAX_ACTIVE_COUNT);
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_WINDOW);
     EmbeddedChannel client = connect(HOST);
     send(client, createStartupPacket().writeZero(HandshakeGate.MAX_HELD_BYTES));
     assertThat(client.config().isAutoRead()).isFalse();
@@ -118,7 +156,7 @@ class HandshakeGateTest implements HandshakeListener {
   private List<EmbeddedChannel> requestTls(String address, int clientCount) {
     List<EmbeddedChannel> clients =
         IntStream.range(0, clientCount).mapToObj(_ -> connect(address)).toList();
-    clients.forEach(client -> send(client, Unpooled.buffer().writeInt(8).writeInt(80877103)));
+    clients.forEach(client -> send(client, createTlsRequest()));
     return clients;
   }
 
@@ -160,6 +198,10 @@ class HandshakeGateTest implements HandshakeListener {
     return clients.stream().filter(client -> !client.outboundMessages().isEmpty()).count();
   }
 
+  private static ByteBuf createTlsRequest() {
+    return Unpooled.buffer().writeInt(8).writeInt(80877103);
+  }
+
   private static ByteBuf createStartupPacket() {
     byte[] parameters = "user\0app\0\0".getBytes(UTF_8);
     return Unpooled.buffer()
@@ -173,6 +215,11 @@ class HandshakeGateTest implements HandshakeListener {
       String user, Map<String, String> parameters) {
     calls.add("authenticate");
     return CompletableFuture.completedFuture(new Authentication(null));
+  }
+
+  @Override
+  public boolean hasRetransmitted() {
+    return hasRetransmitted;
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.quorate.sql.type.Texts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -177,6 +178,11 @@ final class Login implements HandshakeListener {
               "this node has not caught up after a failover within %d ms; retry, or connect to another node"
                   .formatted(FAILOVER_TIMEOUT.toMillis())));
     }
+  }
+
+  @Override
+  public boolean hasRetransmitted() {
+    return channel instanceof EpollSocketChannel socket && socket.tcpInfo().totalRetrans() > 0;
   }
 
   @Override

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** The aborted `quorate switchover` fails, with the reason.
 
-**Test.** `TransactionDrainerTest.abortEndsALongAttemptAndAdmitsTransactions`. Only the scripts, which depend on timing, cover the two callers.
+**Test.** `TransactionDrainerTest.abortEndsAnAttemptAndAdmitsTransactions`. Only the scripts, which depend on timing, cover the two callers.

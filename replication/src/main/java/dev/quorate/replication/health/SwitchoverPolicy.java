@@ -36,7 +36,7 @@ public final class SwitchoverPolicy {
   private static final class Rule {
     final SwitchoverReason reason;
 
-    /** For how many consecutive samples the rule must have a successor. */
+    /** For how many samples the rule must have a successor. */
     final int minSampleCount;
 
     /** Whether the coordinator, the first argument, should hand over to the second. */
@@ -100,7 +100,13 @@ public final class SwitchoverPolicy {
     Decision decision = null;
     for (Rule rule : rules) {
       Integer successorId = isCoordinator ? findSuccessorId(sample, rule) : null;
-      rule.sampleCount = successorId == null ? 0 : rule.sampleCount + 1;
+      // Load makes single round trips long, and that rule has no successor in such a sample.
+      boolean toleratesGaps = isCoordinator && rule.reason == SwitchoverReason.AVOIDING_SESSIONS;
+      rule.sampleCount =
+          successorId == null && !toleratesGaps
+              ? 0
+              : Math.clamp(
+                  rule.sampleCount + (successorId == null ? -1 : 1), 0, rule.minSampleCount);
       if (decision == null
           && successorId != null
           && rule.sampleCount >= rule.minSampleCount

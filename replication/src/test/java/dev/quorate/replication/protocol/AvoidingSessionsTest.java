@@ -58,6 +58,20 @@ class AvoidingSessionsTest {
   }
 
   @Test
+  void occasionalLongRoundTripDoesNotPreventTheSwitchover() {
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      scenario.getNode(nodeId).submit(replica -> replica.onAvoidingSessionCount(8_000));
+    }
+    for (int round = 0; round < 8; round++) {
+      scenario.network.setDelays((from, to) -> from == 5 || to == 5 ? 15 : 0);
+      scenario.runFor(400);
+      scenario.network.setDelays((_, _) -> 0);
+      scenario.runFor(2_600);
+    }
+    assertThat(scenario.waitForCoordinator(ALL_NODES)).isEqualTo(5);
+  }
+
+  @Test
   void distantVoterDoesNotTakeOver() {
     scenario.network.setDelays((from, to) -> from == 5 || to == 5 ? 15 : 0);
     runWithSessionCounts(8_000, 8_000, 8_000, 8_000, 0);

@@ -11,7 +11,6 @@ import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -24,16 +23,11 @@ import org.slf4j.LoggerFactory;
 final class Switchover {
   private static final Logger LOGGER = LoggerFactory.getLogger(Switchover.class);
 
-  /**
-   * How long each attempt delays new transactions. The early ones give up quickly and try again, so
-   * that one batch job does not delay every other client for its whole length.
-   */
-  private static final List<Integer> DRAIN_TIMEOUTS_MILLIS =
-      List.of(40, 40, 40, 40, 100, 100, 250, 500, 1_000, 2_000);
+  /** The longest time for which an attempt delays new transactions. */
+  private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
   /** For a switchover that no operator has asked for, by command or by a priority. */
-  private static final List<Integer> SHORT_DRAIN_TIMEOUTS_MILLIS =
-      List.of(40, 40, 40, 40, 100, 100);
+  private static final Duration MAX_UNREQUESTED_DELAY = Duration.ofSeconds(1);
 
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -55,17 +49,17 @@ final class Switchover {
 
   /** Returns the new coordinator. It changes nothing if a transaction stays open. */
   int switchOver(Coordinator coordinator, int successorId) {
-    return switchOver(coordinator, successorId, DRAIN_TIMEOUTS_MILLIS);
+    return switchOver(coordinator, successorId, MAX_DELAY);
   }
 
   private synchronized int switchOver(
-      Coordinator coordinator, int successorId, List<Integer> drainTimeoutsMillis) {
+      Coordinator coordinator, int successorId, Duration maxDelay) {
     if (successorId == nodeId) {
       return nodeId;
     }
     checkSuccessor(successorId);
     if (!new TransactionDrainer(coordinator, () -> forcedHandoverCount.get() > 0)
-        .tryDrain(drainTimeoutsMillis)) {
+        .tryDrain(maxDelay)) {
       if (forcedHandoverCount.get() > 0) {
         throw new AdminException(
             "node " + nodeId + " is stopping or slow, and hands over by itself");
@@ -96,7 +90,7 @@ final class Switchover {
       if (!new TransactionDrainer(
               coordinator,
               () -> forcedHandoverCount.get() > 1 || System.nanoTime() - deadlineNanos > 0)
-          .tryDrain(DRAIN_TIMEOUTS_MILLIS)) {
+          .tryDrain(MAX_DELAY)) {
         LOGGER.warn("{} open transactions will fail", coordinator.getOpenTransactionCount());
       }
       handOver(coordinator, Member.NO_NODE);
@@ -147,9 +141,7 @@ final class Switchover {
         switchOver(
             coordinator,
             successorId,
-            reason == SwitchoverReason.AVOIDING_SESSIONS
-                ? SHORT_DRAIN_TIMEOUTS_MILLIS
-                : DRAIN_TIMEOUTS_MILLIS);
+            reason == SwitchoverReason.AVOIDING_SESSIONS ? MAX_UNREQUESTED_DELAY : MAX_DELAY);
       }
     } catch (AdminException e) {
       LOGGER.warn("the switchover to node {} failed: {}", successorId, e.getMessage());

@@ -3,79 +3,88 @@ package dev.quorate.server.admin;
 import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Finds a moment with no open transaction, and delays new ones as little as it can. */
+/**
+ * Finds a moment with no open transaction, and delays new ones as little as it can. Before each
+ * attempt it measures, without delaying any, how long the open transactions take to end. That sets
+ * the attempt's timeout at any load. See journal/switchover-under-load.md.
+ */
 final class TransactionDrainer {
-  /** A longer attempt is made only once the transactions that outlasted the last one have ended. */
-  private static final int MAX_SHORT_TIMEOUT_MILLIS = 250;
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final int MAX_DELAY_COUNT = 20;
-  private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long MIN_TIMEOUT_MILLIS = 40;
+  private static final long MIN_RETRY_DELAY_MILLIS = 200;
+  private static final long MAX_MEASUREMENT_MILLIS = 6_000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final Coordinator coordinator;
   private final BooleanSupplier isAborted;
 
-  /** Every wait ends within {@link #RETRY_DELAY} once {@code isAborted} holds. */
+  /** Every wait ends within {@link #POLL_INTERVAL} once {@code isAborted} holds. */
   TransactionDrainer(Coordinator coordinator, BooleanSupplier isAborted) {
     this.coordinator = coordinator;
     this.isAborted = isAborted;
   }
 
   /**
-   * Makes one attempt for each of {@code timeoutsMillis}. If it returns true, no transaction is
-   * open, and new ones wait until {@link Coordinator#resume}.
+   * Delays new transactions by at most {@code maxDelay} at a time. If it returns true, no
+   * transaction is open, and new ones wait until {@link Coordinator#resume}.
    */
-  boolean tryDrain(List<Integer> timeoutsMillis) {
-    Set<Long> blockerIds = Set.of();
-    for (int timeoutMillis : timeoutsMillis) {
-      if (isAborted.getAsBoolean()
-          || (timeoutMillis > MAX_SHORT_TIMEOUT_MILLIS && !awaitEnd(blockerIds))) {
+  boolean tryDrain(Duration maxDelay) {
+    long maxTimeoutMillis = maxDelay.toMillis();
+    long timeoutMillis = 0;
+    long previousMillis = 0;
+    while (true) {
+      Set<Long> openIds = coordinator.listOpenTransactionIds();
+      long startNanos = System.nanoTime();
+      if (!waitUntil(
+          () -> Collections.disjoint(openIds, coordinator.listOpenTransactionIds()),
+          MAX_MEASUREMENT_MILLIS)) {
         return false;
       }
-      if (awaitDrain(timeoutMillis)) {
+      long measuredMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      // One long measurement may be a batch job, whose end is the best moment for a short attempt.
+      long expectedMillis = Math.min(previousMillis, measuredMillis);
+      previousMillis = measuredMillis;
+      timeoutMillis =
+          Math.clamp(
+              2 * Math.max(expectedMillis, timeoutMillis), MIN_TIMEOUT_MILLIS, maxTimeoutMillis);
+      if (attemptDrain(timeoutMillis)) {
         return true;
       }
-      blockerIds = coordinator.listOpenTransactionIds();
-      coordinator.resume();
-      if (!isAborted.getAsBoolean()) {
-        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      if (timeoutMillis == maxTimeoutMillis) {
+        return false;
       }
+      // The delayed transactions would otherwise add to the next attempt's backlog.
+      waitUntil(() -> false, Math.max(MIN_RETRY_DELAY_MILLIS, 2 * timeoutMillis));
     }
+  }
+
+  /** Makes new transactions wait, and releases them unless the open ones end in time. */
+  private boolean attemptDrain(long timeoutMillis) {
+    CompletableFuture<?> drained = coordinator.drain();
+    if (waitUntil(drained::isDone, timeoutMillis)) {
+      return true;
+    }
+    coordinator.resume();
     return false;
   }
 
-  /** Returns whether {@code transactionIds} have ended in time. It delays no other transaction. */
-  private boolean awaitEnd(Set<Long> transactionIds) {
-    for (int count = 0; count < MAX_DELAY_COUNT && !isAborted.getAsBoolean(); count++) {
-      if (Collections.disjoint(transactionIds, coordinator.listOpenTransactionIds())) {
+  /** Returns false after {@code timeoutMillis}, or once {@link #isAborted} holds. */
+  private boolean waitUntil(BooleanSupplier condition, long timeoutMillis) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    while (!isAborted.getAsBoolean()) {
+      if (condition.getAsBoolean()) {
         return true;
       }
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
     return false;
-  }
-
-  /** Makes new transactions wait, and returns whether the open ones have ended in time. */
-  private boolean awaitDrain(int timeoutMillis) {
-    CompletableFuture<Boolean> isDrained =
-        coordinator
-            .drain()
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS);
-    while (!isDrained.isDone() && !isAborted.getAsBoolean()) {
-      var _ =
-          isDrained
-              .copy()
-              .completeOnTimeout(false, ABORT_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-              .join();
-    }
-    return isDrained.getNow(false);
   }
 }

@@ -12,6 +12,7 @@
 | A procedure's settings in its `COMMITTING` reply, and the `COMMITTED` reply | [failover-in-procedure](bugs/failover-in-procedure-empties-temporary-table.md) |
 | The replay of a query that streamed from its session's node | [streamed-reader](bugs/streamed-reader-fails-in-failover.md) |
 | The mark of a drained term | [switchover-fails-lock-waiter](bugs/switchover-fails-lock-waiter.md) |
+| The notice of a login backlog to a slow node | [shedding](shedding.md) |
 | Running an unannounced concurrent index build again | [switchover-fails-waiting-concurrent-index](bugs/switchover-fails-waiting-concurrent-index.md) |
 | The digest or the hashes of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |

@@ -7,6 +7,7 @@ public sealed interface MessageBody {
   /** Returns the cluster version from which every node can decode this type. */
   default int getMinClusterVersion() {
     return switch (this) {
+      case LoginBacklogNotice _ -> 5;
       case CommandLineReport _,
           Ping _,
           PingReply _,
@@ -140,6 +141,12 @@ public sealed interface MessageBody {
 
   /** Goes to every member in each sample interval. Its term and crash vector are ignored. */
   record HealthReport(NodeHealth health) implements MessageBody {}
+
+  /**
+   * Goes to each slow member with the health report, while logins queue on the sender. Its term and
+   * crash vector are ignored.
+   */
+  record LoginBacklogNotice() implements MessageBody {}
 
   /**
    * Counts an automatic switchover toward the rate limit. Its term and crash vector are ignored.

@@ -8,6 +8,7 @@ import dev.quorate.replication.MessageBody.CommandLineReport;
 import dev.quorate.replication.MessageBody.CommitReport;
 import dev.quorate.replication.MessageBody.HealthReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.LoginBacklogNotice;
 import dev.quorate.replication.MessageBody.Ping;
 import dev.quorate.replication.MessageBody.PingReply;
 import dev.quorate.replication.MessageBody.PreVoteReply;
@@ -63,7 +64,8 @@ public final class MessageCodec {
     PING_REPLY,
     HEALTH_REPORT,
     SWITCHOVER_NOTICE,
-    WITHDRAWAL
+    WITHDRAWAL,
+    LOGIN_BACKLOG_NOTICE
   }
 
   private static final Type[] TYPES = Type.values();
@@ -174,6 +176,7 @@ public final class MessageCodec {
       case SwitchoverNotice body ->
           putType(out, Type.SWITCHOVER_NOTICE).putByte(body.reason().ordinal());
       case Withdrawal _ -> putType(out, Type.WITHDRAWAL);
+      case LoginBacklogNotice _ -> putType(out, Type.LOGIN_BACKLOG_NOTICE);
     }
   }
 
@@ -226,6 +229,7 @@ public final class MessageCodec {
       case HEALTH_REPORT -> new HealthReport(in.getHealth());
       case SWITCHOVER_NOTICE -> new SwitchoverNotice(in.getEnum(SwitchoverReason.values()));
       case WITHDRAWAL -> new Withdrawal();
+      case LOGIN_BACKLOG_NOTICE -> new LoginBacklogNotice();
     };
   }
 

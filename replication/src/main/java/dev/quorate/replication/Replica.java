@@ -59,6 +59,8 @@ public interface Replica {
   /** Returns why this node should serve no session while its peers are faster, or null. */
   @Nullable String findSlowReason();
 
+  Shedding getShedding();
+
   /**
    * Returns the number of a read round that starts after this call; calls between two flushes share
    * one. It is retried through failovers until {@link Effects#onReadConfirmed} covers it.
@@ -101,8 +103,17 @@ public interface Replica {
    */
   void onCpuUsage(long percent);
 
+  /**
+   * Reports this process's CPU time as a share of the cores that it can run on. Unlike the above,
+   * it never exceeds the share of the time in which the process is not stopped.
+   */
+  void onCoreUsage(long percent);
+
   /** Reports how many sessions of this node have asked for a node that does not coordinate. */
   void onAvoidingSessionCount(long sessionCount);
+
+  /** Reports whether logins queue on this node, which throttles the shedding of slow members. */
+  void onLoginBacklog(boolean hasBacklog);
 
   /** Reports whether this process is still compiling the code that a coordinator runs. */
   void onWarmUpState(boolean isWarmingUp);

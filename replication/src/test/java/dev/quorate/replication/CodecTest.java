@@ -60,6 +60,7 @@ class CodecTest {
               new NodeHealth(
                   new Placement("east", "a", 7), 30, 5, 8_500, true, false, true, List.of(1, 4))),
           new MessageBody.SwitchoverNotice(SwitchoverReason.SLOW_COORDINATOR),
+          new MessageBody.LoginBacklogNotice(),
           new MessageBody.AbortRequest(7, true),
           new MessageBody.CommandLineReport(List.of(1, 2, 4)),
           new MessageBody.Ping(8),

@@ -1,5 +1,6 @@
 package dev.quorate.server;
 
+import dev.quorate.replication.Shedding;
 import dev.quorate.sql.catalog.ClusterVersion;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -32,4 +33,9 @@ public interface RoutingContext {
    */
   CompletableFuture<Channel> openForwardingChannel(
       int peerId, EventLoop eventLoop, Consumer<Channel> initializer);
+
+  /** Returns how fast this node ends its sessions because it is slow. */
+  default Shedding getShedding() {
+    return Shedding.NONE;
+  }
 }

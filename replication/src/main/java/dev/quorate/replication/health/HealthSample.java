@@ -11,6 +11,7 @@ import java.util.function.Predicate;
  * @param addedRoundTripMillisByVoter for each other voter that is heard, by how much the latest
  *     round trip exceeds what its distance explains
  * @param cpuPercent see {@link dev.quorate.replication.Replica#onCpuUsage}
+ * @param corePercent see {@link dev.quorate.replication.Replica#onCoreUsage}
  * @param needsNewTerm whether this node coordinates a term that has used most of its transaction
  *     IDs
  * @param runsBulkLoad whether this node coordinates one. A catch-up is none.
@@ -22,6 +23,7 @@ public record HealthSample(
     NodeHealth health,
     Map<Integer, Long> addedRoundTripMillisByVoter,
     long cpuPercent,
+    long corePercent,
     boolean needsNewTerm,
     boolean runsBulkLoad,
     Map<Integer, NodeHealth> healthByPeer) {
@@ -40,6 +42,7 @@ public record HealthSample(
         changed,
         addedRoundTripMillisByVoter,
         cpuPercent,
+        corePercent,
         needsNewTerm,
         runsBulkLoad,
         healthByPeer);

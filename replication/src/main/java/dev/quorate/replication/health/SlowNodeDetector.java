@@ -27,6 +27,15 @@ public final class SlowNodeDetector {
    */
   private static final int SEVERE_BUSY_PERCENT = 60;
 
+  /** A process that gets this share of all cores is running, whatever delays its ticks. */
+  private static final int RUNNING_PERCENT = 30;
+
+  /** With this share, its packets queue on its own host, whose kernel needs most of the rest. */
+  private static final int SATURATED_PERCENT = 50;
+
+  /** A slow node stops shedding after this many samples without a symptom. */
+  private static final int SHEDDING_SAMPLE_COUNT = 2;
+
   private static final int RECOVERY_SAMPLE_COUNT = 20;
   private static final int MAX_RECOVERY_SAMPLE_COUNT = 8 * RECOVERY_SAMPLE_COUNT;
 
@@ -56,6 +65,10 @@ public final class SlowNodeDetector {
   private int score;
 
   private int healthySampleCount;
+
+  /** The consecutive samples that had no symptom, or one that the node's load explains. */
+  private int excusedSampleCount;
+
   private int recoverySampleCount = RECOVERY_SAMPLE_COUNT;
   private long sampleCountSinceRecovery = RELAPSE_SAMPLE_COUNT;
 
@@ -74,13 +87,21 @@ public final class SlowNodeDetector {
     return confirmedSymptom != null;
   }
 
+  /** Returns whether this node is slow, and still has a symptom that its load does not explain. */
+  public boolean needsShedding() {
+    return isSlow() && excusedSampleCount < SHEDDING_SAMPLE_COUNT;
+  }
+
   public void addSample(HealthSample sample) {
     // Nodes that are still recovering count too, so that a majority always accepts sessions.
     boolean isMinority =
         sample.countPeerVoters(NodeHealth::isSlow) + getOwnVoteCount(sample)
             < sample.configuration().getMajority();
     Symptom symptom = isMinority ? findSymptom(sample) : null;
+    boolean isExcused = symptom == null || isExplainedByLoad(symptom, sample);
+    excusedSampleCount = isExcused ? Math.min(excusedSampleCount + 1, SHEDDING_SAMPLE_COUNT) : 0;
     if (isSlow()) {
+      // Load excuses a symptom, but does not show that a slow node has recovered.
       healthySampleCount = symptom == null ? healthySampleCount + 1 : 0;
       if (healthySampleCount >= recoverySampleCount || !isMinority) {
         confirmedSymptom = null;
@@ -89,7 +110,7 @@ public final class SlowNodeDetector {
       return;
     }
     sampleCountSinceRecovery++;
-    score = symptom == null ? Math.max(0, score - 2) : score + 1;
+    score = isExcused ? Math.max(0, score - 2) : score + 1;
     if (symptom != null && score >= symptom.minScore) {
       confirmedSymptom = symptom;
       score = 0;
@@ -101,13 +122,16 @@ public final class SlowNodeDetector {
     }
   }
 
-  private @Nullable Symptom findSymptom(HealthSample sample) {
+  private static boolean isExplainedByLoad(Symptom symptom, HealthSample sample) {
     long stallPercent = sample.health().stallPercent();
     int busyPercent = stallPercent >= SEVERE_STALL_PERCENT ? SEVERE_BUSY_PERCENT : BUSY_PERCENT;
-    // Load excuses a symptom, but does not show that a slow node has recovered.
-    if (!isSlow() && Math.min(stallPercent, sample.cpuPercent()) >= busyPercent) {
-      return null;
-    }
+    return Math.min(stallPercent, sample.cpuPercent()) >= busyPercent
+        || sample.corePercent()
+            >= (symptom == Symptom.SLOW_LINKS ? SATURATED_PERCENT : RUNNING_PERCENT);
+  }
+
+  private @Nullable Symptom findSymptom(HealthSample sample) {
+    long stallPercent = sample.health().stallPercent();
     if (isOutlier(sample, stallPercent, MAX_STALL_PERCENT, NodeHealth::stallPercent)) {
       return stallPercent >= SEVERE_STALL_PERCENT ? Symptom.SEVERE_STALLS : Symptom.STALLS;
     }

@@ -3,10 +3,12 @@ package dev.quorate.replication.protocol;
 import dev.quorate.replication.Configuration;
 import dev.quorate.replication.Member;
 import dev.quorate.replication.MessageBody.HealthReport;
+import dev.quorate.replication.MessageBody.LoginBacklogNotice;
 import dev.quorate.replication.MessageBody.Readiness;
 import dev.quorate.replication.MessageBody.SwitchoverNotice;
 import dev.quorate.replication.NodeHealth;
 import dev.quorate.replication.Placement;
+import dev.quorate.replication.Shedding;
 import dev.quorate.replication.health.DeadVoterDetector;
 import dev.quorate.replication.health.HealthSample;
 import dev.quorate.replication.health.SlowNodeDetector;
@@ -30,6 +32,9 @@ final class HealthMonitor {
   /** For how long the queues of the links may stay full after bulk traffic was last seen. */
   private static final int BULK_DRAIN_SAMPLES = 8;
 
+  /** For how long a notice throttles the shedding. One is sent in each interval. */
+  private static final int LOGIN_BACKLOG_SAMPLES = 2;
+
   /** The round trip between two regions that is normal even if it has been lower. */
   private static final long REGION_ROUND_TRIP_MILLIS = 150;
 
@@ -51,8 +56,11 @@ final class HealthMonitor {
   private long sampleStartMillis;
   private long stallMillis;
   private long cpuPercent;
+  private long corePercent;
   private long avoidingSessionCount;
   private boolean isWarmingUp;
+  private boolean hasLoginBacklog;
+  private long peerBacklogEndSampleIndex;
   private long readySampleCount;
   private long bulkEndSampleIndex;
   private long loadEndSampleIndex;
@@ -76,6 +84,21 @@ final class HealthMonitor {
     switchoverPolicy.recordAttempt(notice.reason(), node.nowMillis);
   }
 
+  void onLoginBacklogNotice() {
+    peerBacklogEndSampleIndex = sampleIndex + LOGIN_BACKLOG_SAMPLES;
+  }
+
+  void setLoginBacklog(boolean hasLoginBacklog) {
+    this.hasLoginBacklog = hasLoginBacklog;
+  }
+
+  Shedding getShedding() {
+    if (!detector.needsShedding()) {
+      return Shedding.NONE;
+    }
+    return sampleIndex < peerBacklogEndSampleIndex ? Shedding.THROTTLED : Shedding.FULL;
+  }
+
   void setAvoidingSessionCount(long sessionCount) {
     avoidingSessionCount = sessionCount;
   }
@@ -86,6 +109,10 @@ final class HealthMonitor {
 
   void setCpuPercent(long percent) {
     cpuPercent = percent;
+  }
+
+  void setCorePercent(long percent) {
+    corePercent = percent;
   }
 
   void setPlacement(Placement placement) {
@@ -129,17 +156,21 @@ final class HealthMonitor {
     for (int peerId : sample.configuration().listNodeIds()) {
       if (peerId != node.nodeId) {
         node.send(peerId, new HealthReport(sample.health()));
+        if (hasLoginBacklog && !detector.isSlow() && isPeerSlow(peerId)) {
+          node.send(peerId, new LoginBacklogNotice());
+        }
       }
     }
 
     if (detector.isSlow() != wasSlow) {
       node.effects.logNotice(
-          "%s (%d%% stalled, %d%% CPU, added round trips in ms %s)"
+          "%s (%d%% stalled, %d%% CPU, %d%% of the cores, added round trips in ms %s)"
               .formatted(
                   Objects.requireNonNullElse(
                       detector.findSlowReason(), "this node is no longer slow"),
                   sample.health().stallPercent(),
                   cpuPercent,
+                  corePercent,
                   sample.addedRoundTripMillisByVoter()));
     }
     boolean isCoordinator = node.getRole() instanceof CoordinatorRole role && role.isReady();
@@ -215,6 +246,7 @@ final class HealthMonitor {
         health,
         addedMillisByVoter,
         cpuPercent,
+        corePercent,
         needsNewTerm,
         sampleIndex < loadEndSampleIndex,
         healthByPeer);

@@ -15,6 +15,7 @@ import dev.quorate.replication.MessageBody.AbortRequest;
 import dev.quorate.replication.MessageBody.Append;
 import dev.quorate.replication.MessageBody.HealthReport;
 import dev.quorate.replication.MessageBody.Heartbeat;
+import dev.quorate.replication.MessageBody.LoginBacklogNotice;
 import dev.quorate.replication.MessageBody.Ping;
 import dev.quorate.replication.MessageBody.PingReply;
 import dev.quorate.replication.MessageBody.PreVoteRequest;
@@ -32,6 +33,7 @@ import dev.quorate.replication.Placement;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
 import dev.quorate.replication.RequestRefusedException;
+import dev.quorate.replication.Shedding;
 import dev.quorate.replication.SnapshotDescriptor;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.TransactionEntry;
@@ -155,6 +157,7 @@ public final class ReplicaStateMachine implements Replica {
       case Ping(long sentMillis) -> node.send(senderId, new PingReply(sentMillis));
       case PingReply reply -> node.roundTrips.onReply(senderId, reply);
       case HealthReport report -> node.health.onReport(senderId, report);
+      case LoginBacklogNotice _ -> node.health.onLoginBacklogNotice();
       case SwitchoverNotice notice -> node.health.onSwitchoverNotice(notice);
       default -> onFencedMessage(message);
     }
@@ -329,6 +332,16 @@ public final class ReplicaStateMachine implements Replica {
   }
 
   @Override
+  public Shedding getShedding() {
+    return node.health.getShedding();
+  }
+
+  @Override
+  public void onLoginBacklog(boolean hasBacklog) {
+    node.health.setLoginBacklog(hasBacklog);
+  }
+
+  @Override
   public void onAvoidingSessionCount(long sessionCount) {
     node.health.setAvoidingSessionCount(sessionCount);
   }
@@ -336,6 +349,11 @@ public final class ReplicaStateMachine implements Replica {
   @Override
   public void onWarmUpState(boolean isWarmingUp) {
     node.health.setWarmingUp(isWarmingUp);
+  }
+
+  @Override
+  public void onCoreUsage(long percent) {
+    node.health.setCorePercent(percent);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.quorate.replication.Backpressure;
 import dev.quorate.replication.CatchUpSettings;
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.ReplicaSettings;
+import dev.quorate.replication.Shedding;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.replication.simulation.SimulatedNetwork.Topology;
 import dev.quorate.replication.simulation.SimulatedNode;
@@ -125,6 +126,55 @@ class SlowNodeTest {
     assertNoReactionFor(1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void saturatedNodeWithLongRoundTripsIsNotSlow(int saturatedId) {
+    scenario.getNode(saturatedId).submit(replica -> replica.onCoreUsage(55));
+    delayLinks(nodeId -> nodeId == saturatedId, 150);
+    assertNoReactionFor(20_000);
+
+    scenario.getNode(saturatedId).submit(replica -> replica.onCoreUsage(40));
+    scenario.runFor(2_000);
+    assertThat(listSlowIds()).containsExactly(saturatedId);
+  }
+
+  @Test
+  void coordinatorThatGetsAThirdOfTheCoresIsNotSlowDespiteSevereStalls() {
+    scenario.getNode(1).submit(replica -> replica.onCpuUsage(38));
+    scenario.getNode(1).submit(replica -> replica.onCoreUsage(38));
+    throttle(20_000, 30, 270, 1);
+
+    assertNoReactionFor(1_000);
+  }
+
+  @Test
+  void sheddingEndsWithTheSymptomAndResumesWithIt() {
+    delayLinks(nodeId -> nodeId == 5, 300);
+    scenario.runFor(2_000);
+    assertHoldsFor(5_000, () -> getShedding(5) == Shedding.FULL);
+
+    delayLinks(_ -> false, 0);
+    scenario.runFor(1_000);
+    assertHoldsFor(2_000, () -> getShedding(5) == Shedding.NONE && listSlowIds().contains(5));
+
+    delayLinks(nodeId -> nodeId == 5, 300);
+    scenario.runFor(1_000);
+    assertThat(getShedding(5)).isEqualTo(Shedding.FULL);
+  }
+
+  @Test
+  void loginBacklogOfAPeerThrottlesTheShedding() {
+    delayLinks(nodeId -> nodeId == 5, 300);
+    scenario.runFor(2_500);
+    scenario.getNode(3).submit(replica -> replica.onLoginBacklog(true));
+    scenario.runFor(500);
+    assertHoldsFor(5_000, () -> getShedding(5) == Shedding.THROTTLED);
+
+    scenario.getNode(3).submit(replica -> replica.onLoginBacklog(false));
+    scenario.runFor(1_000);
+    assertThat(getShedding(5)).isEqualTo(Shedding.FULL);
+  }
+
   @Test
   void clusterThatIsThrottledEverywhereKeepsItsCoordinator() {
     throttle(20_000, 30, 170, ALL_NODES);
@@ -228,6 +278,10 @@ class SlowNodeTest {
         scenario.runFor(isPaused ? pauseMillis : runMillis);
       }
     }
+  }
+
+  private Shedding getShedding(int nodeId) {
+    return scenario.getProcess(nodeId).getReplica().getShedding();
   }
 
   private List<Integer> listSlowIds() {

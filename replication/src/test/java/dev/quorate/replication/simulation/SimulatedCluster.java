@@ -34,7 +34,7 @@ public final class SimulatedCluster {
   private final List<String> trace = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private Consumer<SimulatedNode> milestoneListener = _ -> {};
-  private IntUnaryOperator versionByNodeId = _ -> 4;
+  private IntUnaryOperator versionByNodeId = _ -> 5;
   private long lastAcknowledgmentMillis;
   private long longestOutageMillis;
 

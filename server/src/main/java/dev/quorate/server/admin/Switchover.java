@@ -52,8 +52,7 @@ final class Switchover {
     return switchOver(coordinator, successorId, MAX_DELAY);
   }
 
-  private synchronized int switchOver(
-      Coordinator coordinator, int successorId, Duration maxDelay) {
+  private synchronized int switchOver(Coordinator coordinator, int successorId, Duration maxDelay) {
     if (successorId == nodeId) {
       return nodeId;
     }

@@ -2,6 +2,7 @@ package dev.quorate.server.bootstrap;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.quorate.replication.Shedding;
 import dev.quorate.server.CloseStack;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
@@ -97,6 +98,7 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       ClusterUpgrader upgrader = resources.add(new ClusterUpgrader(replica, server.getEngine()));
       DataMigrator migrator = resources.add(new DataMigrator(replica, server.getEngine()));
       replica.setAvoidingSessionCounter(server::getAvoidingSessionCount);
+      replica.setLoginBacklogCheck(server::hasLoginBacklog);
       replica.start();
       upgrader.start();
       migrator.start();
@@ -159,6 +161,11 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public boolean isDiskStalled() {
     return replica.isDiskStalled();
+  }
+
+  @Override
+  public Shedding getShedding() {
+    return replica.getShedding();
   }
 
   @Override

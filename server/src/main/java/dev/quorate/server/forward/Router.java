@@ -1,5 +1,6 @@
 package dev.quorate.server.forward;
 
+import dev.quorate.replication.Shedding;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.RoutingContext;
 import dev.quorate.server.execution.ExecutionServices;
@@ -192,6 +193,10 @@ public final class Router implements Routes {
    */
   public boolean hadFailoverWithin(Duration age) {
     return hasLostRoute && (!isAvailable || readNanos() - outageEndNanos < age.toNanos());
+  }
+
+  public Shedding getShedding() {
+    return node.getShedding();
   }
 
   /** Returns whether statements wait for a fault of this node, which other nodes may not have. */

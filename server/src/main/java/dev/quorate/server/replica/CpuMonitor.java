@@ -1,6 +1,8 @@
 package dev.quorate.server.replica;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import dev.quorate.server.os.ThreadPolicy;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -36,6 +38,26 @@ final class CpuMonitor {
             () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(protocolThreadId),
             CpuMonitor::sumCollectionPauseNanos),
         System::nanoTime);
+  }
+
+  /** Returns a monitor for {@link dev.quorate.replication.Replica#onCoreUsage}. */
+  static CpuMonitor forCores() {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    int coreCount = countCores();
+    return new CpuMonitor(List.of(() -> system.getProcessCpuTime() / coreCount), System::nanoTime);
+  }
+
+  /** {@code -XX:ActiveProcessorCount} sizes thread pools, and does not limit the process. */
+  private static int countCores() {
+    String configuredCount =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("ActiveProcessorCount")
+            .getValue();
+    int maskCount =
+        ThreadPolicy.getAffinity(Math.toIntExact(ProcessHandle.current().pid())).cardinality();
+    return Integer.parseInt(configuredCount) > 0 && maskCount > 0
+        ? maskCount
+        : Runtime.getRuntime().availableProcessors();
   }
 
   /** ZGC reports its concurrent cycles apart from its pauses. */

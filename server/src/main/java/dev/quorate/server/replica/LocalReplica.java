@@ -7,6 +7,7 @@ import dev.quorate.replication.Member;
 import dev.quorate.replication.MembershipChange;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.Shedding;
 import dev.quorate.replication.Startup;
 import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.replication.TransactionEntry;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
@@ -156,15 +158,18 @@ public final class LocalReplica {
             _ -> storageWaits.reportWaits(),
             protocolThread::fail));
     CpuMonitor cpuMonitor = CpuMonitor.forProcess(protocolThread.getThreadId());
+    CpuMonitor coreMonitor = CpuMonitor.forCores();
     resources.add(
         new BatchWorker<Void>(
             "cpu-monitor",
             CpuMonitor.INTERVAL,
             _ -> {
               long percent = cpuMonitor.measureBusyPercent();
+              long corePercent = coreMonitor.measureBusyPercent();
               int sessionCount = avoidingSessionCounter.getAsInt();
               protocolThread.submitInput(replica -> {
                 replica.onCpuUsage(percent);
+                replica.onCoreUsage(corePercent);
                 replica.onAvoidingSessionCount(sessionCount);
                 replica.onWarmUpState(!warmUp.isDone());
               });
@@ -293,6 +298,16 @@ public final class LocalReplica {
   /** Sets the source of {@link Replica#onWarmUpState}. */
   public void setWarmUp(CompletableFuture<?> warmUp) {
     this.warmUp = warmUp;
+  }
+
+  /** See {@link Replica#getShedding}. It is NONE while this node coordinates. */
+  public Shedding getShedding() {
+    return driver.getShedding();
+  }
+
+  /** Sets the source of {@link Replica#onLoginBacklog}. It must not block. */
+  public void setLoginBacklogCheck(BooleanSupplier check) {
+    driver.setLoginBacklogCheck(check);
   }
 
   /** Sets the source of {@link Replica#onAvoidingSessionCount}. It must not block. */

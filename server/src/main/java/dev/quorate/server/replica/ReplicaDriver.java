@@ -11,6 +11,7 @@ import dev.quorate.replication.Metadata;
 import dev.quorate.replication.PeerMessage;
 import dev.quorate.replication.Replica;
 import dev.quorate.replication.ReplicaStatus;
+import dev.quorate.replication.Shedding;
 import dev.quorate.replication.SwitchoverReason;
 import dev.quorate.replication.TransactionIds;
 import dev.quorate.server.CloseStack;
@@ -32,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,6 +84,8 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
   private volatile boolean isolated;
   private volatile boolean coordinatesReadyNodes;
   private volatile @Nullable String slowReason;
+  private volatile Shedding shedding = Shedding.NONE;
+  private volatile BooleanSupplier loginBacklogCheck = () -> false;
   private volatile ObjIntConsumer<SwitchoverReason> switchoverHandler = (_, _) -> {};
 
   ReplicaDriver(
@@ -159,6 +163,14 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
     return slowReason;
   }
 
+  Shedding getShedding() {
+    return shedding;
+  }
+
+  void setLoginBacklogCheck(BooleanSupplier check) {
+    loginBacklogCheck = check;
+  }
+
   void setSwitchoverHandler(ObjIntConsumer<SwitchoverReason> handler) {
     switchoverHandler = handler;
   }
@@ -196,6 +208,8 @@ final class ReplicaDriver implements Effects, PeerLinks.Listener {
       // No other node would serve a slow coordinator's sessions faster.
       slowReason =
           status.role() == ReplicaStatus.Role.COORDINATOR ? null : replica.findSlowReason();
+      shedding = slowReason == null ? Shedding.NONE : replica.getShedding();
+      replica.onLoginBacklog(loginBacklogCheck.getAsBoolean());
       if (coordinator != null) {
         coordinator.advanceUptime(nowNanos, task -> applyThread.submitTask(task::run));
       }

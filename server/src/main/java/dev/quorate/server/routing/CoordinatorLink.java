@@ -107,6 +107,7 @@ final class CoordinatorLink {
   private long queuedNanos;
 
   private LongSupplier requestAgeNanos = () -> 0;
+  private OpeningGate openingGate = (_, _) -> null;
 
   /** Whether the transaction's first statement commits parts of its work as it runs. */
   private boolean commitsInSteps;
@@ -131,6 +132,10 @@ final class CoordinatorLink {
     this.requestAgeNanos = requestAgeNanos;
   }
 
+  void setOpeningGate(OpeningGate openingGate) {
+    this.openingGate = openingGate;
+  }
+
   void setQueuedNanos(long queuedNanos) {
     this.queuedNanos = queuedNanos;
   }
@@ -145,6 +150,10 @@ final class CoordinatorLink {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  boolean isOpen() {
+    return state == State.OPEN;
   }
 
   boolean isUnopened() {
@@ -322,6 +331,11 @@ final class CoordinatorLink {
     }
     if (call.scope == Scope.SESSION) {
       return submit(call, false);
+    }
+    CompletableFuture<?> gateWait =
+        openingGate.findWait(call.step != null && call.step.request().mayCommit(), call.startNanos);
+    if (gateWait != null) {
+      return attemptAfter(gateWait, call);
     }
     if (needsReplay(call)) {
       transactionId = current.takeTransactionId();

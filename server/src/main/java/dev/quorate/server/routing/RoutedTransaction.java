@@ -237,6 +237,17 @@ public final class RoutedTransaction {
     link.setRequestAge(requestAgeNanos);
   }
 
+  public void setOpeningGate(OpeningGate gate) {
+    link.setOpeningGate(gate);
+  }
+
+  /**
+   * Returns whether the transaction is open on the coordinator, and its commit is not under way.
+   */
+  public boolean mayHoldLocks() {
+    return link.isOpen() && state != Plain.COMMITTING;
+  }
+
   /** Says whether {@link #prefetch} may find requests behind the next ones. */
   public void setPipelined(boolean isPipelined) {
     this.isPipelined = isPipelined;

@@ -44,6 +44,10 @@ final class ConnectionLimit {
     return maxSessionCount;
   }
 
+  int getSocketCount() {
+    return socketCount.get();
+  }
+
   /** Counts a new socket until {@link #releaseSocket}, if the limits allow one more. */
   boolean tryAcquireSocket() {
     if (socketCount.incrementAndGet() <= maxSocketCount && DESCRIPTORS.tryAcquireDescriptor()) {

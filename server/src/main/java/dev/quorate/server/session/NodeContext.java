@@ -21,7 +21,7 @@ public interface NodeContext extends DiagnosticContext {
   /** Returns what a login waits for, so that a new cluster serves only at the newest version. */
   CompletableFuture<?> getVersionBarrier();
 
-  /** Returns why this node refuses logins and sheds its sessions, or null if it does not. */
+  /** Returns why this node refuses logins, or null if it does not. */
   @Nullable String findSlowReason();
 
   /** Returns whether this node coordinates, and another voter is current enough for sessions. */

@@ -47,9 +47,6 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   private static final long MAX_KEEP_ALIVE_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** It exceeds the longest deferral of a lock. */
-  private static final Duration CLIENT_PROBE_PERIOD = Duration.ofSeconds(15);
-
   final SessionServices services;
   final EventLoop eventLoop;
   final SessionState state;
@@ -130,6 +127,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     // A routine's LISTEN can commit before its client's statement ends.
     state.setCommitListener(this::followChannels);
     transaction.setRequestAge(this::readRequestAgeNanos);
+    transaction.setOpeningGate(new LockGate(router, channel));
     portals = new Portals(state, services.memory(), transaction);
     Counters<DatabaseCounter> counters =
         services.diagnostics().getDatabaseCounters(state.getDatabaseOid());
@@ -328,7 +326,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     if (isClosed || isBusy) {
       return;
     }
-    if (router.hadFailoverWithin(CLIENT_PROBE_PERIOD)) {
+    if (router.hadFailoverWithin(LockGate.CLIENT_PROBE_PERIOD)) {
       trySendKeepAlive();
     }
     if (!lockAcquisition.isDone()) {

@@ -73,6 +73,11 @@ public final class SqlServer implements AutoCloseable {
    */
   private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
 
+  /** Such a queue takes about 100 ms of every core. */
+  private static final int MAX_PENDING_LOGINS_PER_CORE = 25;
+
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final ConnectionLimit connectionLimit;
   private final SessionServices services;
   private final Map<EventLoop, Router> routers = new HashMap<>();
   private final ClientCredentials credentials;
@@ -100,11 +105,12 @@ public final class SqlServer implements AutoCloseable {
     acceptor =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("acceptor", true), EpollIoHandler.newFactory());
+    connectionLimit = new ConnectionLimit(node.getConfig().maxConnections());
     listener = bindListener(node);
     EventLoop timerLoop = node.getEventLoopGroup().next();
     temporaryStorageCollector =
         new TemporaryStorageCollector(node, services, getRouter(timerLoop), timerLoop);
-    sessionShedder = new SessionShedder(node, services.registry(), timerLoop);
+    sessionShedder = new SessionShedder(node, services.registry(), timerLoop, coreCount);
     Gauge.builder(
             "quorate.transactions.queued", services.execution().admissionGate()::getQueueLength)
         .description("Read-write transactions that wait for admission on this node")
@@ -153,6 +159,11 @@ public final class SqlServer implements AutoCloseable {
 
   public int getSessionCount() {
     return services.registry().getSessions().size();
+  }
+
+  public boolean hasLoginBacklog() {
+    return connectionLimit.getSocketCount() - getSessionCount()
+        > MAX_PENDING_LOGINS_PER_CORE * coreCount;
   }
 
   public boolean hasSession(int processId) {
@@ -253,7 +264,7 @@ public final class SqlServer implements AutoCloseable {
                 ? null
                 : ScramVerifier.parse(PasswordVerifiers.create(secrets.password())),
             credentials::getDecoys,
-            new ConnectionLimit(config.maxConnections()),
+            connectionLimit,
             node.getVersionBarrier(),
             node::findSlowReason,
             node::coordinatesReadyNodes);

@@ -9,13 +9,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -24,9 +19,6 @@ import org.junit.jupiter.api.Test;
 
 class AcknowledgmentMonitorTest {
   private static final Duration TIMEOUT = Duration.ofMillis(300);
-  private static final int SOL_SOCKET = 1;
-  private static final int SO_ATTACH_FILTER = 26;
-  private static final byte BPF_RET = 6;
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
@@ -67,21 +59,7 @@ class AcknowledgmentMonitorTest {
 
   @Test
   void peerThatAcknowledgesNothingIsDisconnected() throws Exception {
-    try (Arena arena = Arena.ofConfined()) {
-      // A filter of one instruction, "return 0", drops every packet that this socket receives.
-      long address =
-          arena
-              .allocate(Long.BYTES)
-              .copyFrom(MemorySegment.ofArray(new byte[] {BPF_RET}))
-              .address();
-      ByteBuffer program = ByteBuffer.allocateDirect(16).order(ByteOrder.nativeOrder());
-      program.putShort(0, (short) 1).putLong(8, address);
-      channel
-          .config()
-          .setOption(
-              new RawUnixChannelOption("SO_ATTACH_FILTER", SOL_SOCKET, SO_ATTACH_FILTER, 16),
-              program);
-    }
+    PacketFilter.setDropping(channel, true);
     write(1);
     assertThat(channel.closeFuture().await(30, TimeUnit.SECONDS)).isTrue();
   }

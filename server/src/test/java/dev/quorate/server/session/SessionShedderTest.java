@@ -4,11 +4,14 @@ import static dev.quorate.server.session.TestCluster.COORDINATOR;
 import static dev.quorate.server.session.TestCluster.FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.replication.Shedding;
 import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class SessionShedderTest {
@@ -38,5 +41,40 @@ class SessionShedderTest {
             .isEqualTo("1");
       }
     }
+  }
+
+  @Test
+  void slowNodeWhoseSymptomHasGoneKeepsItsSessions(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory);
+        WireClient holder = new WireClient(cluster.getPort(FOLLOWER))) {
+      holder.query("CREATE TABLE account (id int PRIMARY KEY)");
+      holder.query("SET quorate.local_execution = off; BEGIN; INSERT INTO account VALUES (1)");
+
+      cluster.getNode(FOLLOWER).shedding = Shedding.NONE;
+      cluster.getNode(FOLLOWER).slowReason = "this node is slow";
+
+      assertThat(holder.query("SELECT pg_sleep(0.5); COMMIT")).endsWith("C(COMMIT) Z(I)");
+      TestCluster.assertSqlState("57P03", () -> cluster.connect(FOLLOWER));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FULL, 0, 0, 100, 2",
+    "FULL, 0, 150, 100, 150",
+    "FULL, 0, 3000, 2000, 200",
+    "FULL, 700, 3000, 2000, 100",
+    "FULL, 0, 3000, 27000, 600",
+    "THROTTLED, 0, 3000, 27000, 25"
+  })
+  void quotaOfTheFirstStepOnEightCores(
+      Shedding shedding, int holderCount, int activeCount, int idleCount, int expectedQuota) {
+    assertThat(
+            SessionShedder.computeQuota(
+                shedding,
+                8,
+                SessionShedder.STEP_COUNT,
+                new SessionShedder.SessionCounts(holderCount, activeCount, idleCount)))
+        .isEqualTo(expectedQuota);
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.session;
 
+import dev.quorate.replication.Shedding;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.TestConfigs;
@@ -39,6 +40,7 @@ import java.util.function.IntFunction;
 /** The SQL side of a node, with real sockets, whose view of the coordinator a test sets. */
 public final class TestNode implements NodeContext, DiagnosticTransport, AutoCloseable {
   volatile String slowReason;
+  volatile Shedding shedding = Shedding.FULL;
 
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
@@ -159,6 +161,11 @@ public final class TestNode implements NodeContext, DiagnosticTransport, AutoClo
   @Override
   public boolean coordinatesReadyNodes() {
     return getCoordinatorView().localCoordinator() != null;
+  }
+
+  @Override
+  public Shedding getShedding() {
+    return slowReason == null ? Shedding.NONE : shedding;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.quorate.server.simulation;
 
 import static dev.quorate.server.CoordinatorView.NO_COORDINATOR;
 
+import dev.quorate.replication.Shedding;
 import dev.quorate.server.CoordinatorView;
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.TestConfigs;
@@ -53,6 +54,7 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
   private SimulatedTermLog ownLog;
 
   private Function<DiagnosticRequest, Object> diagnosticHandler;
+  private Shedding shedding = Shedding.NONE;
 
   SimulatedNode(int id, Path directory, SimulatedCluster cluster) throws IOException {
     this.id = id;
@@ -199,6 +201,15 @@ public final class SimulatedNode implements NodeContext, DiagnosticTransport {
   @Override
   public boolean coordinatesReadyNodes() {
     return false;
+  }
+
+  @Override
+  public Shedding getShedding() {
+    return shedding;
+  }
+
+  public void setShedding(Shedding shedding) {
+    this.shedding = shedding;
   }
 
   @Override

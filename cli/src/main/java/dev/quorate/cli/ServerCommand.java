@@ -6,8 +6,8 @@ import dev.quorate.replication.ObsoleteCommandLineException;
 import dev.quorate.replication.Placement;
 import dev.quorate.replication.ReplicaSettings;
 import dev.quorate.server.NodeConfig;
-import dev.quorate.server.bootstrap.FailoverPreparer;
 import dev.quorate.server.bootstrap.Node;
+import dev.quorate.server.os.AddressSpaceHolder;
 import dev.quorate.server.peer.PeerDirectory;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -176,6 +176,9 @@ final class ServerCommand implements Callable<Integer> {
       // The exit code of a usage error tells a supervisor that a restart cannot help.
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
+    if (Boolean.parseBoolean(System.getProperty("quorate.memoryHolder", "true"))) {
+      AddressSpaceHolder.startChild();
+    }
     Node node;
     try {
       node = Node.start(config);
@@ -183,7 +186,6 @@ final class ServerCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     NativeHeapTrimmer.start(memoryBytes);
-    FailoverPreparer.start(node, config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     if (exitWithParent) {
       System.in.transferTo(OutputStream.nullOutputStream());

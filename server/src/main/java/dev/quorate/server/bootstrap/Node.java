@@ -65,11 +65,6 @@ public final class Node implements AutoCloseable {
     return current == null ? List.<Executor>of() : current.getEventLoopGroup();
   }
 
-  int getSessionCount() {
-    NodeRuntime current = runtime;
-    return current == null ? 0 : current.getSessionCount();
-  }
-
   /** Opens the data directory and the listeners. The node then joins its cluster by itself. */
   public static Node start(NodeConfig config) throws IOException {
     LOGGER.info(

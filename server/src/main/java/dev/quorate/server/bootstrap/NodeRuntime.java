@@ -35,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node's replica and SQL listener, from opening the storage to closing it. */
@@ -46,7 +45,6 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
   private final LocalReplica replica;
   private final Administration administration;
   private final EventLoopGroup sqlLoops;
-  private IntSupplier sessionCounter = () -> 0;
 
   private NodeRuntime(
       NodeConfig config,
@@ -89,7 +87,6 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       SubscriptionLauncher subscriptions = new SubscriptionLauncher(replica, registry);
       extensions.add(new SubscriptionExtension(subscriptions));
       SqlServer server = resources.add(SqlServer.start(runtime, extensions));
-      runtime.sessionCounter = server::getSessionCount;
       runtime.administration.setSessionTest(server::hasSession);
       logicalReplication.start(server.getEngine());
       registry.getPrometheusRegistry().register(server.getDiagnostics());
@@ -109,10 +106,6 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
       resources.close();
       throw e;
     }
-  }
-
-  int getSessionCount() {
-    return sessionCounter.getAsInt();
   }
 
   LocalReplica getReplica() {

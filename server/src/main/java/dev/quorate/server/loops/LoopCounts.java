@@ -28,7 +28,7 @@ public final class LoopCounts {
   }
 
   /** Counts the members that have the host name of {@code nodeId}, including that node. */
-  public static long countNodesOnHost(Map<Integer, InetSocketAddress> cluster, int nodeId) {
+  private static long countNodesOnHost(Map<Integer, InetSocketAddress> cluster, int nodeId) {
     InetSocketAddress own = cluster.get(nodeId);
     return own == null
         ? 1

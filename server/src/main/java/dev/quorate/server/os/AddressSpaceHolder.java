@@ -10,110 +10,140 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes this process's sockets close as soon as it is killed.
  *
  * <p>Linux frees an address space before it closes the descriptors, which takes about 100 ms for
- * each gigabyte, and clients wait meanwhile. So a child process shares the address space, and frees
- * it afterwards. The child only reads from a pipe, whose other end closes with the sockets. It
- * takes no memory, although {@code ps} shows the parent's. See journal/login-storm.md.
+ * each gigabyte, and clients and peers wait meanwhile. So a child process shares the address space,
+ * and frees it afterwards. The child runs no Java code, only four system calls: two close its
+ * copies of the descriptors, one reads from a pipe whose other end closes with the sockets, and one
+ * exits. It takes no memory, although {@code ps} shows the parent's. See
+ * journal/killed-node-sockets.md.
  */
 public final class AddressSpaceHolder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AddressSpaceHolder.class);
   private static final int CLONE_VM = 0x100;
   private static final int O_CLOEXEC = 0x80000;
   private static final int SIG_BLOCK = 0;
-  private static final int FULL_BUFFERING = 0;
   private static final long SIGNAL_SET_BYTES = 128;
-  private static final long BUFFER_BYTES = 128;
-  private static final long STACK_BYTES = 256 << 10;
-  private static final long STACK_ALIGNMENT = 16;
+  private static final long STACK_BYTES = 16 << 10;
+  private static final long ALIGNMENT = 16;
 
   /** SIGILL, SIGBUS, SIGFPE and SIGSEGV, which the JVM raises in Java code and must handle. */
   private static final List<Integer> SYNCHRONOUS_SIGNALS = List.of(4, 7, 8, 11);
 
-  private static final MethodHandle CLONE =
-      getFunction("clone", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS));
+  // The size and fields of ucontext_t hold for these architectures.
+  private static final Set<String> ARCHITECTURES = Set.of("amd64", "aarch64");
+  private static final long MAX_CONTEXT_BYTES = 8 << 10;
+  private static final long NEXT_CONTEXT_OFFSET = 8;
+  private static final long STACK_ADDRESS_OFFSET = 16;
+  private static final long STACK_SIZE_OFFSET = 32;
 
   private AddressSpaceHolder() {}
 
-  /** Starts the child, unless the system lacks or refuses one of the calls. Call it once. */
+  /** Starts the child, or logs that the system lacks or refuses one of the calls. Call it once. */
   public static void startChild() {
-    MemorySegment pipe = Arena.global().allocate(JAVA_INT, 2);
-    if (!DescriptorTable.canUnshare()
-        || callIntFunction(
-                getFunction("pipe2", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT)),
-                pipe,
-                O_CLOEXEC)
-            != 0) {
-      return;
-    }
-    Semaphore started = new Semaphore(0);
+    CompletableFuture<Void> started = new CompletableFuture<>();
     Thread.ofPlatform()
         .name("memory-holder")
         .daemon()
         .start(() -> {
           try {
-            cloneProcess(pipe.get(JAVA_INT, 0));
-          } finally {
-            started.release();
+            cloneProcess();
+          } catch (RuntimeException | Error e) {
+            started.completeExceptionally(e);
+            return;
           }
-          // The child uses this thread's thread-local storage.
-          while (true) {
-            LockSupport.park();
-          }
+          started.complete(null);
+          // The child uses this thread's thread-local storage, which ends with the thread.
+          new Semaphore(0).acquireUninterruptibly();
         });
-    started.acquireUninterruptibly();
+    try {
+      started.join();
+    } catch (CompletionException e) {
+      LOGGER.warn(
+          "cannot start the memory-holder process, so a kill of this node is noticed up to a"
+              + " second later: {}",
+          e.getMessage());
+    }
   }
 
-  /**
-   * The child inherits this thread's name, signal mask and descriptors. It can run only one C
-   * function of one argument, which must not allocate or lock.
-   */
-  private static void cloneProcess(int readDescriptor) {
-    MemorySegment stream =
-        (MemorySegment)
-            callFunction(
-                getFunction("fdopen", FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS)),
-                readDescriptor,
-                Arena.global().allocateFrom("r"));
-    if (stream.address() == 0) {
-      return;
+  /** The child inherits this thread's name and signal mask. */
+  private static void cloneProcess() {
+    String architecture = System.getProperty("os.arch");
+    if (!ARCHITECTURES.contains(architecture)) {
+      throw new UnsupportedOperationException("unsupported architecture " + architecture);
     }
+    // A child that could not close its descriptors would never exit. This needs Linux 5.9.
+    callChecked("close_range", Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+    blockAsynchronousSignals();
+    MemorySegment pipe = allocateMemory(2 * Integer.BYTES);
+    callChecked("pipe2", pipe, O_CLOEXEC);
+    int readDescriptor = pipe.get(JAVA_INT, 0);
+
+    // From the last call to the first.
+    MemorySegment calls = prependCall(NULL, "_exit", 0, 0, 0);
+    calls = prependCall(calls, "read", readDescriptor, allocateMemory(1).address(), 1);
+    calls = prependCall(calls, "close_range", readDescriptor + 1L, Integer.MAX_VALUE, 0);
+    calls = prependCall(calls, "close_range", 0, Math.max(readDescriptor - 1L, 0), 0);
+    MemorySegment stackTop = allocateMemory(STACK_BYTES).asSlice(STACK_BYTES);
+    callChecked("clone", Libc.getAddress("setcontext"), stackTop, CLONE_VM, calls);
+  }
+
+  /** Returns a context that calls the C function {@code name}, and then enters {@code next}. */
+  private static MemorySegment prependCall(
+      MemorySegment next, String name, long first, long second, long third) {
+    MemorySegment context = allocateMemory(MAX_CONTEXT_BYTES);
+    callChecked("getcontext", context);
+    context.set(ADDRESS, NEXT_CONTEXT_OFFSET, next);
+    context.set(ADDRESS, STACK_ADDRESS_OFFSET, allocateMemory(STACK_BYTES));
+    context.set(JAVA_LONG, STACK_SIZE_OFFSET, STACK_BYTES);
     callFunction(
         getFunction(
-            "setvbuf", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG)),
-        stream,
-        Arena.global().allocate(BUFFER_BYTES),
-        FULL_BUFFERING,
-        BUFFER_BYTES);
-    blockAsynchronousSignals();
-    MemorySegment function = Libc.getAddress("fgetc_unlocked");
-    MemorySegment stackTop =
-        Arena.global().allocate(STACK_BYTES, STACK_ALIGNMENT).asSlice(STACK_BYTES);
-    // This call fails with EINVAL. It links the next one while classes can still be loaded.
-    callFunction(CLONE, NULL, NULL, 0, NULL);
-    if (DescriptorTable.tryUnshare(readDescriptor)) {
-      callFunction(CLONE, function, stackTop, CLONE_VM, stream);
-    }
+            "makecontext",
+            FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(3)),
+        context,
+        Libc.getAddress(name),
+        3,
+        first,
+        second,
+        third);
+    return context;
   }
 
   /** A signal to the process group must not run one of the JVM's handlers in the child. */
   private static void blockAsynchronousSignals() {
-    MemorySegment signals = Arena.global().allocate(SIGNAL_SET_BYTES, Long.BYTES);
-    callFunction(getFunction("sigfillset", FunctionDescriptor.of(JAVA_INT, ADDRESS)), signals);
-    MethodHandle deleteSignal =
-        getFunction("sigdelset", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-    SYNCHRONOUS_SIGNALS.forEach(signal -> callFunction(deleteSignal, signals, signal));
-    callFunction(
-        getFunction("pthread_sigmask", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, ADDRESS)),
-        SIG_BLOCK,
-        signals,
-        NULL);
+    MemorySegment signals = allocateMemory(SIGNAL_SET_BYTES);
+    callChecked("sigfillset", signals);
+    SYNCHRONOUS_SIGNALS.forEach(signal -> callChecked("sigdelset", signals, signal));
+    callChecked("sigprocmask", SIG_BLOCK, signals, NULL);
+  }
+
+  /** Calls a C function whose {@code arguments} are ints and pointers, and that fails with -1. */
+  private static void callChecked(String name, Object... arguments) {
+    MemoryLayout[] layouts = new MemoryLayout[arguments.length];
+    Arrays.setAll(layouts, index -> arguments[index] instanceof Integer ? JAVA_INT : ADDRESS);
+    if (callIntFunction(getFunction(name, FunctionDescriptor.of(JAVA_INT, layouts)), arguments)
+        == -1) {
+      throw new IllegalStateException(name + " failed");
+    }
+  }
+
+  /** The child outlives every other arena. */
+  private static MemorySegment allocateMemory(long byteCount) {
+    return Arena.global().allocate(byteCount, ALIGNMENT);
   }
 }

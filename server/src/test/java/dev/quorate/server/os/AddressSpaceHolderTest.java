@@ -3,7 +3,6 @@ package dev.quorate.server.os;
 import static dev.quorate.server.os.TestProcesses.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,10 +10,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AddressSpaceHolderTest {
@@ -36,8 +39,7 @@ class AddressSpaceHolderTest {
   }
 
   @BeforeEach
-  void startParent() throws IOException {
-    assumeTrue(DescriptorTable.canUnshare());
+  void startParent() throws Exception {
     parent = TestProcesses.startJvm(EchoServer.class);
     socket =
         new Socket(
@@ -45,6 +47,9 @@ class AddressSpaceHolderTest {
     socket.setSoTimeout(30_000);
     assertEcho();
     holder = parent.children().findFirst().orElseThrow();
+    while (listHolderDescriptors().size() > 1) {
+      Thread.sleep(10);
+    }
   }
 
   @AfterEach
@@ -94,6 +99,35 @@ class AddressSpaceHolderTest {
     waitUntilHolderExits();
 
     assertEcho();
+  }
+
+  @Test
+  void holdsOnlyItsPipe() throws IOException {
+    assertThat(Files.readSymbolicLink(listHolderDescriptors().getFirst()).toString())
+        .startsWith("pipe:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TERM", "KILL"})
+  void exitsAfterSignalEndsParent(String signal) throws Exception {
+    runCommand("kill -%s %d".formatted(signal, parent.pid()));
+
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    waitUntilHolderExits();
+  }
+
+  @Test
+  void survivesPauseOfBothProcesses() throws Exception {
+    runCommand("kill -STOP %d %d && kill -CONT %1$d %2$d".formatted(parent.pid(), holder.pid()));
+
+    assertEcho();
+    assertThat(holderHasAddressSpace()).isTrue();
+  }
+
+  private List<Path> listHolderDescriptors() throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + holder.pid() + "/fd"))) {
+      return descriptors.toList();
+    }
   }
 
   private void assertEcho() throws IOException {

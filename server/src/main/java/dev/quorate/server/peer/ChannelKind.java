@@ -12,8 +12,6 @@ public enum ChannelKind {
   FORWARDING,
   /** One administrative request and its response. */
   ADMIN,
-  /**
-   * Nothing but its closing; see {@link ExitSignal}. Version 0.1.0 refuses it, which is harmless.
-   */
+  /** Only older versions open it. It has no acceptor, and they ignore the refusal. */
   EXIT_SIGNAL
 }

@@ -91,7 +91,6 @@ public final class PeerLinks {
   private final Map<Integer, Link> links = new HashMap<>();
   private final List<Channel> unflushedChannels = new ArrayList<>();
   private final AppendCompressor compressor = new AppendCompressor();
-  private final boolean signalsExit = ExitSignal.isSupported();
   private Set<Integer> memberIds = Set.of();
 
   public PeerLinks(
@@ -105,7 +104,6 @@ public final class PeerLinks {
   /** Accepts channels, and from now on reopens closed ones. */
   public void start() {
     KINDS.forEach(kind -> endpoint.setAcceptor(kind, eventLoop, this::acceptChannel));
-    endpoint.setAcceptor(ChannelKind.EXIT_SIGNAL, eventLoop, this::acceptExitSignal);
     eventLoop.scheduleWithFixedDelay(this::connectPeers, 0, RECONNECT_MILLIS, MILLISECONDS);
   }
 
@@ -228,38 +226,6 @@ public final class PeerLinks {
     Connection connection = openConnection(channel, hello);
     link.outbound.put(hello.kind(), connection);
     channel.closeFuture().addListener(_ -> link.outbound.remove(hello.kind(), connection));
-    if (signalsExit && hello.kind() == ChannelKind.CONTROL) {
-      // If this fails, the peer still sees the other channels close.
-      endpoint
-          .openChannel(hello.senderId(), ChannelKind.EXIT_SIGNAL, eventLoop, (_, _) -> {})
-          .thenAcceptAsync(ExitSignal::takeSocket, eventLoop);
-    }
-  }
-
-  /**
-   * Ties an exit signal to the peer's control channel: when one closes, so does the other. The log
-   * channel closes too, since a late message would make this node follow a dead coordinator again.
-   */
-  private void acceptExitSignal(Hello hello, Channel channel) {
-    Link link = getLink(hello.senderId());
-    Connection control = link.inbound.get(ChannelKind.CONTROL);
-    if (control == null || control.hello().processId() != hello.processId()) {
-      channel.close();
-      return;
-    }
-    channel
-        .pipeline()
-        .addLast(
-            new IdleStateHandler(0, idleTimeoutMillis, 0, MILLISECONDS),
-            new MessageReader(hello.senderId()));
-    control.channel().closeFuture().addListener(_ -> channel.close());
-    channel
-        .closeFuture()
-        .addListener(_ -> {
-          if (control.channel().isOpen()) {
-            List.copyOf(link.inbound.values()).forEach(inbound -> inbound.channel().close());
-          }
-        });
   }
 
   private void acceptChannel(Hello hello, Channel channel) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.replication.IncarnationVector;
@@ -23,19 +22,12 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -45,8 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.NullSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class PeerLinksTest implements PeerLinks.Listener {
@@ -83,53 +73,6 @@ class PeerLinksTest implements PeerLinks.Listener {
     Channel first = acceptedChannels.take();
     assertThat(first.closeFuture().await(10, SECONDS)).isTrue();
     assertThat(acceptedChannels.poll(10, SECONDS)).isNotNull();
-  }
-
-  @ParameterizedTest
-  @NullSource
-  @ValueSource(strings = "a cluster secret of sufficient length")
-  void holdsExitSignalInPrivateDescriptorTableUntilPeerCloses(String secret) throws Exception {
-    assumeThat(ExitSignal.isSupported()).isTrue();
-    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
-    BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
-    PeerEndpoint peer = endpoints.createEndpoint(1, 7, secret);
-    peer.setAcceptor(
-        ChannelKind.EXIT_SIGNAL, eventLoops, (_, channel) -> acceptedChannels.add(channel));
-    peer.startListening(eventLoops);
-    Channel opened =
-        endpoints
-            .createEndpoint(2, 7, secret)
-            .openChannel(1, ChannelKind.EXIT_SIGNAL, eventLoops.next(), (_, _) -> {})
-            .join();
-    Path descriptor = Path.of("fd", String.valueOf(((UnixChannel) opened).fd().intValue()));
-    Path socket = Files.readSymbolicLink(Path.of("/proc/self").resolve(descriptor));
-
-    eventLoops.execute(() -> ExitSignal.takeSocket(opened));
-
-    Channel accepted = acceptedChannels.take();
-    waitUntil(() -> countThreadsHolding(descriptor, socket) == 1);
-    assertThat(accepted.closeFuture().await(200, MILLISECONDS)).isFalse();
-    accepted.close();
-    waitUntil(() -> countThreadsHolding(descriptor, socket) == 0);
-  }
-
-  @Test
-  void closedExitSignalDisconnectsPeerWhoseOtherChannelsAreOpen() throws Exception {
-    TestEndpoints endpoints = TestEndpoints.createOnFreePort();
-    PeerEndpoint endpoint = endpoints.createEndpoint(1, 7, null);
-    PeerLinks links = new PeerLinks(endpoint, eventLoops.next(), 60_000, this);
-    eventLoops.submit(links::start).sync();
-    endpoint.startListening(eventLoops);
-    PeerEndpoint peer = endpoints.createEndpoint(2, 7, null);
-    List<Channel> channels =
-        Stream.of(ChannelKind.CONTROL, ChannelKind.LOG, ChannelKind.EXIT_SIGNAL)
-            .map(kind -> peer.openChannel(1, kind, eventLoops.next(), (_, _) -> {}).join())
-            .toList();
-
-    channels.getLast().close();
-
-    assertThat(disconnectedIds.take()).isEqualTo(2);
-    waitUntil(() -> channels.stream().noneMatch(Channel::isOpen));
   }
 
   @ParameterizedTest
@@ -273,26 +216,6 @@ class PeerLinksTest implements PeerLinks.Listener {
             LogEvent.of(1, 3, 9, EventStatus.ACTIVE, payload));
     return new PeerMessage(
         2, 1, IncarnationVector.EMPTY, new MessageBody.Append(1, new LogPosition(1, 1), events, 1));
-  }
-
-  private static int countThreadsHolding(Path descriptor, Path socket) throws IOException {
-    int count = 0;
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      for (Path thread : threads) {
-        try {
-          count += Files.readSymbolicLink(thread.resolve(descriptor)).equals(socket) ? 1 : 0;
-        } catch (FileSystemException _) {
-          // The thread has ended, or its table has no such descriptor.
-        }
-      }
-    }
-    return count;
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(10);
-    }
   }
 
   @Override

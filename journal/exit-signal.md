@@ -4,6 +4,8 @@
 - Decision: A socket in a private descriptor table closes before a killed process frees its memory
 - Measured: Outage from 399-568 ms to 86-121
 
+It has since been [removed](killed-node-sockets.md).
+
 ## Problem
 
 A closed connection starts an election at once, and a takeover took 50 to 65 ms. Yet the write outage after SIGKILL

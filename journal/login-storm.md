@@ -4,6 +4,8 @@
 - Decision: Keep the heap from growing in a backlog, never starve the collector, and close a killed node's sockets at once. Leave the login itself as it is
 - Measured: On separate machines, the longest wait after a kill from 7-17 s to 1.3-2.0 s. After the loss of a zone, from 25-40 s and up to ten elections to 4.8-5.6 s and one
 
+Since then, [pre-touching](heap-pre-touch.md) has replaced the two heap classes, and the holder has been [rewritten](killed-node-sockets.md).
+
 ## Problem
 
 With 34,000 pgjdbc connections at 12,000 writes a second, the clients of a dead node waited [5.5 to 13 s on one host](whole-load.md), and

@@ -10,6 +10,7 @@ import dev.quorate.server.admin.Administration;
 import dev.quorate.server.diagnostics.DiagnosticTransport;
 import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.server.loops.LoopCounts;
+import dev.quorate.server.loops.LoopScheduling;
 import dev.quorate.server.loops.SharedLoopGroup;
 import dev.quorate.server.peer.ChannelKind;
 import dev.quorate.server.replica.DataDirectory;
@@ -58,12 +59,15 @@ final class NodeRuntime implements NodeContext, AutoCloseable {
     this.resources = resources;
     administration =
         resources.add(new Administration(config.nodeId(), directory, replica, registry));
+    int loopCount =
+        Integer.getInteger(
+            "quorate.sqlThreads",
+            LoopCounts.chooseDefault(
+                Runtime.getRuntime().availableProcessors(), config.cluster(), config.nodeId()));
     sqlLoops =
         SharedLoopGroup.start(
-            Integer.getInteger(
-                "quorate.sqlThreads",
-                LoopCounts.chooseDefault(
-                    Runtime.getRuntime().availableProcessors(), config.cluster(), config.nodeId())),
+            loopCount,
+            LoopScheduling.readFrom(System.getProperties(), loopCount),
             new DefaultThreadFactory("sql", true));
     resources.addAction(
         () -> sqlLoops.shutdownGracefully(0, 2_000, MILLISECONDS).syncUninterruptibly());

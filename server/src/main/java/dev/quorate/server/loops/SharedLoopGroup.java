@@ -68,14 +68,19 @@ public final class SharedLoopGroup extends MultiThreadIoEventLoopGroup {
     policy = new ThreadCountPolicy(loopCount, Runtime.getRuntime().availableProcessors());
   }
 
-  /** Starts a group that adjusts its number of threads by {@link ThreadCountPolicy}. */
-  public static SharedLoopGroup start(int loopCount, ThreadFactory threadFactory) {
+  /** Starts a group that adjusts its threads to the load, as far as {@code scheduling} allows. */
+  public static SharedLoopGroup start(
+      int loopCount, LoopScheduling scheduling, ThreadFactory threadFactory) {
     SharedLoopGroup group = new SharedLoopGroup(loopCount, threadFactory);
-    group.scheduleSamples(group::adjustThreadCount);
-    LoopPinner pinner =
-        new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()), SYSTEM::getProcessCpuTime);
-    group.scheduleSamples(
-        () -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
+    if (scheduling.mayShare()) {
+      group.scheduleSamples(group::adjustThreadCount);
+    }
+    if (scheduling.mayPin()) {
+      LoopPinner pinner =
+          new LoopPinner(Math.toIntExact(ProcessHandle.current().pid()), SYSTEM::getProcessCpuTime);
+      group.scheduleSamples(
+          () -> pinner.adjustAffinity(group.listPinnableThreads(), System.nanoTime()));
+    }
     return group;
   }
 

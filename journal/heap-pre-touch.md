@@ -23,6 +23,9 @@ A test program with a maximum heap of 9 GiB retains arrays on two threads, at up
 Neither machine showed the stall itself: no allocation waited over 12 ms. It needs a hypervisor that supplies memory at about 300 MB a second, as on the separate machines.
 There, pre-touched heaps had no stall in [five](reconnect-storm.md#five-machines) and [two](login-storm.md#changes) trials, and delayed the start by 5 to 20 s.
 
+Doing nothing was tried once more on those machines. Nodes without either class survived one kill of the coordinator with a longest wait of 1.0 s, but no backlog formed, and the heap peaked at 2.9 GB, under its soft limit.
+In the same run, the load generator's growing heap took 25% of its CPU during a storm of logins, so the cost of growth is still there.
+
 | Other option | Verdict |
 |---|---|
 | `-Xms` alone | It allocates the pages, but maps none, and a kernel without `init_on_alloc` does not touch them |

@@ -20,7 +20,7 @@ Five nodes with four cores each on a 32-core virtual machine, 300,000 shipments,
 | Load | Figure of two followers: median (range) | Pinned | Not pinned | Windows that pinning won |
 |---|---|---|---|---|
 | 16,000 writes a second | p99, ms | 16.0 (12.3-83.2) | 23.5 (18.2-100.4) | 16 of 16 |
-| | p50, ms | 6.5 (5.5-7.7) | 7.1 (6.1-9.9) | 13 of 16 |
+| | p50, ms | 6.5 (5.5-7.7) | 7.1 (6.1-9.9) | 12 of 16 |
 | Closed loop | Writes a second | 12,018 (9,793-12,846) | 10,908 (7,948-11,945) | 9 of 9 |
 | | p99, ms | 28.4 (24.8-38.4) | 32.9 (30.1-45.5) | 7 of 9 |
 

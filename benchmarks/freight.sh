@@ -2,7 +2,7 @@
 # Runs the freight company's whole load on five local nodes, through pgjdbc with TLS and SCRAM: 110 million shipments,
 # 34,000 connections, 12,000 writes, 3,000 reads and one batch a second. It ends with the invariants, and one line for each trial.
 #
-#   freight.sh [TRIAL...]    steady, kill, pause, kill-follower or pause-follower; default: steady kill
+#   freight.sh [TRIAL...]    steady, overload, kill, pause, kill-follower or pause-follower; default: steady kill
 #   freight.sh load          only fills DATA_DIRECTORY
 #
 # All trials share the clients and one warm-up. A fault begins in a batch. README.md describes the variables and the figures.
@@ -13,7 +13,7 @@ benchmark_directory=$(dirname "$(readlink -f "$0")")
 source "$benchmark_directory/nodes.sh"
 (($# > 0)) || set -- steady kill
 for trial in "$@"; do
-    [[ $trial =~ ^(load|steady|kill|pause|kill-follower|pause-follower)$ ]] || { echo "unknown trial: $trial" >&2 && exit 2; }
+    [[ $trial =~ ^(load|steady|overload|kill|pause|kill-follower|pause-follower)$ ]] || { echo "unknown trial: $trial" >&2 && exit 2; }
 done
 connection_count=${CONNECTIONS:-34000} write_rate=${WRITE_RATE:-12000} warmup_seconds=${WARMUP_SECONDS:-120}
 first_port=${SQL_PORT:-5441} work_directory=$(mktemp -d)
@@ -104,15 +104,16 @@ print_timeline() {
 }
 
 # run_phase NAME FAULTY_NODE FAULT_COMMAND COMMAND...: lasts as long as COMMAND, and prints a line of figures.
+# It changes the load of each client process to $load, and afterwards to $next_load, if the caller has set those.
 run_phase() {
-    local phase_directory name=$((++phase_count))-$1 node pid process first_term summary observer=$(($2 % 5 + 1))
+    local phase_directory name=$((++phase_count))-$1 node pid process first_term observer=$(($2 % 5 + 1))
     phase_directory=$(mktemp -d -p "$work_directory") first_term=$(get_status_field "$observer" term)
-    write_phase "$name" "$3"
+    write_phase "$name ${load:-}" "$3"
     for node in "${nodes[@]}"; do
         ((node == $2)) || { poll_request_waits "$node" >"$phase_directory/waits$node.log" & monitor_pids+=($!); }
     done
     "${@:4}"
-    write_phase "$name-ended"
+    write_phase "$name-ended ${next_load:-}"
     touch "$phase_directory/stop"
     for pid in "${monitor_pids[@]}"; do
         wait "$pid" || { echo "PROFILE_COMMAND failed, or a node reported no metrics, so that longest_node_wait_ms may be too low." >&2 && exit_code=1; }
@@ -160,12 +161,37 @@ recover_node() {
     sleep "${RECOVERY_SECONDS:-10}"
 }
 
+# format_rate WRITES_PER_SECOND: the load of one client process, reads included.
+format_rate() { echo "rate=$(($1 * 5 / 4 / process_count))"; }
+
+get_write_rate() { grep -oP 'write_tps=\K[0-9]+' <<<"$summary"; }
+
+# The capacity is the best of several closed loops, in which the connections take turns. The end of a burst cancels its backlog in the clients.
+run_overload_trial() {
+    local load next_load count percent capacity=0 seconds=${BURST_SECONDS:-20}
+    for count in ${CAPACITY_CONCURRENCY:-400 800 1600 3200}; do
+        load=concurrency=$((count / process_count))
+        run_phase "capacity-$count" 0 '' measure_trial capacity "${CAPACITY_SECONDS:-10}"
+        ((capacity > $(get_write_rate))) || capacity=$(get_write_rate)
+    done
+    next_load=$(format_rate "$write_rate")
+    for percent in ${BURST_PERCENT:-130 400}; do
+        load=$(format_rate $((capacity * percent / 100)))
+        run_phase "burst-$percent" 0 '' measure_trial burst "$seconds"
+        echo "offered=$((capacity * percent / 100)) capacity=$capacity committed_percent=$(($(get_write_rate) * 100 / capacity))"
+        # The cluster has 5 s to become normal.
+        sleep 4
+        load='' next_load='' run_phase after-burst 0 '' sleep "${RECOVERY_SECONDS:-10}"
+    done
+}
+
 run_trial() {
     local coordinator follower faulty_node=0 fault_command='' seconds=${FAULT_SECONDS:-20}
     coordinator=$(get_status_field 1 coordinator_id)
     # A follower that has had a fault has no clients, so each trial takes the next.
     follower=$(((coordinator + follower_fault_count % 4) % 5 + 1))
     case $1 in
+    overload) run_overload_trial; return ;;
     steady) seconds=${STEADY_SECONDS:-600} ;;
     kill | pause) faulty_node=$coordinator ;;&
     *-follower) faulty_node=$follower follower_fault_count=$((follower_fault_count + 1)) ;;&

@@ -101,7 +101,8 @@ public final class BenchCommand {
         paramLabel = "FILE",
         description = {
           "After the warm-up, print a summary whenever FILE changes, and stop when it is empty. Its"
-              + " first line names the phase, and any further lines are a --fault-command."
+              + " first line names the phase, and any further lines are a --fault-command. After the"
+              + " name, rate=PER_SECOND or concurrency=COUNT replaces the load and its backlog."
         })
     @Nullable Path phaseFile;
 

@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the workload: a thread for each client, while the calling thread takes samples. */
@@ -43,7 +44,7 @@ final class LedgerRun {
 
   private record Worker(
       LedgerClient client,
-      ArrivalSchedule schedule,
+      Supplier<ArrivalSchedule> schedule,
       Function<CommitHistory, LedgerTransaction> source) {}
 
   private final Target target;
@@ -56,6 +57,10 @@ final class LedgerRun {
   private final List<ClientLoop> loops = new ArrayList<>();
   private final Map<LedgerClient, Thread> workerThreads = new ConcurrentHashMap<>();
   private final HostFailures hostFailures = new HostFailures(this::wakeClientsOf);
+
+  /** That of the --clients, which a phase can replace. */
+  private volatile ArrivalSchedule mainSchedule;
+
   private volatile long originNanos;
   private volatile Runnable batchListener = () -> {};
   private BiConsumer<Long, Long> writeListener = (_, _) -> {};
@@ -76,6 +81,7 @@ final class LedgerRun {
     this.workload = workload;
     this.warmupNanos = warmup.toNanos();
     this.endNanos = warmup.plus(duration).toNanos();
+    mainSchedule = new ArrivalSchedule(workload.rate, workload.rampSeconds, true);
   }
 
   /** Sets what the batch client runs between each 5,000-row update and its commit. */
@@ -112,9 +118,16 @@ final class LedgerRun {
   void setPhaseFile(Path phaseFile, PrintStream output) {
     PhaseReporter reporter =
         new PhaseReporter(
-            phaseFile, measurements, new HostReport(target.hosts), workload.batchRate > 0, output);
+            phaseFile, measurements, new HostReport(target.hosts), workload.batchRate > 0, this::changeLoad, output);
     phaseReporter = reporter;
     batchListener = reporter::injectFault;
+  }
+
+  private void changeLoad(String load) {
+    ArrivalSchedule previous = mainSchedule;
+    mainSchedule = ArrivalSchedule.parse(load, getElapsedNanos());
+    previous.close();
+    workerThreads.values().forEach(LockSupport::unpark);
   }
 
   long getElapsedNanos() {
@@ -136,19 +149,14 @@ final class LedgerRun {
       throws SQLException, IOException, InterruptedException {
     TransactionMix mix = new TransactionMix(workload, LedgerLoader.readShipmentCount(target));
     loops.addAll(ClientLoop.startLoops(workload.loopCount, workload.clientCount));
-    addWorkers(
-        workload.clientCount,
-        new ArrivalSchedule(workload.rate, workload.rampSeconds, true),
-        mix::drawTransaction);
+    addWorkers(workload.clientCount, () -> mainSchedule, mix::drawTransaction);
     if (workload.readRate > 0) {
       ArrivalSchedule schedule = new ArrivalSchedule(workload.readRate, workload.rampSeconds, true);
-      addWorkers(workload.readClientCount, schedule, _ -> mix.drawTrack());
+      addWorkers(workload.readClientCount, () -> schedule, _ -> mix.drawTrack());
     }
     if (workload.batchRate > 0) {
-      addWorkers(
-          1,
-          new ArrivalSchedule(workload.batchRate, workload.rampSeconds, false),
-          _ -> mix.drawBatch(() -> batchListener.run()));
+      ArrivalSchedule schedule = new ArrivalSchedule(workload.batchRate, workload.rampSeconds, false);
+      addWorkers(1, () -> schedule, _ -> mix.drawBatch(() -> batchListener.run()));
     }
     try (Writer hostTimeline =
         hostTimelineFile == null
@@ -175,7 +183,7 @@ final class LedgerRun {
   }
 
   private void addWorkers(
-      int count, ArrivalSchedule schedule, Function<CommitHistory, LedgerTransaction> source) {
+      int count, Supplier<ArrivalSchedule> schedule, Function<CommitHistory, LedgerTransaction> source) {
     for (int index = 0; index < count; index++) {
       ClientLoop loop =
           loops.isEmpty() ? null : loops.get(workers.size() / target.hosts.size() % loops.size());
@@ -217,33 +225,19 @@ final class LedgerRun {
         ThreadLocalRandom.current().nextLong(REBALANCE_NANOS * (workload.useWrapper ? 2 : 1));
     long lastRebalanceNanos = -1;
     try {
-      long arrivalNanos;
-      while ((arrivalNanos = worker.schedule().takeArrival(getElapsedNanos())) < endNanos) {
-        HostMeasurements idleHost = worker.client().getHostMeasurements();
-        long startNanos = idleUntil(worker.client(), arrivalNanos);
-        if (arrivalNanos >= endNanos) {
-          return;
-        }
-        if (startNanos > endNanos + DRAIN_NANOS) {
-          measurements.recordDropped();
-          continue;
-        }
-        LedgerTransaction transaction = worker.source().apply(worker.client().getHistory());
-        HostMeasurements startHost = worker.client().getHostMeasurements();
-        boolean committed = worker.client().run(transaction);
-        long finishNanos = getElapsedNanos();
-        measurements.recordTransaction(
-            transaction, committed, arrivalNanos, startNanos, finishNanos);
-        if (!(transaction instanceof LedgerTransaction.Batch)) {
-          startHost.recordTransaction(finishNanos - startNanos);
-          idleHost.recordLatency(finishNanos - arrivalNanos);
-        }
-        if (committed && !(transaction instanceof LedgerTransaction.Track)) {
-          writeListener.accept(startNanos, finishNanos);
+      while (true) {
+        ArrivalSchedule schedule = worker.schedule().get();
+        schedule.acquireTurn();
+        try {
+          if (!runNextArrival(worker, schedule)) {
+            return;
+          }
+        } finally {
+          schedule.releaseTurn();
         }
         long rebalanceNanos = phaseReporter == null ? -1 : phaseReporter.getRebalanceNanos();
         if (rebalanceNanos > lastRebalanceNanos
-            && finishNanos > rebalanceNanos + rebalanceDelayNanos) {
+            && getElapsedNanos() > rebalanceNanos + rebalanceDelayNanos) {
           lastRebalanceNanos = rebalanceNanos;
           worker.client().rebalance();
         }
@@ -251,6 +245,37 @@ final class LedgerRun {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Returns false if that arrival is past the end of the run. */
+  private boolean runNextArrival(Worker worker, ArrivalSchedule schedule)
+      throws InterruptedException {
+    long arrivalNanos = schedule.takeArrival(getElapsedNanos());
+    HostMeasurements idleHost = worker.client().getHostMeasurements();
+    long startNanos = idleUntil(worker.client(), schedule, arrivalNanos);
+    if (schedule.isClosed()) {
+      return true;
+    }
+    if (arrivalNanos >= endNanos) {
+      return false;
+    }
+    if (startNanos > endNanos + DRAIN_NANOS) {
+      measurements.recordDropped();
+      return true;
+    }
+    LedgerTransaction transaction = worker.source().apply(worker.client().getHistory());
+    HostMeasurements startHost = worker.client().getHostMeasurements();
+    boolean committed = worker.client().run(transaction);
+    long finishNanos = getElapsedNanos();
+    measurements.recordTransaction(transaction, committed, arrivalNanos, startNanos, finishNanos);
+    if (!(transaction instanceof LedgerTransaction.Batch)) {
+      startHost.recordTransaction(finishNanos - startNanos);
+      idleHost.recordLatency(finishNanos - arrivalNanos);
+    }
+    if (committed && !(transaction instanceof LedgerTransaction.Track)) {
+      writeListener.accept(startNanos, finishNanos);
+    }
+    return true;
   }
 
   private void wakeClientsOf(String host) {
@@ -261,11 +286,11 @@ final class LedgerRun {
     });
   }
 
-  private long idleUntil(LedgerClient client, long arrivalNanos) throws InterruptedException {
+  private long idleUntil(LedgerClient client, ArrivalSchedule schedule, long arrivalNanos) throws InterruptedException {
     while (true) {
       client.reconnectIfHostFailed();
       long nowNanos = getElapsedNanos();
-      if (nowNanos >= arrivalNanos || arrivalNanos >= endNanos) {
+      if (nowNanos >= arrivalNanos || arrivalNanos >= endNanos || schedule.isClosed()) {
         return nowNanos;
       }
       LockSupport.parkNanos(arrivalNanos - nowNanos);

@@ -6,12 +6,13 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a run into the phases that a script writes to a file, and prints a summary of each. Many
- * faults can then share one warm-up. The file's first line names the phase, and any further lines
- * are its fault command. An empty file ends the run. In a phase named {@code rebalance}, the
+ * faults can then share one warm-up. The file's first line names the phase, and may add a load for
+ * {@link ArrivalSchedule#parse}. Any further lines are its fault command. An empty file ends the run. In a phase named {@code rebalance}, the
  * clients return to their initial hosts, so that the next fault meets evenly loaded nodes.
  *
  * <p>Only the sampling thread calls it, apart from {@link #injectFault} and {@link
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class PhaseReporter {
   private static final class Phase {
     final String description;
+    final String name;
+    final @Nullable String load;
     final long startNanos;
     final boolean isRebalance;
     final @Nullable FaultCommand fault;
@@ -33,6 +36,9 @@ final class PhaseReporter {
       this.startNanos = startNanos;
       isRebalance = description.strip().equals("rebalance");
       String[] parts = description.strip().split("\n", 2);
+      String[] heading = parts[0].strip().split(" +", 2);
+      name = heading[0];
+      load = heading.length == 2 ? heading[1] : null;
       fault = parts.length == 2 ? new FaultCommand(parts[1]) : null;
     }
   }
@@ -41,6 +47,7 @@ final class PhaseReporter {
   private final Measurements measurements;
   private final HostReport hostReport;
   private final boolean injectsFaults;
+  private final Consumer<String> loadListener;
   private final PrintStream output;
   private volatile @Nullable Phase phase;
 
@@ -50,11 +57,13 @@ final class PhaseReporter {
       Measurements measurements,
       HostReport hostReport,
       boolean injectsFaults,
+      Consumer<String> loadListener,
       PrintStream output) {
     this.file = file;
     this.measurements = measurements;
     this.hostReport = hostReport;
     this.injectsFaults = injectsFaults;
+    this.loadListener = loadListener;
     this.output = output;
   }
 
@@ -93,6 +102,9 @@ final class PhaseReporter {
       Phase next = new Phase(description, nowNanos);
       measurements.setWriteAttempts(next.fault == null ? null : next.writeAttempts);
       phase = next;
+      if (next.load != null) {
+        loadListener.accept(next.load);
+      }
     }
     return true;
   }
@@ -124,14 +136,14 @@ final class PhaseReporter {
                     ended.startNanos,
                     endNanos)
                 .formatSummary();
-    String name = ended.description.strip().lines().findFirst().orElseThrow();
     output.println(
         "phase="
-            + name
+            + ended.name
             + " "
             + result.formatFigures()
             + " "
             + delays
+ + " batches=" + ended.total.batches().getTotalCount()
             + " "
             + hostReport.formatFields(ended.total.hosts()));
     if (injectsFaults && ended.fault != null) {

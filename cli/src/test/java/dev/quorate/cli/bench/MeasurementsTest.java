@@ -88,6 +88,14 @@ class MeasurementsTest {
   }
 
   @Test
+  void rateOfAPhaseStartsWithoutABacklog() {
+    ArrivalSchedule schedule = ArrivalSchedule.parse("rate=1000", 60_000 * MILLIS);
+
+    assertThat(schedule.takeArrival(0)).isBetween(60_000 * MILLIS, 61_000 * MILLIS);
+    assertThat(ArrivalSchedule.parse("concurrency=2", 0).takeArrival(MILLIS)).isEqualTo(MILLIS);
+  }
+
+  @Test
   void rampReachesTheFullRateAtItsEnd() {
     ArrivalSchedule schedule = new ArrivalSchedule(1_000, 2, false);
     int[] arrivalCounts = new int[3];

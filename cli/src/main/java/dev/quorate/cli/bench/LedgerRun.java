@@ -118,7 +118,12 @@ final class LedgerRun {
   void setPhaseFile(Path phaseFile, PrintStream output) {
     PhaseReporter reporter =
         new PhaseReporter(
-            phaseFile, measurements, new HostReport(target.hosts), workload.batchRate > 0, this::changeLoad, output);
+            phaseFile,
+            measurements,
+            new HostReport(target.hosts),
+            workload.batchRate > 0,
+            this::changeLoad,
+            output);
     phaseReporter = reporter;
     batchListener = reporter::injectFault;
   }
@@ -155,7 +160,8 @@ final class LedgerRun {
       addWorkers(workload.readClientCount, () -> schedule, _ -> mix.drawTrack());
     }
     if (workload.batchRate > 0) {
-      ArrivalSchedule schedule = new ArrivalSchedule(workload.batchRate, workload.rampSeconds, false);
+      ArrivalSchedule schedule =
+          new ArrivalSchedule(workload.batchRate, workload.rampSeconds, false);
       addWorkers(1, () -> schedule, _ -> mix.drawBatch(() -> batchListener.run()));
     }
     try (Writer hostTimeline =
@@ -183,7 +189,9 @@ final class LedgerRun {
   }
 
   private void addWorkers(
-      int count, Supplier<ArrivalSchedule> schedule, Function<CommitHistory, LedgerTransaction> source) {
+      int count,
+      Supplier<ArrivalSchedule> schedule,
+      Function<CommitHistory, LedgerTransaction> source) {
     for (int index = 0; index < count; index++) {
       ClientLoop loop =
           loops.isEmpty() ? null : loops.get(workers.size() / target.hosts.size() % loops.size());
@@ -286,7 +294,8 @@ final class LedgerRun {
     });
   }
 
-  private long idleUntil(LedgerClient client, ArrivalSchedule schedule, long arrivalNanos) throws InterruptedException {
+  private long idleUntil(LedgerClient client, ArrivalSchedule schedule, long arrivalNanos)
+      throws InterruptedException {
     while (true) {
       client.reconnectIfHostFailed();
       long nowNanos = getElapsedNanos();

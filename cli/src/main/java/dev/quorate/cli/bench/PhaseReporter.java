@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides a run into the phases that a script writes to a file, and prints a summary of each. Many
  * faults can then share one warm-up. The file's first line names the phase, and may add a load for
- * {@link ArrivalSchedule#parse}. Any further lines are its fault command. An empty file ends the run. In a phase named {@code rebalance}, the
- * clients return to their initial hosts, so that the next fault meets evenly loaded nodes.
+ * {@link ArrivalSchedule#parse}. Any further lines are its fault command. An empty file ends the
+ * run. In a phase named {@code rebalance}, the clients return to their initial hosts, so that the
+ * next fault meets evenly loaded nodes.
  *
  * <p>Only the sampling thread calls it, apart from {@link #injectFault} and {@link
  * #getRebalanceNanos}. Times are nanoseconds from the start of the run.
@@ -143,7 +144,8 @@ final class PhaseReporter {
             + result.formatFigures()
             + " "
             + delays
- + " batches=" + ended.total.batches().getTotalCount()
+            + " batches="
+            + ended.total.batches().getTotalCount()
             + " "
             + hostReport.formatFields(ended.total.hosts()));
     if (injectsFaults && ended.fault != null) {

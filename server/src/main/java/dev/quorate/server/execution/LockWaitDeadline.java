@@ -17,14 +17,17 @@ import org.jspecify.annotations.Nullable;
  * FailoverBacklog failover} or in an {@link OverloadDetector overload}. At any other time the wait
  * has no limit, as in PostgreSQL. It is confined to the statement's event loop.
  */
-final class LockWaitDeadline {
+public final class LockWaitDeadline {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
-   * A waiter keeps its other locks, so a longer wait would spread one row's queue to other rows.
+   * In an overload, a check refuses a waiter behind this many. They keep the row busy, and more
+   * would only hold their other rows and their share of the {@link AdmissionGate}.
    */
-  static final long OVERLOAD_TIMEOUT_NANOS = QueueDeadline.DEADLINE_NANOS;
+  static final int MAX_OVERLOAD_QUEUE_LENGTH = 8;
+
+  private static final String REFUSAL_PREFIX = "the cluster is overloaded: the statement waited";
 
   private final ExecutionServices services;
   private final ScheduledExecutorService eventLoop;
@@ -35,6 +38,9 @@ final class LockWaitDeadline {
 
   /** The request's waits in queues, and then the intervals that ended in a wait for a row. */
   private long waitedNanos;
+
+  /** The limit of {@link #waitedNanos} in an overload. */
+  private long overloadTimeoutNanos;
 
   private long lastCheckNanos = System.nanoTime();
   private boolean followsFailover;
@@ -69,6 +75,7 @@ final class LockWaitDeadline {
    */
   void start(Coordinator coordinator, CompletableFuture<Reply> pendingReply) {
     waitedNanos = lastCheckNanos - requestStartNanos;
+    overloadTimeoutNanos = QueueDeadline.getRowDeadlineNanos(waitedNanos);
     followsFailover =
         coordinator.followsFailover()
             && services.failoverBacklog().isRecent(coordinator.getTerm(), lastCheckNanos);
@@ -78,11 +85,18 @@ final class LockWaitDeadline {
     var _ = pendingReply.whenComplete((_, _) -> cancelCheck());
   }
 
+  /** Returns whether {@code error}, from any node, ended a wait for a row in an overload. */
+  public static boolean isOverloadRefusal(@Nullable SqlException error) {
+    return error != null
+        && error.getState() == SqlState.INSUFFICIENT_RESOURCES
+        && String.valueOf(error.getMessage()).startsWith(REFUSAL_PREFIX);
+  }
+
   private void scheduleCheck() {
     long remainingNanos =
         followsFailover
             ? getFailoverDeadlineNanos() - lastCheckNanos
-            : OVERLOAD_TIMEOUT_NANOS - waitedNanos;
+            : overloadTimeoutNanos - waitedNanos;
     long delayNanos =
         followsFailover || remainingNanos > 0
             ? Math.clamp(remainingNanos, MIN_CHECK_INTERVAL_NANOS, CHECK_INTERVAL_NANOS)
@@ -116,9 +130,11 @@ final class LockWaitDeadline {
       statement.interrupt(FailoverBacklog.createRefusal(nowNanos - requestStartNanos));
     } else if (awaitsRow
         && !hasLockTimeout
-        && waitedNanos >= OVERLOAD_TIMEOUT_NANOS
-        && services.overloadDetector().isOverloaded(nowNanos)) {
-      statement.interrupt(createOverloadRefusal());
+        && services.overloadDetector().isOverloaded(nowNanos)
+        && (waitedNanos >= overloadTimeoutNanos
+            || lockGroup.isQueuedBehind(MAX_OVERLOAD_QUEUE_LENGTH))) {
+      services.overloadDetector().recordRefusal(nowNanos);
+      statement.interrupt(createOverloadRefusal(waitedNanos));
     } else {
       scheduleCheck();
     }
@@ -150,11 +166,11 @@ final class LockWaitDeadline {
     return wait == null || wait.blockingProcessIds().isEmpty() ? null : wait.blockingProcessIds();
   }
 
-  private SqlException createOverloadRefusal() {
+  public static SqlException createOverloadRefusal(long waitedNanos) {
     return new SqlException(
             SqlState.INSUFFICIENT_RESOURCES,
-            "the cluster is overloaded: the statement waited %d ms for other transactions"
-                .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos)))
+            "%s %d ms for other transactions"
+                .formatted(REFUSAL_PREFIX, TimeUnit.NANOSECONDS.toMillis(waitedNanos)))
         .with(SqlException.Field.HINT, "The transaction did not commit. Retry it after a delay.");
   }
 }

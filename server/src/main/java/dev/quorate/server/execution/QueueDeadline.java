@@ -27,6 +27,16 @@ final class QueueDeadline {
     return Math.max(getRemainingNanos(waitedNanos), DEADLINE_NANOS + EXTENSION_NANOS - waitedNanos);
   }
 
+  /**
+   * Returns the limit, in an overload, of a request's {@code queuedNanos} and its waits for rows. A
+   * waiter keeps its other locks, so a longer wait would spread one row's queue to other rows. One
+   * that has used up the deadline before its start still gets the extension, as a batch needs.
+   */
+  static long getRowDeadlineNanos(long queuedNanos) {
+    return Math.clamp(
+        queuedNanos + EXTENSION_NANOS, DEADLINE_NANOS, DEADLINE_NANOS + EXTENSION_NANOS);
+  }
+
   /** Cuts a queue's {@code timeoutNanos} to what remains after {@code waitedNanos} elsewhere. */
   static long limitTimeout(long timeoutNanos, long waitedNanos) {
     // After a lost quorum, an early refusal could no longer keep the promise.

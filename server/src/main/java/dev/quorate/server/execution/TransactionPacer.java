@@ -3,6 +3,7 @@ package dev.quorate.server.execution;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.MultithreadEventExecutorGroup;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts only a few transactions in each iteration of an event loop, while every open one advances
  * by a request. A loop that has time iterates at once, so nothing waits. On a saturated loop the
- * backlog waits here, where it holds no lock, and open transactions stay short. It is confined to
- * its loop. See journal/transaction-pacing.md.
+ * backlog waits here, where it holds no lock, and open transactions stay short. A block also waits
+ * for the {@link TransactionWindow}, since its work comes in later iterations and on other
+ * machines. It is confined to its loop. See journal/transaction-pacing.md.
  */
 public final class TransactionPacer {
   /** What a start leads to on this loop. */
@@ -24,7 +26,11 @@ public final class TransactionPacer {
     /** One request, or a transaction that another node runs most of. */
     REQUEST(1),
     /** The statements of a transaction block. */
-    BLOCK(6);
+    BLOCK(6),
+    /** A block of a session whose last one was refused here. */
+    RETRIED_BLOCK(6),
+    /** A block of a session that was recently refused at a busy row, as this one may well be. */
+    DEFERRED_BLOCK(6);
 
     private final int cost;
 
@@ -49,6 +55,9 @@ public final class TransactionPacer {
    */
   private static final long MAX_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The interval of iterations while all waiters wait for the window, and no block ends. */
+  private static final long WINDOW_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private static final CompletableFuture<Long> STARTED = CompletableFuture.completedFuture(0L);
 
   /** The times are those of {@link #clockNanos}. */
@@ -67,9 +76,20 @@ public final class TransactionPacer {
   }
 
   private final Executor nextIteration;
+  private final Executor windowCheckScheduler;
   private final LongSupplier clock;
+  private final TransactionWindow window;
   private final Runnable iterationTask = this::runIteration;
   private final Queue<Waiter> waiters = createQueue();
+
+  /** The blocks. Other waiters pass them while the window is full. */
+  private final Queue<Waiter> blockWaiters = createQueue();
+
+  /** Retried blocks past their deadline. They go first, so that no client is refused repeatedly. */
+  private final Queue<Waiter> overdueRetries = createQueue();
+
+  /** They have a small window of their own. */
+  private final Queue<Waiter> deferredBlocks = createQueue();
 
   /** Those that begin with the statement of a burst. One starts in each iteration. */
   private final Queue<Waiter> burstWaiters = createQueue();
@@ -77,6 +97,7 @@ public final class TransactionPacer {
   private final BurstDetector burstDetector = new BurstDetector();
   private int remainingCost = COST_PER_ITERATION;
   private boolean isIterationScheduled;
+  private boolean isWindowCheckScheduled;
 
   /** The time since the queue was last empty, without one pause. */
   private long clockNanos;
@@ -89,15 +110,35 @@ public final class TransactionPacer {
   public TransactionPacer(EventLoop eventLoop) {
     // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets again.
     this(
-        task -> {
-          var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
-        },
-        eventLoop.ticker()::nanoTime);
+        createScheduler(eventLoop, 0),
+        createScheduler(eventLoop, WINDOW_CHECK_NANOS),
+        eventLoop.ticker()::nanoTime,
+        System::currentTimeMillis,
+        countLoops(eventLoop));
   }
 
-  TransactionPacer(Executor nextIteration, LongSupplier clock) {
+  TransactionPacer(
+      Executor nextIteration,
+      Executor windowCheckScheduler,
+      LongSupplier clock,
+      LongSupplier wallClockMillis,
+      int loopCount) {
     this.nextIteration = nextIteration;
+    this.windowCheckScheduler = windowCheckScheduler;
     this.clock = clock;
+    window = new TransactionWindow(clock, wallClockMillis, loopCount, this::resumeBlocks);
+  }
+
+  private static Executor createScheduler(EventLoop eventLoop, long delayNanos) {
+    return task -> {
+      var _ = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    };
+  }
+
+  private static int countLoops(EventLoop eventLoop) {
+    return eventLoop.parent() instanceof MultithreadEventExecutorGroup group
+        ? group.executorCount()
+        : 1;
   }
 
   private static Queue<Waiter> createQueue() {
@@ -118,14 +159,19 @@ public final class TransactionPacer {
    */
   public CompletableFuture<Long> awaitStart(
       Work work, long waitedNanos, @Nullable Request request) {
-    if (remainingCost > 0 && waiters.isEmpty() && burstWaiters.isEmpty()) {
+    if (remainingCost > 0
+        && waiters.isEmpty()
+        && burstWaiters.isEmpty()
+        && hasRoomForArrival(work)) {
       remainingCost -= work.cost;
       return STARTED;
     }
     if (!isIterationScheduled) {
-      lastIterationNanos = clock.getAsLong();
-      clockNanos = 0;
-      longestIterationNanos = MAX_ITERATION_NANOS;
+      if (!hasBlockWaiters()) {
+        lastIterationNanos = clock.getAsLong();
+        clockNanos = 0;
+        longestIterationNanos = MAX_ITERATION_NANOS;
+      }
       scheduleIteration();
     }
     long timeoutNanos =
@@ -133,8 +179,64 @@ public final class TransactionPacer {
             Math.max(TIMEOUT_NANOS - waitedNanos, MIN_TIMEOUT_NANOS), waitedNanos);
     // The increment keeps the arrivals of one iteration in order.
     Waiter waiter = new Waiter(work, request, ++clockNanos, clockNanos + timeoutNanos);
-    waiters.add(waiter);
+    getQueue(work).add(waiter);
     return waiter;
+  }
+
+  /** Counts a block that starts now, until the result is released. */
+  public TransactionWindow.Slot openSlot(Work work) {
+    return window.openSlot(work == Work.DEFERRED_BLOCK);
+  }
+
+  private boolean hasRoomForArrival(Work work) {
+    return switch (work) {
+      case REQUEST -> true;
+      case BLOCK, RETRIED_BLOCK ->
+          blockWaiters.isEmpty() && overdueRetries.isEmpty() && window.hasRoom(0);
+      case DEFERRED_BLOCK -> deferredBlocks.isEmpty() && window.hasRoomForDeferred();
+    };
+  }
+
+  private Queue<Waiter> getQueue(Work work) {
+    return switch (work) {
+      case REQUEST -> waiters;
+      case BLOCK, RETRIED_BLOCK -> blockWaiters;
+      case DEFERRED_BLOCK -> deferredBlocks;
+    };
+  }
+
+  private boolean hasBlockWaiters() {
+    return !blockWaiters.isEmpty() || !overdueRetries.isEmpty() || !deferredBlocks.isEmpty();
+  }
+
+  private void resumeBlocks() {
+    if (!isIterationScheduled && hasBlockWaiters()) {
+      scheduleIteration();
+    }
+  }
+
+  /** Returns a queue of blocks whose first may start, or null. */
+  private @Nullable Queue<Waiter> findStartableBlocks() {
+    if (!deferredBlocks.isEmpty() && window.hasRoomForDeferred()) {
+      return deferredBlocks;
+    }
+    Queue<Waiter> blocks = overdueRetries.isEmpty() ? blockWaiters : overdueRetries;
+    boolean mayStart =
+        !blocks.isEmpty()
+            && (window.hasRoom(blockWaiters.size() + overdueRetries.size())
+                || (!window.mayRefuse()
+                    && blocks.element().deadlineNanos - clockNanos < MIN_TIMEOUT_NANOS));
+    return mayStart ? blocks : null;
+  }
+
+  /** Returns the earliest waiter that may start, or null. */
+  private @Nullable Waiter pollWaiter() {
+    Queue<Waiter> blocks = findStartableBlocks();
+    return blocks != null
+            && (waiters.isEmpty()
+                || blocks.element().deadlineNanos < waiters.element().deadlineNanos)
+        ? blocks.remove()
+        : waiters.poll();
   }
 
   private void scheduleIteration() {
@@ -154,8 +256,7 @@ public final class TransactionPacer {
       waiters.addAll(burstWaiters);
       burstWaiters.clear();
     }
-    while (remainingCost > 0 && !waiters.isEmpty()) {
-      Waiter waiter = waiters.remove();
+    for (Waiter waiter; remainingCost > 0 && (waiter = pollWaiter()) != null; ) {
       if (burstDetector.hasBurst(nowNanos) && beginsWithBurstStatement(waiter)) {
         burstWaiters.add(waiter);
       } else {
@@ -169,9 +270,21 @@ public final class TransactionPacer {
     long horizonNanos = clockNanos + Math.max(0, countedNanos - MAX_ITERATION_NANOS);
     refuseOverdueWaiters(waiters, horizonNanos);
     refuseOverdueWaiters(burstWaiters, horizonNanos);
+    refuseOverdueWaiters(blockWaiters, horizonNanos);
+    refuseOverdueWaiters(deferredBlocks, horizonNanos);
+    while (!overdueRetries.isEmpty()
+        && overdueRetries.element().deadlineNanos + QueueDeadline.EXTENSION_NANOS <= horizonNanos) {
+      refuse(overdueRetries.remove());
+    }
     isIterationScheduled = false;
-    if (!waiters.isEmpty() || !burstWaiters.isEmpty()) {
+    if (!waiters.isEmpty() || !burstWaiters.isEmpty() || findStartableBlocks() != null) {
       scheduleIteration();
+    } else if (hasBlockWaiters() && !isWindowCheckScheduled) {
+      isWindowCheckScheduled = true;
+      windowCheckScheduler.execute(() -> {
+        isWindowCheckScheduled = false;
+        resumeBlocks();
+      });
     }
   }
 
@@ -189,8 +302,16 @@ public final class TransactionPacer {
     long extensionNanos = queue.size() <= SHORT_QUEUE_LENGTH ? QueueDeadline.EXTENSION_NANOS : 0;
     while (!queue.isEmpty() && queue.element().deadlineNanos + extensionNanos <= horizonNanos) {
       Waiter overdue = queue.remove();
-      overdue.completeExceptionally(createRefusal(clockNanos - overdue.arrivalNanos));
+      if (overdue.work == Work.RETRIED_BLOCK) {
+        overdueRetries.add(overdue);
+      } else {
+        refuse(overdue);
+      }
     }
+  }
+
+  private void refuse(Waiter waiter) {
+    waiter.completeExceptionally(createRefusal(clockNanos - waiter.arrivalNanos));
   }
 
   private static SqlException createRefusal(long waitedNanos) {

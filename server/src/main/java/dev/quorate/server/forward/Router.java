@@ -7,6 +7,7 @@ import dev.quorate.server.execution.ExecutionServices;
 import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;
+import dev.quorate.server.execution.TransactionWindow;
 import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -119,6 +120,11 @@ public final class Router implements Routes {
   public CompletableFuture<Long> awaitStart(
       TransactionPacer.Work work, long waitedNanos, Request request) {
     return pacer.awaitStart(work, waitedNanos, request);
+  }
+
+  @Override
+  public TransactionWindow.Slot openSlot(TransactionPacer.Work work) {
+    return pacer.openSlot(work);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.quorate.server.execution.LocalBackend;
 import dev.quorate.server.execution.Reply;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.TransactionPacer;
+import dev.quorate.server.execution.TransactionWindow;
 import dev.quorate.sql.runtime.SessionState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public interface Routes {
 
   /** See {@link TransactionPacer#awaitStart}. */
   CompletableFuture<Long> awaitStart(TransactionPacer.Work work, long waitedNanos, Request request);
+
+  /** See {@link TransactionPacer#openSlot}. */
+  TransactionWindow.Slot openSlot(TransactionPacer.Work work);
 
   /** Returns whether there is no route, or was none in the last few seconds. */
   boolean hadRecentOutage();

@@ -12,6 +12,7 @@ import dev.quorate.server.execution.Reply.Status;
 import dev.quorate.server.execution.Request;
 import dev.quorate.server.execution.Request.Step;
 import dev.quorate.server.execution.TransactionPacer.Work;
+import dev.quorate.server.execution.TransactionWindow;
 import dev.quorate.server.forward.Routes;
 import dev.quorate.server.routing.ReplicaExecution.Mode;
 import dev.quorate.server.routing.RoutingPolicy.StatementRoute;
@@ -52,7 +53,11 @@ public final class RoutedTransaction {
   private final StepForwarder forwarder;
 
   private final InterruptState interrupts;
+  private final StartPriority priority;
   private TransactionState state = Plain.IDLE;
+
+  /** Null unless a transaction block has started. */
+  private TransactionWindow.@Nullable Slot slot;
 
   private boolean isFirstTransaction = true;
   private boolean isPipelined;
@@ -63,6 +68,7 @@ public final class RoutedTransaction {
     replicaBackend = routes.openReplicaBackend(session);
     link = new CoordinatorLink(session, routes);
     forwarder = new StepForwarder(session, link);
+    priority = new StartPriority(routes::readNanos);
     interrupts = new InterruptState(replicaBackend, link, routes);
   }
 
@@ -123,6 +129,7 @@ public final class RoutedTransaction {
 
   /** Sends a request of a transaction that has started. */
   public CompletableFuture<Reply> submit(Request request) {
+    forgetStartWait();
     return dispatch(
         request,
         (state instanceof Local || state == Plain.FORWARDED || state instanceof Failed)
@@ -160,6 +167,7 @@ public final class RoutedTransaction {
     return route(request, mayRunLocally)
         .thenCompose(reply -> {
           interrupts.setStatementSuspended(reply.isIntermediate());
+          priority.recordReply(reply);
           // The interrupt has crossed this reply, and would otherwise fail a later request.
           return reply.isIntermediate() && request != Step.STOP && isInterrupted()
               ? failInterruptedStatement()
@@ -216,19 +224,17 @@ public final class RoutedTransaction {
     }
     long earlierWaitNanos = isFirstTransaction && routes.hadRecentOutage() ? RECONNECTION_NANOS : 0;
     isFirstTransaction = false;
-    CompletableFuture<Long> start =
-        routes.awaitStart(
-            session.isInTransactionBlock() ? Work.BLOCK : Work.REQUEST, earlierWaitNanos, request);
+    Work work = session.isInTransactionBlock() ? priority.chooseBlockWork() : Work.REQUEST;
+    CompletableFuture<Long> start = routes.awaitStart(work, earlierWaitNanos, request);
     if (start.isDone()) {
-      return start(request, expectsNoWrites, isRefused, earlierWaitNanos);
+      return start(request, work, expectsNoWrites, isRefused, earlierWaitNanos);
     }
     interrupts.setStartWait(start);
     return start
         .handle((waitedNanos, failure) ->
             failure == null
-                ? start(request, expectsNoWrites, isRefused, earlierWaitNanos + waitedNanos)
-                : completedFuture(
-                    Reply.createFailure(Status.FAILED, Errors.toSqlException(failure))))
+                ? start(request, work, expectsNoWrites, isRefused, earlierWaitNanos + waitedNanos)
+                : failStart(failure))
         .thenCompose(Function.identity());
   }
 
@@ -338,12 +344,15 @@ public final class RoutedTransaction {
       }
       record.discardUnsentSteps();
     }
+    forgetStartWait();
     session.notifyCommitListener();
     var _ = enterState(Plain.COMMITTING);
     return link.send(ReplayStep.of(Step.COMMIT, session))
         .thenApply(reply -> {
           state = Plain.IDLE;
+          releaseSlot();
           link.reset();
+          priority.recordReply(reply);
           return forwarder.noteConflict(reply);
         });
   }
@@ -352,6 +361,7 @@ public final class RoutedTransaction {
     if (state == Plain.IDLE || state == Plain.COMMITTING) {
       return COMPLETED;
     }
+    releaseSlot();
     interrupts.setStatementSuspended(false);
     boolean isLinkUnused =
         state instanceof Reading && link.isUnopened() && link.getRecord().isReplayable();
@@ -389,13 +399,20 @@ public final class RoutedTransaction {
 
   public void close() {
     link.markClosed();
+    releaseSlot();
     interrupt(createClosedError());
     replicaBackend.close();
     link.close();
   }
 
+  private CompletableFuture<Reply> failStart(Throwable failure) {
+    priority.recordFailedStart();
+    return completedFuture(Reply.createFailure(Status.FAILED, Errors.toSqlException(failure)));
+  }
+
   private CompletableFuture<Reply> start(
-      Request request, boolean expectsNoWrites, boolean isRefused, long waitedNanos) {
+      Request request, Work work, boolean expectsNoWrites, boolean isRefused, long waitedNanos) {
+    priority.recordStart();
     if (link.isClosed()) {
       return completedFuture(Reply.createFailure(Status.FAILED, createClosedError()));
     }
@@ -417,6 +434,10 @@ public final class RoutedTransaction {
             new RoutingPolicy.Starting(
                 mayWrite, commitFollows, link.holdsSessionLocks(), !isRefused, mayRunLocally));
     link.setQueuedNanos(waitedNanos);
+    if (work != Work.REQUEST) {
+      releaseSlot();
+      slot = routes.openSlot(work);
+    }
     return switch (route) {
       case STANDALONE ->
           startTentatively(
@@ -430,6 +451,23 @@ public final class RoutedTransaction {
         yield dispatch(request, route == StatementRoute.LOCAL);
       }
     };
+  }
+
+  /**
+   * Gives the later requests of a block their own deadlines, so that its work is not lost to the
+   * wait for its start. After an outage, the deadline is that of the whole transaction.
+   */
+  private void forgetStartWait() {
+    if (slot != null && !routes.hadRecentOutage()) {
+      link.setQueuedNanos(0);
+    }
+  }
+
+  private void releaseSlot() {
+    if (slot != null) {
+      slot.release();
+      slot = null;
+    }
   }
 
   private TransactionState createLocalState() {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueueDeadlineTest {
@@ -28,6 +29,13 @@ class QueueDeadlineTest {
     assertThat(waitInAllQueues(sessionNodeMillis)).isLessThan(Duration.ofSeconds(2));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1700", "1000, 1700", "1690, 2390", "2300, 2400"})
+  void waitForTheStartLeavesTimeForRows(int queuedMillis, int expectedMillis) {
+    assertThat(QueueDeadline.getRowDeadlineNanos(Duration.ofMillis(queuedMillis).toNanos()))
+        .isEqualTo(Duration.ofMillis(expectedMillis).toNanos());
+  }
+
   private Duration waitInAllQueues(int sessionNodeMillis) {
     waitedNanos = Duration.ofMillis(sessionNodeMillis).toNanos();
     waitForTimeoutOfPacer();
@@ -37,7 +45,8 @@ class QueueDeadlineTest {
 
   private void waitForTimeoutOfPacer() {
     Queue<Runnable> iterations = new ArrayDeque<>();
-    TransactionPacer pacer = new TransactionPacer(iterations::add, () -> waitedNanos);
+    TransactionPacer pacer =
+        new TransactionPacer(iterations::add, iterations::add, () -> waitedNanos, () -> 0, 1);
     CompletableFuture<Long> last = null;
     for (int count = 0; count < 100 * TransactionPacer.COST_PER_ITERATION; count++) {
       last = pacer.awaitStart(Work.REQUEST, waitedNanos, null);

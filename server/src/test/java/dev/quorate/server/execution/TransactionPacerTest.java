@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransactionPacerTest {
   private final Queue<Runnable> iterations = new ArrayDeque<>();
   private long nowNanos;
-  private final TransactionPacer queue = new TransactionPacer(iterations::add, () -> nowNanos);
+  private final TransactionPacer queue =
+      new TransactionPacer(iterations::add, iterations::add, () -> nowNanos, () -> 0, 1);
 
   private List<CompletableFuture<Long>> request(int count, Work work) {
     return Stream.generate(() -> queue.awaitStart(work, 0, null)).limit(count).toList();

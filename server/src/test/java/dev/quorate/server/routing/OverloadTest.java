@@ -6,6 +6,7 @@ import static dev.quorate.server.session.TestCluster.execute;
 import static dev.quorate.server.session.TestCluster.queryValue;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.session.TestCluster;
@@ -70,6 +71,23 @@ class OverloadTest {
         "SET quorate.local_execution = off; BEGIN; SELECT increment(); SELECT pg_sleep(0.2); COMMIT");
 
     assertMostAreRefused();
+  }
+
+  @Test
+  void waiterBehindALongQueueIsRefusedEarly() throws Exception {
+    queueOfSlowHoldersIsRefusedWithoutEffect("READ COMMITTED");
+    try (Connection holder = cluster.connect(COORDINATOR);
+        Connection last = cluster.connect(FOLLOWER)) {
+      execute(holder, "BEGIN; SELECT FROM t FOR UPDATE");
+      for (WireClient client : clients.subList(0, 8)) {
+        client.add('Q', "ROLLBACK; BEGIN ISOLATION LEVEL READ COMMITTED; " + UPDATE).flush();
+      }
+      waitUntil(() -> countLockWaits() == 8);
+
+      // The first 8 are refused after 1,700 ms.
+      assertThatThrownBy(() -> execute(last, UPDATE))
+          .hasMessageFindingMatch("the statement waited ([0-9]{3}|1[0-6][0-9]{2}) ms");
+    }
   }
 
   private void assertMostAreRefused() throws Exception {

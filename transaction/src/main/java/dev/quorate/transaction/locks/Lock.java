@@ -302,6 +302,19 @@ public abstract class Lock {
     return queue != null;
   }
 
+  /** See {@link LockGroup#isQueuedBehind}. */
+  @GuardedBy("this")
+  final boolean isQueuedBehind(Request request, int count) {
+    return queue != null
+        && !isGranted(request)
+        && queue.stream()
+                .takeWhile(earlier -> !earlier.equals(request))
+                .filter(earlier -> !earlier.owner().expectsCommit())
+                .limit(count)
+                .count()
+            == count;
+  }
+
   @GuardedBy("this")
   final List<Request> getWaiters() {
     return queue == null ? List.of() : List.copyOf(queue);

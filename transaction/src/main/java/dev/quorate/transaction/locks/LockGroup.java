@@ -49,6 +49,20 @@ public final class LockGroup {
   }
 
   /**
+   * Returns whether at least {@code count} requests precede the present wait that will each hold
+   * the lock until their client's next message. It is thread-safe.
+   */
+  public boolean isQueuedBehind(int count) {
+    Lock.Request awaited = request;
+    if (awaited == null || awaited.wakeUp().isDone()) {
+      return false;
+    }
+    synchronized (awaited.entry()) {
+      return awaited.entry().isQueuedBehind(awaited, count);
+    }
+  }
+
+  /**
    * Returns the present wait, or null. It is thread-safe. The blockers are the holders of a
    * conflicting mode, and the earlier requests that the wait cannot overtake.
    */

@@ -147,6 +147,10 @@ public final class LockOwner {
     return waitCount > MAX_UNORDERED_WAIT_COUNT;
   }
 
+  boolean expectsCommit() {
+    return isCommitting;
+  }
+
   boolean isRunningCommit() {
     return isCommitting && group.request == null;
   }

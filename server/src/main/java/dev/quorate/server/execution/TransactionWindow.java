@@ -1,0 +1,110 @@
+package dev.quorate.server.execution;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Counts the open transaction blocks of one event loop's sessions against a {@link WindowLimit}.
+ * Past the capacity, a block then starts only when another ends, so the backlog waits where it has
+ * done no work and holds no lock. It is confined to its loop.
+ */
+public final class TransactionWindow {
+  /**
+   * With fewer blocks open or waiting on a node, none is held. PostgreSQL rarely has this many
+   * connections, so its programs get no 53000 from the window.
+   */
+  static final int MIN_NODE_DEMAND = 500;
+
+  /** A block stops counting after this and {@link #LEASE_DURATION_COUNT} typical durations. */
+  static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int LEASE_DURATION_COUNT = 4;
+
+  /**
+   * The window of {@link TransactionPacer.Work#DEFERRED_BLOCK}. So few keep their rows busy, and
+   * more would only repeat work that ends in a refusal.
+   */
+  static final int MAX_DEFERRED_COUNT = 4;
+
+  private static final long DEFERRED_LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** One open block. */
+  public final class Slot {
+    private final long startNanos = clock.getAsLong();
+
+    /** Call it once, when the block has ended. */
+    public void release() {
+      long nowNanos = clock.getAsLong();
+      if (countedSlots.remove(this) || expiredSlots.remove(this)) {
+        limit.recordEnd(startNanos, nowNanos);
+      } else {
+        deferredSlots.remove(this);
+      }
+      releaseListener.run();
+    }
+  }
+
+  private final LongSupplier clock;
+  private final WindowLimit limit;
+  private final int minDemand;
+  private final Runnable releaseListener;
+
+  // In the order of their starts. Idle and blocked ones expire, so that they keep no one out.
+  private final SequencedSet<Slot> expiredSlots = new LinkedHashSet<>();
+  private final SequencedSet<Slot> countedSlots = new LinkedHashSet<>();
+
+  private final SequencedSet<Slot> deferredSlots = new LinkedHashSet<>();
+
+  TransactionWindow(
+      LongSupplier clock, LongSupplier wallClockMillis, int loopCount, Runnable releaseListener) {
+    this.clock = clock;
+    this.releaseListener = releaseListener;
+    limit = new WindowLimit(wallClockMillis);
+    minDemand = Math.ceilDiv(MIN_NODE_DEMAND, loopCount);
+  }
+
+  /** Returns whether a block may start, while {@code waitingCount} wait for that. */
+  boolean hasRoom(int waitingCount) {
+    long nowNanos = clock.getAsLong();
+    expireSlots(
+        nowNanos - MIN_LEASE_NANOS - LEASE_DURATION_COUNT * limit.peekDurationNanos(nowNanos));
+    int openCount = expiredSlots.size() + countedSlots.size();
+    boolean isEnforced = openCount + waitingCount >= minDemand;
+    limit.advance(nowNanos, countedSlots.size(), isEnforced);
+    return !isEnforced || countedSlots.size() < limit.getLimit();
+  }
+
+  boolean hasRoomForDeferred() {
+    while (!deferredSlots.isEmpty()
+        && clock.getAsLong() - deferredSlots.getFirst().startNanos > DEFERRED_LEASE_NANOS) {
+      deferredSlots.removeFirst();
+    }
+    return deferredSlots.size() < MAX_DEFERRED_COUNT;
+  }
+
+  /**
+   * Returns whether the limit is known to cost no throughput, so that its waiters may be refused.
+   */
+  boolean mayRefuse() {
+    return limit.hasFoundQueue();
+  }
+
+  /** Makes the slots count that started at {@code oldestNanos} or later. It can move back. */
+  private void expireSlots(long oldestNanos) {
+    while (!countedSlots.isEmpty() && countedSlots.getFirst().startNanos - oldestNanos < 0) {
+      expiredSlots.addLast(countedSlots.removeFirst());
+    }
+    while (!expiredSlots.isEmpty() && expiredSlots.getLast().startNanos - oldestNanos >= 0) {
+      countedSlots.addFirst(expiredSlots.removeLast());
+    }
+  }
+
+  Slot openSlot(boolean isDeferred) {
+    Slot slot = new Slot();
+    (isDeferred ? deferredSlots : countedSlots).add(slot);
+    limit.recordOpenCount(countedSlots.size());
+    return slot;
+  }
+}

@@ -10,9 +10,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Leaves new connections in the kernel's backlog while the node has its limit of sockets. A refusal
+ * Leaves new connections in the kernel's backlog while the event loops have not taken the earlier ones, or the node has its limit of sockets. A refusal
  * at that point would precede TLS, and drivers report it as a lack of TLS. It is the handler of the
  * listener.
  */
@@ -24,18 +25,29 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
    */
   static final long MAX_STALL_MILLIS = 750;
 
+  /** Bounds what new sockets, and later their closing, add to an iteration of a loop. */
+  static final int MAX_UNREGISTERED_PER_LOOP = 16;
+
   private static final long RETRY_DELAY_MILLIS = 1;
   private static final long NOT_STALLED = -1;
 
   private final ConnectionLimit limit;
+  private final int maxUnregisteredCount;
+  private final AtomicInteger unregisteredCount = new AtomicInteger();
 
   /** Accepted, and not yet counted. The listener pauses at the first. */
   private final Queue<Channel> waiting = new ArrayDeque<>();
 
   private long stallStartNanos = NOT_STALLED;
 
-  AcceptThrottle(ConnectionLimit limit) {
+  AcceptThrottle(ConnectionLimit limit, int loopCount) {
     this.limit = limit;
+    maxUnregisteredCount = loopCount * MAX_UNREGISTERED_PER_LOOP;
+  }
+
+  /** Each new channel's event loop calls this. */
+  void recordRegistration() {
+    unregisteredCount.decrementAndGet();
   }
 
   @Override
@@ -54,12 +66,14 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
 
   private void admitWaiting(ChannelHandlerContext context) {
     while (!waiting.isEmpty()) {
-      if (limit.tryAcquireSocket()) {
+      boolean areLoopsBehind = unregisteredCount.get() >= maxUnregisteredCount;
+      if (!areLoopsBehind && limit.tryAcquireSocket()) {
+        unregisteredCount.incrementAndGet();
         stallStartNanos = NOT_STALLED;
         Channel client = waiting.remove();
         client.closeFuture().addListener(_ -> limit.releaseSocket());
         context.fireChannelRead(client);
-      } else if (measureStallNanos(context) >= MILLISECONDS.toNanos(MAX_STALL_MILLIS)) {
+      } else if (!areLoopsBehind && measureStallNanos(context) >= MILLISECONDS.toNanos(MAX_STALL_MILLIS)) {
         refuseClient(context, waiting.remove());
       } else {
         context.channel().config().setAutoRead(false);

@@ -269,6 +269,7 @@ public final class SqlServer implements AutoCloseable {
             node::findSlowReason,
             node::coordinatesReadyNodes);
     Map<EventLoop, HandshakeLimiter> limiters = new ConcurrentHashMap<>();
+    AcceptThrottle throttle = new AcceptThrottle(policy.connectionLimit(), routers.size());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(acceptor, node.getEventLoopGroup())
@@ -280,7 +281,7 @@ public final class SqlServer implements AutoCloseable {
                 new ServerChannelRecvByteBufAllocator()
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
-            .handler(new AcceptThrottle(policy.connectionLimit()))
+            .handler(throttle)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, ClientInput.createReadAllocator())
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
@@ -292,6 +293,7 @@ public final class SqlServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    throttle.recordRegistration();
                     services.diagnostics().getRequestWaits().recordAccept(channel);
                     EventLoop eventLoop = channel.eventLoop();
                     channel

@@ -13,16 +13,20 @@ import org.junit.jupiter.api.Test;
 
 class AcceptThrottleTest {
   private final ConnectionLimit limit = new ConnectionLimit(1);
-  private final EmbeddedChannel listener = new EmbeddedChannel(new AcceptThrottle(limit));
+  private final AcceptThrottle throttle = new AcceptThrottle(limit, 1);
+  private final EmbeddedChannel listener = new EmbeddedChannel(throttle);
   private final EmbeddedChannel client = new EmbeddedChannel(false, false);
   private int heldCount;
 
   @BeforeEach
-  void acceptClientBeyondTheLimit() {
+  void freezeTime() {
+    listener.freezeTime();
+  }
+
+  private void acceptClientBeyondTheLimit() {
     while (limit.tryAcquireSocket()) {
       heldCount++;
     }
-    listener.freezeTime();
     listener.writeInbound(client);
   }
 
@@ -33,6 +37,7 @@ class AcceptThrottleTest {
 
   @Test
   void clientWaitsForASocketInsteadOfARefusalBeforeTls() {
+    acceptClientBeyondTheLimit();
     advanceTime(AcceptThrottle.MAX_STALL_MILLIS - 2);
     assertThat(listener.inboundMessages()).isEmpty();
     assertThat(listener.config().isAutoRead()).isFalse();
@@ -47,10 +52,27 @@ class AcceptThrottleTest {
 
   @Test
   void clientIsRefusedIfNoSocketIsFreed() {
+    acceptClientBeyondTheLimit();
     advanceTime(AcceptThrottle.MAX_STALL_MILLIS);
 
     assertThat(client.<ByteBuf>readOutbound().toString(UTF_8)).contains("53300");
     assertThat(client.isOpen()).isFalse();
+    assertThat(listener.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void listenerPausesWithoutARefusalWhileTheLoopsAreBehind() {
+    for (; heldCount <= AcceptThrottle.MAX_UNREGISTERED_PER_LOOP; heldCount++) {
+      listener.writeInbound(new EmbeddedChannel(false, false));
+    }
+    advanceTime(2 * AcceptThrottle.MAX_STALL_MILLIS);
+    assertThat(listener.inboundMessages()).hasSize(heldCount - 1);
+    assertThat(listener.config().isAutoRead()).isFalse();
+
+    throttle.recordRegistration();
+    advanceTime(1);
+
+    assertThat(listener.inboundMessages()).hasSize(heldCount);
     assertThat(listener.config().isAutoRead()).isTrue();
   }
 

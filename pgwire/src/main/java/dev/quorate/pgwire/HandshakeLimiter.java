@@ -1,6 +1,6 @@
 package dev.quorate.pgwire;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -29,11 +29,13 @@ public final class HandshakeLimiter {
   /** The window shrinks once over a fifth of the handshakes, or 3% of the packets, have a loss. */
   private static final int WINDOW_DECREMENT = 4;
 
-  /** One handshake starts for this much of an iteration, which is a few times its own cost. */
-  static final long ITERATION_NANOS_PER_GRANT = MILLISECONDS.toNanos(3);
+  /** One handshake starts for this much of an iteration, which exceeds its own cost. */
+  static final long ITERATION_NANOS_PER_GRANT = MICROSECONDS.toNanos(1_500);
+
+  private static final int MIN_GRANTS_PER_ITERATION = 2;
 
   /** The further a loop is behind its sessions, the smaller is the share of handshakes. */
-  static final int MAX_GRANTS_PER_ITERATION = 8;
+  static final int MAX_GRANTS_PER_ITERATION = 16;
 
   /** The connections from one address. */
   private static final class Host {
@@ -151,7 +153,11 @@ public final class HandshakeLimiter {
 
   private void grantPermits(long iterationNanos) {
     areGrantsScheduled = false;
-    int count = Math.clamp(iterationNanos / ITERATION_NANOS_PER_GRANT, 1, MAX_GRANTS_PER_ITERATION);
+    int count =
+        Math.clamp(
+            iterationNanos / ITERATION_NANOS_PER_GRANT,
+            MIN_GRANTS_PER_ITERATION,
+            MAX_GRANTS_PER_ITERATION);
     for (Host host; count-- > 0 && activeCount < window && (host = findNextHost()) != null; ) {
       host.waiting.getFirst().grant();
     }

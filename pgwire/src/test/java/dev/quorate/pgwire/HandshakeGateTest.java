@@ -53,7 +53,7 @@ class HandshakeGateTest implements HandshakeListener {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "12, 4", "500, 8"})
+  @CsvSource({"0, 2", "12, 8", "500, 16"})
   void fewHandshakesStartInEachIteration(long iterationMillis, int expectedCount) {
     List<EmbeddedChannel> clients = IntStream.range(0, 100).mapToObj(_ -> connect(HOST)).toList();
     clients.forEach(client -> client.writeInbound(createTlsRequest()));

@@ -13,9 +13,9 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Leaves new connections in the kernel's backlog while the event loops have not taken the earlier ones, or the node has its limit of sockets. A refusal
- * at that point would precede TLS, and drivers report it as a lack of TLS. It is the handler of the
- * listener.
+ * Leaves new connections in the kernel's backlog while the event loops have not taken the earlier
+ * ones, or the node has its limit of sockets. A refusal at that point would precede TLS, and
+ * drivers report it as a lack of TLS. It is the handler of the listener.
  */
 // Closing a channel needs no handling.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -73,7 +73,8 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
         Channel client = waiting.remove();
         client.closeFuture().addListener(_ -> limit.releaseSocket());
         context.fireChannelRead(client);
-      } else if (!areLoopsBehind && measureStallNanos(context) >= MILLISECONDS.toNanos(MAX_STALL_MILLIS)) {
+      } else if (!areLoopsBehind
+          && measureStallNanos(context) >= MILLISECONDS.toNanos(MAX_STALL_MILLIS)) {
         refuseClient(context, waiting.remove());
       } else {
         context.channel().config().setAutoRead(false);

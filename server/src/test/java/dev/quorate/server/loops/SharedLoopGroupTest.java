@@ -133,7 +133,7 @@ class SharedLoopGroupTest {
     EventExecutor loop = group.next();
     List<String> events = new ArrayList<>();
     CompletableFuture<List<String>> result = new CompletableFuture<>();
-    Runnable slowTimer =
+    Runnable slowTask =
         () -> {
           spinForMillis(2);
           // It runs at the end of the iteration.
@@ -141,11 +141,13 @@ class SharedLoopGroupTest {
               .executeAfterEventLoopIteration(() -> result.complete(List.copyOf(events)));
         };
     loop.execute(() -> {
-      var _ = loop.schedule(slowTimer, 0, MILLISECONDS);
       IntStream.range(0, 200)
           .forEach(_ -> {
             var _ = loop.schedule(() -> events.add("timer"), 0, MILLISECONDS);
           });
+      // The quantum ends, so the next iteration begins with this task, and then has the timers.
+      spinForMillis(2);
+      loop.execute(slowTask);
     });
 
     assertThat(result.get()).hasSize(200);

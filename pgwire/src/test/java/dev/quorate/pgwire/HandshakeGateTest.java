@@ -54,7 +54,7 @@ class HandshakeGateTest implements HandshakeListener {
 
   @ParameterizedTest
   @CsvSource({"0, 2", "12, 8", "500, 16"})
-  void fewHandshakesStartInEachIteration(long iterationMillis, int expectedCount) {
+  void fewHandshakesStartInEachIteration(long iterationMillis, long expectedCount) {
     List<EmbeddedChannel> clients = IntStream.range(0, 100).mapToObj(_ -> connect(HOST)).toList();
     clients.forEach(client -> client.writeInbound(createTlsRequest()));
 

@@ -32,17 +32,27 @@ final class LockGate implements OpeningGate {
 
   private final Router router;
   private final Channel channel;
+  private volatile boolean isAwaitingShedding;
 
   LockGate(Router router, Channel channel) {
     this.router = router;
     this.channel = channel;
   }
 
+  /** Returns whether the last request was held because this node sheds. It is thread-safe. */
+  boolean isAwaitingShedding() {
+    return isAwaitingShedding;
+  }
+
   @Override
   public @Nullable CompletableFuture<?> findWait(boolean isCommit, long startNanos) {
     long waitedNanos = router.readNanos() - startNanos;
     // A commit holds no lock across a round trip.
-    if (!isCommit && router.getShedding() != Shedding.NONE) {
+    boolean isShedding = !isCommit && router.getShedding() != Shedding.NONE;
+    if (isShedding != isAwaitingShedding) {
+      isAwaitingShedding = isShedding;
+    }
+    if (isShedding) {
       return waitedNanos < SHEDDING_TIMEOUT_NANOS
           ? router.awaitDelay(POLL_INTERVAL_MILLIS)
           : CompletableFuture.failedFuture(createRefusal());

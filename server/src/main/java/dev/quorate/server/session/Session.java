@@ -53,6 +53,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   final ClientInput input;
   final ClientOutput output;
   final RoutedTransaction transaction;
+  final LockGate lockGate;
   final TransactionBlock block;
   final Portals portals;
   final PreparedStatements statements;
@@ -127,7 +128,8 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     // A routine's LISTEN can commit before its client's statement ends.
     state.setCommitListener(this::followChannels);
     transaction.setRequestAge(this::readRequestAgeNanos);
-    transaction.setOpeningGate(new LockGate(router, channel));
+    lockGate = new LockGate(router, channel);
+    transaction.setOpeningGate(lockGate);
     portals = new Portals(state, services.memory(), transaction);
     Counters<DatabaseCounter> counters =
         services.diagnostics().getDatabaseCounters(state.getDatabaseOid());

@@ -60,19 +60,22 @@ class SessionShedderTest {
 
   @ParameterizedTest
   @CsvSource({
-    "FULL, 0, 0, 100, 2",
-    "FULL, 0, 150, 100, 150",
-    "FULL, 0, 3000, 2000, 200",
-    "FULL, 700, 3000, 2000, 100",
-    "FULL, 0, 3000, 27000, 600",
-    "THROTTLED, 0, 3000, 27000, 25"
+    "FULL, 1, 0, 0, 100, 2",
+    "FULL, 1, 0, 150, 100, 150",
+    "FULL, 1, 0, 3000, 2000, 200",
+    "FULL, 1, 700, 3000, 2000, 100",
+    "FULL, 1, 0, 3000, 27000, 600",
+    "FULL, 3, 0, 3000, 2000, 600",
+    "FULL, 3, 0, 0, 5000, 300",
+    "THROTTLED, 1, 0, 3000, 27000, 25"
   })
-  void quotaOfTheFirstStepOnEightCores(
-      Shedding shedding, int holderCount, int activeCount, int idleCount, int expectedQuota) {
+  void quotaOfTheFirstStepsOnEightCores(
+      Shedding shedding, int stepCount, int holderCount, int activeCount, int idleCount, int expectedQuota) {
     assertThat(
             SessionShedder.computeQuota(
                 shedding,
                 8,
+                stepCount,
                 SessionShedder.STEP_COUNT,
                 new SessionShedder.SessionCounts(holderCount, activeCount, idleCount)))
         .isEqualTo(expectedQuota);

@@ -52,4 +52,6 @@ In the fault suite at `--cores 4`, the longest waits were 2.2 s for a slow coord
 
 ## Not covered
 
+[A later entry](shedding.md) tells a saturated node from a slow one, and paces the shedding.
+
 A node that is uniformly slow without gaps, as at a low clock rate, looks busy. A link that the node's own clients fill with results looks slow, if its queue exceeds 100 ms.

@@ -16,7 +16,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Moves the clients off a slow node, at a rate at which its peers can log them in. A session whose
  * transaction holds locks ends at once, and {@link LockGate} keeps the others from taking any. Of
- * those, the ones that wait there go first, and then the rest of those in a transaction. See journal/shedding.md.
+ * those, the ones that wait there go first, and then the rest of those in a transaction. See
+ * journal/shedding.md.
  */
 final class SessionShedder implements AutoCloseable {
   private static final long STEP_MILLIS = 100;
@@ -58,7 +59,8 @@ final class SessionShedder implements AutoCloseable {
   private void shedSessions() {
     long nowNanos = System.nanoTime();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastRunNanos);
-    int stepCount = Math.clamp((elapsedMillis + STEP_MILLIS / 2) / STEP_MILLIS, 1, MAX_STEPS_PER_RUN);
+    int stepCount =
+        Math.clamp((elapsedMillis + STEP_MILLIS / 2) / STEP_MILLIS, 1, MAX_STEPS_PER_RUN);
     lastRunNanos = nowNanos;
     String slowReason = node.findSlowReason();
     Shedding shedding = node.getShedding();
@@ -98,7 +100,11 @@ final class SessionShedder implements AutoCloseable {
 
   /** Returns how many sessions end in {@code stepCount} steps, besides those that hold locks. */
   static int computeQuota(
-      Shedding shedding, int coreCount, int stepCount, int remainingStepCount, SessionCounts counts) {
+      Shedding shedding,
+      int coreCount,
+      int stepCount,
+      int remainingStepCount,
+      SessionCounts counts) {
     int stepLimit = SESSIONS_PER_STEP_AND_CORE * coreCount * stepCount;
     if (shedding == Shedding.THROTTLED) {
       return Math.ceilDiv(stepLimit, THROTTLING_DIVISOR);

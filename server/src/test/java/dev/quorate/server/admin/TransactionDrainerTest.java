@@ -78,9 +78,7 @@ class TransactionDrainerTest {
           Thread.sleep(35);
         }
 
-        assertThat(startDrain(Duration.ofSeconds(1), () -> false))
-            .succeedsWithin(TIMEOUT)
-            .isEqualTo(true);
+        assertThat(startDrain(MAX_DELAY, () -> false)).succeedsWithin(TIMEOUT).isEqualTo(true);
         assertThat(database.getCoordinator().getOpenTransactionCount()).isZero();
       } finally {
         isStopped.set(true);

@@ -70,7 +70,12 @@ class SessionShedderTest {
     "THROTTLED, 1, 0, 3000, 27000, 25"
   })
   void quotaOfTheFirstStepsOnEightCores(
-      Shedding shedding, int stepCount, int holderCount, int activeCount, int idleCount, int expectedQuota) {
+      Shedding shedding,
+      int stepCount,
+      int holderCount,
+      int activeCount,
+      int idleCount,
+      int expectedQuota) {
     assertThat(
             SessionShedder.computeQuota(
                 shedding,

@@ -53,8 +53,11 @@ class UnresponsiveClientTest {
         WireMessages.writeBody(queries, sql);
       }
       client.writeAndFlush(Unpooled.wrappedBuffer(queries.toByteArray())).sync();
-      // The node's reply to BEGIN has then timed out too.
-      TestCluster.waitUntil(() -> client.tcpInfo().retransmits() >= 2);
+      cluster.getNode(FOLLOWER).awaitViewRefresh();
+      cluster.getNode(FOLLOWER).awaitViewRefresh();
+      // The node's loops have read the queries. By two more timeouts, its reply has had one too.
+      int expectedCount = client.tcpInfo().retransmits() + 2;
+      TestCluster.waitUntil(() -> client.tcpInfo().retransmits() >= expectedCount);
       cluster.announceCoordinator(COORDINATOR);
 
       for (int id = 2; id < 20; id++) {

@@ -46,4 +46,4 @@ A heap size in `QUORATE_JAVA_OPTIONS` turns the default off, since the JVM refus
 
 The kernel needs about twice as long to free a pre-touched heap: 0.65 to 1.2 s for 7 GiB, against 0.35 to 0.41 for 6 GiB that grew on demand. [The memory holder](killed-node-sockets.md) hides that.
 
-The commit "Pre-touch the heap at the start instead of expanding it" removed the two classes.
+A node of `20g` on three busy cores was ready after 11 s. Commit 487e3210, "Pre-touch the heap at the start instead of expanding it", removed the two classes.

@@ -52,7 +52,7 @@ The exit signal had a second flaw, found by reading. Any failure of its thread, 
 `clone` runs one function of one argument. That function is now `setcontext`, and `makecontext` chains `close_range` twice, `read` and `_exit`. No JVM thread changes its table, and the child uses no stdio.
 It still borrows the thread-local storage of a thread that sleeps forever, for `errno` and the cancellation flag, and it relies on three offsets in `ucontext_t`. Those were run on x86-64 only.
 
-The holder now starts with every node, so each test on real processes runs it. `-Dquorate.memoryHolder=false` omits it. The commit "Remove the exit signal" removed the other mechanism.
+The holder now starts with every node, so each test on real processes runs it. `-Dquorate.memoryHolder=false` omits it. Commit 1074a255, "Remove the exit signal", removed the other mechanism.
 
 ## Costs
 

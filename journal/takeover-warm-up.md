@@ -89,3 +89,9 @@ drains only as fast as the host has cores to spare, and this load already keeps 
 
 A long warm-up through forwarding and replay is now the default on large nodes. [reconnect-storm.md](reconnect-storm.md) has
 its figures, and explains why the JVM discarded the compiled code of the earlier ones.
+
+## Cold logins
+
+The warm-up opens no socket, so a restarted node meets the next storm of logins with cold TLS and SCRAM code. After its warm-up, one node on three busy cores took twelve rounds of 500 logins from `pgbench -C`.
+Its loops used 2.9 s of CPU for the first round, and 0.6 to 1.4 s for each later one. The compilers used 3.5, 2.2 and 1.1 s in the first three, and under 0.9 s after that.
+So cold code adds about 1.7 CPU-seconds to the loops of a node that has no sessions yet, or 0.2 s on eight cores. A warm-up of logins would need a TLS client and a scratch role, and was not built.

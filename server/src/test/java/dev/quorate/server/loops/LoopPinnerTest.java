@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.server.os.ThreadPolicy;
 import dev.quorate.sql.executor.SchedulerStatistics;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -202,6 +203,23 @@ class LoopPinnerTest {
     adjustAffinity(loops);
 
     assertThat(loops).extracting(TestThread::getAffinity).containsOnly(oneCore);
+  }
+
+  @Test
+  void releasesLoopsAfterALoopAndABackgroundThreadHaveEnded() throws Exception {
+    TestThread writer = startThread();
+    writer.executor().submit(() -> Thread.currentThread().setName("row-writer")).get();
+    pinLoops();
+    for (TestThread thread : List.of(writer, loops.getFirst())) {
+      thread.executor().close();
+      while (Files.exists(thread.directory())) {
+        Thread.sleep(10);
+      }
+    }
+
+    adjustAffinity(loops);
+
+    assertThat(loops.getLast().getAffinity()).isEqualTo(cores);
   }
 
   private void pinLoops() throws Exception {

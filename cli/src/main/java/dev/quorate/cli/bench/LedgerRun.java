@@ -37,8 +37,8 @@ final class LedgerRun {
   private static final long DRAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**
-   * Spreads the logins of a rebalance. It is twice as long with the wrapper, whose clients all
-   * reconnect.
+   * Spreads the logins of a rebalance. It is three times as long with the wrapper, whose clients
+   * all reconnect.
    */
   private static final long REBALANCE_NANOS = Duration.ofSeconds(6).toNanos();
 
@@ -230,7 +230,7 @@ final class LedgerRun {
   private void runWorker(Worker worker) {
     workerThreads.put(worker.client(), Thread.currentThread());
     long rebalanceDelayNanos =
-        ThreadLocalRandom.current().nextLong(REBALANCE_NANOS * (workload.useWrapper ? 2 : 1));
+        ThreadLocalRandom.current().nextLong(REBALANCE_NANOS * (workload.useWrapper ? 3 : 1));
     long lastRebalanceNanos = -1;
     try {
       while (true) {

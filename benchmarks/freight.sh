@@ -166,22 +166,28 @@ format_rate() { echo "rate=$(($1 * 5 / 4 / process_count))"; }
 
 get_write_rate() { grep -oP 'write_tps=\K[0-9]+' <<<"$summary"; }
 
-# The capacity is the best of several closed loops, in which the connections take turns. The end of a burst cancels its backlog in the clients.
+# measure_capacity CONCURRENCY: a closed loop in which the connections take turns. It raises the caller's $capacity.
+measure_capacity() {
+    load=concurrency=$(($1 / process_count)) run_phase "capacity-$1" 0 '' measure_trial capacity "${CAPACITY_SECONDS:-10}"
+    ((capacity > $(get_write_rate))) || capacity=$(get_write_rate) best_concurrency=$1
+}
+
+# The end of a burst cancels its backlog in the clients.
 run_overload_trial() {
-    local load next_load count percent capacity=0 seconds=${BURST_SECONDS:-20}
-    for count in ${CAPACITY_CONCURRENCY:-400 800 1600 3200}; do
-        load=concurrency=$((count / process_count))
-        run_phase "capacity-$count" 0 '' measure_trial capacity "${CAPACITY_SECONDS:-10}"
-        ((capacity > $(get_write_rate))) || capacity=$(get_write_rate)
-    done
-    next_load=$(format_rate "$write_rate")
+    local count percent capacity=0 best_concurrency normal_load burst_rates=()
+    normal_load=$(format_rate "$write_rate")
+    for count in ${CAPACITY_CONCURRENCY:-400 800 1600 3200}; do measure_capacity "$count"; done
     for percent in ${BURST_PERCENT:-130 400}; do
-        load=$(format_rate $((capacity * percent / 100)))
-        run_phase "burst-$percent" 0 '' measure_trial burst "$seconds"
-        echo "offered=$((capacity * percent / 100)) capacity=$capacity committed_percent=$(($(get_write_rate) * 100 / capacity))"
+        load=$(format_rate $((capacity * percent / 100))) next_load=$normal_load run_phase "burst-$percent" 0 '' measure_trial burst "${BURST_SECONDS:-20}"
+        burst_rates+=("$((capacity * percent / 100)):$(get_write_rate)")
         # The cluster has 5 s to become normal.
         sleep 4
-        load='' next_load='' run_phase after-burst 0 '' sleep "${RECOVERY_SECONDS:-10}"
+        run_phase after-burst 0 '' sleep "${RECOVERY_SECONDS:-10}"
+    done
+    # A cluster that was still warming up would otherwise flatter the bursts.
+    next_load=$normal_load measure_capacity "$best_concurrency"
+    for count in "${burst_rates[@]}"; do
+        echo "capacity=$capacity offered=${count%:*} committed=${count#*:} committed_percent=$((${count#*:} * 100 / capacity))"
     done
 }
 

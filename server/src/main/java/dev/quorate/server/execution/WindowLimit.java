@@ -23,6 +23,9 @@ final class WindowLimit {
   /** Fewer leave the bottleneck idle at times, and make its batches small. */
   static final int MIN_LIMIT = 152;
 
+  /** The minimum until a probe has shown a queue. It covers clients that are slow for a moment. */
+  private static final int MIN_UNVERIFIED_LIMIT = 224;
+
   /** Each loop gets this many beyond its need, so that loops with one bottleneck converge. */
   private static final int QUEUED_COUNT = 48;
 
@@ -31,6 +34,9 @@ final class WindowLimit {
 
   /** A limit that grows by less is verified by probes. */
   private static final double MIN_UNVERIFIED_GROWTH = 1.2;
+
+  /** A probe has found a queue if less than this share of the duration remains without one. */
+  private static final double MIN_UNQUEUED_SHARE = 0.85;
 
   private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MIN_ROUND_SAMPLE_COUNT = 32;
@@ -129,9 +135,13 @@ final class WindowLimit {
     if (needsProbe && isEnforced && readPeriod() != lastProbePeriod) {
       needsProbe = false;
       phase = Phase.HOLDING;
-      limit = hasFoundQueue ? limit : Math.max(openCount, MIN_LIMIT);
+      limit = hasFoundQueue ? limit : Math.max(openCount, MIN_UNVERIFIED_LIMIT);
       startRound(nowNanos);
     }
+  }
+
+  private int getMinLimit() {
+    return hasFoundQueue ? MIN_LIMIT : MIN_UNVERIFIED_LIMIT;
   }
 
   private long readPeriod() {
@@ -177,28 +187,27 @@ final class WindowLimit {
   private void finishProbe(double fullNanos) {
     if (durationNanos > MIN_UNVERIFIED_GROWTH * fullNanos) {
       // The load of others has risen meanwhile, so the probe shows nothing.
-      limit = Math.max(MIN_LIMIT, 2 * limit);
+      limit = Math.max(getMinLimit(), 2 * limit);
       lastProbePeriod = hasFoundQueue ? readPeriod() : NO_PERIOD;
       return;
     }
     double estimateNanos = Math.clamp(2 * durationNanos - fullNanos, 0, durationNanos);
-    // One estimate is noisy, so it does not end an overload that others have shown.
-    baseNanos =
-        hasFoundQueue ? Math.min(estimateNanos, (baseNanos + estimateNanos) / 2) : estimateNanos;
-    hasFoundQueue = GAIN * baseNanos < fullNanos;
+    // A loop that misses the others' probes overestimates, so only a clear result raises the base.
+    hasFoundQueue = estimateNanos < MIN_UNQUEUED_SHARE * fullNanos;
+    baseNanos = hasFoundQueue ? Math.min(baseNanos, estimateNanos) : estimateNanos;
     remainingProbeCount = hasFoundQueue ? REQUIRED_PROBE_COUNT : remainingProbeCount - 1;
     lastProbePeriod = readPeriod();
     if (hasFoundQueue) {
       adjustLimit(limit);
     } else {
-      limit = Math.max(MIN_LIMIT, QUEUED_COUNT + GAIN * 2 * limit);
+      limit = Math.max(getMinLimit(), QUEUED_COUNT + GAIN * 2 * limit);
     }
   }
 
   /** Only a probe makes the first cut, or a steep one. */
   private void adjustLimit(double usedCount) {
     double targetCount =
-        Math.max(MIN_LIMIT, QUEUED_COUNT + usedCount * GAIN * baseNanos / durationNanos);
+        Math.max(getMinLimit(), QUEUED_COUNT + usedCount * GAIN * baseNanos / durationNanos);
     needsProbe =
         targetCount < MIN_UNVERIFIED_GROWTH * usedCount
             || (usedCount > 2 * MIN_LIMIT && remainingProbeCount > 0);

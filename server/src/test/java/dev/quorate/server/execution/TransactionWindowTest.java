@@ -163,7 +163,7 @@ class TransactionWindowTest {
     run(1_000, loops);
     for (Loop loop : loops) {
       loop.startClients(1_200);
-      run(100, loops);
+      run(10, loops);
     }
     run(3_000, loops);
     bottleneckFreeNanos += stallMillis * MILLIS;
@@ -188,6 +188,19 @@ class TransactionWindowTest {
     run(10_000, loop);
     assertThat(loop.commitCount).isGreaterThan(14_000);
     assertThat(loop.longestWaitNanos).isLessThan(10 * MILLIS);
+  }
+
+  /** These are the figures of a loop whose clients log in again after another node's failure. */
+  @Test
+  void clientsThatAreSlowForAMomentAreHardlyHeld() {
+    latencyNanos = 80 * MILLIS;
+    Loop loop = new Loop(8);
+    loop.offerRate(500);
+    run(5_000, loop);
+    latencyNanos = 350 * MILLIS;
+    run(3_000, loop);
+
+    assertThat(loop.longestWaitNanos).isLessThan(400 * MILLIS);
   }
 
   @Test

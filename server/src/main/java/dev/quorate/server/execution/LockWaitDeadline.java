@@ -81,7 +81,7 @@ public final class LockWaitDeadline {
             && services.failoverBacklog().isRecent(coordinator.getTerm(), lastCheckNanos);
     failoverDeadlineNanos = lastCheckNanos + QueueDeadline.getRemainingNanos(waitedNanos);
     extendedDeadlineNanos = lastCheckNanos + QueueDeadline.getExtendedRemainingNanos(waitedNanos);
-    scheduleCheck();
+    scheduleCheck(true);
     var _ = pendingReply.whenComplete((_, _) -> cancelCheck());
   }
 
@@ -92,13 +92,13 @@ public final class LockWaitDeadline {
         && String.valueOf(error.getMessage()).startsWith(REFUSAL_PREFIX);
   }
 
-  private void scheduleCheck() {
+  private void scheduleCheck(boolean isFirst) {
     long remainingNanos =
         followsFailover
             ? getFailoverDeadlineNanos() - lastCheckNanos
             : overloadTimeoutNanos - waitedNanos;
     long delayNanos =
-        followsFailover || remainingNanos > 0
+        isFirst || followsFailover || remainingNanos > 0
             ? Math.clamp(remainingNanos, MIN_CHECK_INTERVAL_NANOS, CHECK_INTERVAL_NANOS)
             : CHECK_INTERVAL_NANOS;
     nextCheck = eventLoop.schedule(this::checkWait, delayNanos, TimeUnit.NANOSECONDS);
@@ -136,7 +136,7 @@ public final class LockWaitDeadline {
       services.overloadDetector().recordRefusal(nowNanos);
       statement.interrupt(createOverloadRefusal(waitedNanos));
     } else {
-      scheduleCheck();
+      scheduleCheck(false);
     }
   }
 

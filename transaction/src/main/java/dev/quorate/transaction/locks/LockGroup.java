@@ -3,6 +3,7 @@ package dev.quorate.transaction.locks;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,16 @@ public final class LockGroup {
   /** The request that a member is waiting for. Deadlock detection reads it from other threads. */
   volatile Lock.@Nullable Request request;
 
+  private volatile @Nullable ClaimWait claimWait;
+
   public final int processId;
   private final LongConsumer waitListener;
   private long waitStartNanos;
 
   /** A lock wait, and the sessions that it waits for. A transaction with no session has ID 0. */
   public record Wait(byte[] key, List<Integer> blockingProcessIds) {}
+
+  private record ClaimWait(byte[] key, CompletableFuture<?> end) {}
 
   /** Creates the group of a transaction that belongs to no session. */
   public LockGroup() {
@@ -42,10 +47,22 @@ public final class LockGroup {
     waitListener.accept(System.nanoTime() - waitStartNanos);
   }
 
-  /** Returns the key of {@link #findWait}, without a search of the queue. It is thread-safe. */
+  /** Records a wait for a batch's claim on {@code key}, which no deadlock check needs. */
+  void startClaimWait(byte[] key, CompletableFuture<?> claimEnd) {
+    claimWait = new ClaimWait(key, claimEnd);
+  }
+
+  /**
+   * Returns the key of a claim that is awaited, or of {@link #findWait}, without a search of the
+   * queue. It is thread-safe.
+   */
   public byte @Nullable [] findAwaitedKey() {
     Lock.Request awaited = request;
-    return awaited == null || awaited.wakeUp().isDone() ? null : awaited.entry().key.bytes;
+    if (awaited != null && !awaited.wakeUp().isDone()) {
+      return awaited.entry().key.bytes;
+    }
+    ClaimWait claim = claimWait;
+    return claim == null || claim.end().isDone() ? null : claim.key();
   }
 
   /**

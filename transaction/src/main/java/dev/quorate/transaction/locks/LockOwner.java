@@ -209,6 +209,7 @@ public final class LockOwner {
     CompletableFuture<?> claimEnd = table.claims.findClaimEnd(key.bytes);
     if (claimEnd != null && !hasAwaitedClaim && !isCommitting && timeoutMillis == 0) {
       hasAwaitedClaim = true;
+      group.startClaimWait(key.bytes, claimEnd);
       control.awaitShared(claimEnd);
     }
   }

@@ -3,9 +3,11 @@ package dev.quorate.transaction.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.transaction.ColumnMasks;
+import dev.quorate.transaction.Isolation;
 import dev.quorate.transaction.KeyCursor;
 import dev.quorate.transaction.LockMode;
 import dev.quorate.transaction.Transaction;
+import dev.quorate.transaction.locks.LockGroup;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,24 @@ class RangeClaimTest extends TransactionFixture {
     add(newcomer, 50, 1);
     newcomer.commit().join();
     assertThat(readCommittedRows()).containsEntry(50, 1L);
+  }
+
+  @Test
+  void waitForAClaimCountsAsAWaitForItsRow() {
+    Coordinator coordinator = database.getCoordinator();
+    LockGroup group = new LockGroup();
+    Transaction newcomer =
+        coordinator.begin(coordinator.reserveTransactionIds(1), Isolation.SERIALIZABLE, group);
+    CompletableFuture<?> claimEnd = assertWaits(newcomer, () -> add(newcomer, 50, 1));
+    byte[] awaitedKey = group.findAwaitedKey();
+    // The claim expires after a second.
+    if (!claimEnd.isDone()) {
+      assertThat(awaitedKey).isEqualTo(encodeKey(50));
+    }
+    holder.rollback();
+    batch.rollback();
+    assertThat(group.findAwaitedKey()).isNull();
+    newcomer.rollback();
   }
 
   @Test

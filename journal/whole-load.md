@@ -71,10 +71,11 @@ The longest delay of a client was 498 ms in the kill, 1,490 in the pause, and 7,
 **The median improved and the tail did not.** The best seconds have a p99 of 15 to 20 ms, and scattered ones 50 to 270. Reads have a p99 of 14.5 ms, so the followers' loops and the clients are not the cause.
 Neither are locks, with 128 waits in the ten minutes, nor the mean sync, at 0.5 ms. That leaves what only writes pass: the coordinator's loops, its forwarding channels, and single slow syncs.
 **The coordinator's polling is new and may be the cause**, although windows without it had such seconds too. Run that comparison first, on a host without steal.
+This reasoning was wrong: [the cause was in the load generator](tail-latency.md).
 
 ## Remaining bottlenecks, ranked
 
-1. The scattered seconds of slow writes, above.
+1. The scattered seconds of slow writes, above, which [have since been removed](tail-latency.md).
 2. The event loops and the clients, at 17 cores, which leave no slack for a compaction. Five cores for each node lowered the p50 by a quarter, in one shorter run.
 3. The logins after the death of a node with clients.
 4. READ COMMITTED has [six more requests](read-committed-routing.md#hot-rows-on-a-shared-host) for each write. In an overload, a longer deadline and a lower admission limit are untried.

@@ -293,7 +293,7 @@ public final class RowStore extends ReferenceCounted {
    * several times a second. Smaller stores need no such reads, and a wide row takes too long.
    */
   public void checkFileResidency() {
-    if (StoredSnapshot.exceedsBlockCache(rocksDb) && wideRows.getPrefixes().isEmpty()) {
+    if (StoredSnapshot.mayExceedBlockCache(rocksDb) && wideRows.getPrefixes().isEmpty()) {
       fileResidency.checkIfDue(StoredSnapshot.getFileBytes(rocksDb));
     } else {
       fileResidency.invalidate();

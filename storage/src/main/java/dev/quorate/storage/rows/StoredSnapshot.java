@@ -20,6 +20,9 @@ final class StoredSnapshot extends ReferenceCounted {
    */
   private static final int READS_PER_CACHE_FILL = 8;
 
+  /** RocksDB would read every file for the real one. See journal/tail-latency.md. */
+  private static final int ASSUMED_COMPRESSION_RATIO = 3;
+
   final ReadOptions readOptions;
   final boolean exceedsBlockCache;
 
@@ -43,6 +46,12 @@ final class StoredSnapshot extends ReferenceCounted {
 
   static boolean exceedsBlockCache(RocksDB rocksDb) {
     return getFileBytes(rocksDb) > getProperty(rocksDb, "rocksdb.block-cache-capacity");
+  }
+
+  /** The cache holds blocks uncompressed, so smaller files than its capacity can overflow it. */
+  static boolean mayExceedBlockCache(RocksDB rocksDb) {
+    return ASSUMED_COMPRESSION_RATIO * getFileBytes(rocksDb)
+        > getProperty(rocksDb, "rocksdb.block-cache-capacity");
   }
 
   /** Sums all files under RocksDB's mutex. */

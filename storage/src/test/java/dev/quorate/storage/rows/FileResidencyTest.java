@@ -61,6 +61,26 @@ class FileResidencyTest {
     }
   }
 
+  @Test
+  void eventLoopReadsResidentFilesOfHalfTheBlockCache() {
+    writeRows((4 << 20) / ROW_BYTES, ROW_BYTES);
+    try (RowStore store = RowStore.open(directory, 0);
+        RowSnapshot snapshot = store.createSnapshot()) {
+      assertThat(snapshot.getLayers().base().exceedsBlockCache).isFalse();
+      store.checkFileResidency();
+
+      assertThat(readRow(snapshot, false, 10, new BudgetPolicy(1))).hasSize(ROW_BYTES);
+    }
+  }
+
+  @Test
+  void smallStoreKeepsReadsOnWorkers() {
+    writeRows((1 << 20) / ROW_BYTES, ROW_BYTES);
+    try (RowStore store = RowStore.open(directory, 0)) {
+      assertCheckKeepsReadsOnWorkers(store);
+    }
+  }
+
   /** No page of a sparse file is cached until it is read. */
   @Test
   void oneFileOutsideThePageCacheKeepsReadsOnWorkers() throws IOException {

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +31,14 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
   static final int MAX_HELD_BYTES = 16 << 10;
 
   private final HandshakeLimiter limiter;
-  private final BooleanSupplier hasRetransmitted;
+  private final HandshakeListener listener;
   private ByteBuf held = Unpooled.EMPTY_BUFFER;
   private HandshakeLimiter.@Nullable Permit permit;
   private @Nullable Future<?> timer;
 
-  HandshakeGate(HandshakeLimiter limiter, BooleanSupplier hasRetransmitted) {
-    this.hasRetransmitted = hasRetransmitted;
+  HandshakeGate(HandshakeLimiter limiter, HandshakeListener listener) {
     this.limiter = limiter;
+    this.listener = listener;
   }
 
   /** Follows the end of the handshake. */
@@ -47,7 +46,7 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
     cancelTimer();
     if (permit != null) {
       if (channel.isActive()) {
-        permit.recordLoss(hasRetransmitted.getAsBoolean());
+        permit.recordLoss(listener.hasRetransmitted());
       }
       permit.release();
     }
@@ -102,6 +101,7 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
         context
             .executor()
             .schedule(() -> releasePermit(context.channel()), PERMIT_TIMEOUT_MILLIS, MILLISECONDS);
+    listener.handleStart();
     context.channel().config().setAutoRead(true);
     passInput(context);
     context.pipeline().remove(this);

@@ -69,7 +69,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     this.tls = tls;
     this.requiresTls = requiresTls;
     this.listener = listener;
-    gate = new HandshakeGate(limiter, listener::hasRetransmitted);
+    gate = new HandshakeGate(limiter, listener);
   }
 
   static boolean isCancelRequest(ByteBuf input) {

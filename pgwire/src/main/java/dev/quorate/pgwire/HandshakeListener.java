@@ -14,6 +14,9 @@ public interface HandshakeListener {
    */
   record Authentication(@Nullable ScramVerifier verifier) {}
 
+  /** Follows the wait for a permit of the {@link HandshakeLimiter}. */
+  default void handleStart() {}
+
   /**
    * Fails with a {@link ProtocolException} to refuse the connection.
    *

@@ -31,6 +31,7 @@ class HandshakeGateTest implements HandshakeListener {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nowNanos;
   private boolean hasRetransmitted;
+  private int startCount;
   private final HandshakeLimiter limiter = new HandshakeLimiter(tasks::add, () -> nowNanos);
   private final List<String> calls = new ArrayList<>();
 
@@ -40,6 +41,7 @@ class HandshakeGateTest implements HandshakeListener {
     List<EmbeddedChannel> waiting = requestTls(HOST, 4);
     assertThat(countAnswered(active)).isEqualTo(MAX_WINDOW);
     assertThat(countAnswered(waiting)).isZero();
+    assertThat(startCount).isEqualTo(MAX_WINDOW);
 
     send(active.get(0), createStartupPacket());
     assertThat(calls).containsExactly("authenticate", "create session");
@@ -215,6 +217,11 @@ class HandshakeGateTest implements HandshakeListener {
       String user, Map<String, String> parameters) {
     calls.add("authenticate");
     return CompletableFuture.completedFuture(new Authentication(null));
+  }
+
+  @Override
+  public void handleStart() {
+    startCount++;
   }
 
   @Override

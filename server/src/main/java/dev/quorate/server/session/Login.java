@@ -79,6 +79,11 @@ final class Login implements HandshakeListener {
     this.channel = channel;
   }
 
+  @Override
+  public void handleStart() {
+    services.diagnostics().getRequestWaits().recordAccept(channel);
+  }
+
   /** Reads the role at a read index, so a dropped role or an old password never logs in. */
   @Override
   public CompletableFuture<Authentication> getAuthentication(

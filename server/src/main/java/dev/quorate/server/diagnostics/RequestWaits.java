@@ -46,7 +46,10 @@ public final class RequestWaits {
     }
   }
 
-  /** Records how long {@code channel} was in the listener's backlog, or has waited for its handshake. */
+  /**
+   * Records how long {@code channel} was in the listener's backlog, or has waited for its
+   * handshake.
+   */
   public void recordAccept(Channel channel) {
     maxSeconds.record(readMillisSinceArrival(channel) / 1e3);
   }

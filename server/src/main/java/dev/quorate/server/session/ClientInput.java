@@ -29,6 +29,9 @@ final class ClientInput {
   /** The limit while memory is plentiful. A message up to this size is never refused. */
   private static final int READ_AHEAD_BYTES = 128 << 10;
 
+  /** A buffer that shrinks to fit short statements makes the next longer one take several reads. */
+  private static final int MIN_READ_BYTES = 2 << 10;
+
   private static final int MAX_REMOVED_COUNT = 64;
 
   /** Query, Parse, Bind, Describe and Execute. */
@@ -71,10 +74,7 @@ final class ClientInput {
   }
 
   static RecvByteBufAllocator createReadAllocator() {
-    return new AdaptiveRecvByteBufAllocator(
-        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
-        AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
-        ALLOWANCE_BYTES);
+    return new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, ALLOWANCE_BYTES);
   }
 
   void append(ByteBuf data) {

@@ -25,6 +25,7 @@ such cases, on followers that lost 50 to 69% of their CPU to steal for a few sec
 
 Round trips now do not count from 50%, and stalls not from 30%. The second limit follows two loads on shared cores that ended with 57P01, one of them at "100% stalled, 38% CPU". A process that is
 stopped for 80% of the time cannot get that share. Whether those 38% were CPU time or collection pauses was not logged, and the load failed only now and then, so that gain is not established.
+The share lags by up to 500 ms, so it does not excuse the first two stalls; at first it did, which delayed the verdict on a loaded node by as many samples.
 
 **Wrong guess.** The first version used the existing measure of busy time. That includes the protocol thread and collection pauses, and divides by `-XX:ActiveProcessorCount`, which the fault suite sets to 4 on
 any host. A node with two busy cores of 32 would have passed as saturated, and its delayed links would never have been found. The share of the real cores is therefore a second input.
@@ -65,7 +66,19 @@ timeout of 1 s, so nothing was shed. A run with pgjdbc and a limit of 80% still 
 `scripts/fault-test --cores 2` passed the four faults of slow nodes before and after, with longest waits of 2.5 and 2.3 s. At `--cores 4` the five cores carried only a third of the load, so both seeds failed.
 One also had waits of 3.2 and 3.1 s, in rounds whose nodes were found after about 4.7 and 2.9 s. That is the known issue of an overloaded cluster, whose peers are not four times better.
 
+Over five more throttles of a follower, its wrapper clients waited a median of 0.95 s and at most 2.2, against 0.53 and 1.6 before; the other nodes' clients at most 0.7 s, against 1.2.
+
+On separate machines, no node was found slow at 1.3 and at 4 times the capacity. A follower that ran a tenth of the time for 5 s was found after 2.2 s. Its clients left by their own timeouts, with one login each and
+waits of 5.7 s, and the other nodes' clients waited 1.6 s. A run of 20 s was confounded by a second follower under steal, and had 9.1 and 11 s.
+
+## Elections under saturation
+
+The coordinator's [disk probe](bugs/large-commit-hides-hung-disk.md) had never run under load. Five nodes on five cores were offered three times what they committed, for 90 s, beside five batches a second, a load
+of 400,000 rows, an index build and an update of all of them. There was no election, and no node was found slow. A patched build timed 136 probes: the median took 2 ms and the longest 106, where 250 ms matter just after a
+failover and 1,500 otherwise. The probe syncs a clean file, so it waits for no data but the device's own queue. Nothing was changed. A saturated disk was not tried.
+
 ## What stands in the way
 
 - A node with really slow links is not found while it uses half of its cores.
+- Followers under about 50% steal for up to 40 s were not found slow, and lost half of their clients to timeouts.
 - Clients with a timeout of 1 s leave a badly stalled node by themselves, at a rate that no server controls.

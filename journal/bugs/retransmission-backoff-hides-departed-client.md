@@ -23,6 +23,8 @@ backoff ends: 25 s into a partition of 20 s. The first fix's script modelled onl
 **Fix.** Within 15 s of an outage, a transaction does not open on the coordinator while its client's socket is retransmitting or closed by the peer. It waits, with no lock, until the client acknowledges or the
 connection ends. A live client loses at most one poll of 100 ms, since no reply could have reached it sooner. Failing every transaction that has outlived an outage was rejected: those of live clients replay.
 
+On separate machines, the longest wait of a healthy node's client after the heal fell from 10.3 s to 1.7, in one run each; other changes had landed too.
+
 **Wrong guess.** A pause was expected to run the unread requests. It does not, since the request and the end of its stream are read together, and the channel to the coordinator has closed meanwhile.
 
 **What remains.** A departed client's kernel can deliver its request one round trip before its FIN, and that request runs, as in PostgreSQL. Its locks last one round trip.

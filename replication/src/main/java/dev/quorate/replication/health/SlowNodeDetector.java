@@ -30,6 +30,9 @@ public final class SlowNodeDetector {
   /** A process that gets this share of all cores is running, whatever delays its ticks. */
   private static final int RUNNING_PERCENT = 30;
 
+  /** The share in this many samples can be from before the stalls, and must not delay a verdict. */
+  private static final int CORE_SHARE_LAG_SAMPLES = 2;
+
   /** With this share, its packets queue on its own host, whose kernel needs most of the rest. */
   private static final int SATURATED_PERCENT = 50;
 
@@ -122,12 +125,15 @@ public final class SlowNodeDetector {
     }
   }
 
-  private static boolean isExplainedByLoad(Symptom symptom, HealthSample sample) {
+  private boolean isExplainedByLoad(Symptom symptom, HealthSample sample) {
     long stallPercent = sample.health().stallPercent();
     int busyPercent = stallPercent >= SEVERE_STALL_PERCENT ? SEVERE_BUSY_PERCENT : BUSY_PERCENT;
-    return Math.min(stallPercent, sample.cpuPercent()) >= busyPercent
-        || sample.corePercent()
-            >= (symptom == Symptom.SLOW_LINKS ? SATURATED_PERCENT : RUNNING_PERCENT);
+    if (Math.min(stallPercent, sample.cpuPercent()) >= busyPercent) {
+      return true;
+    }
+    return symptom == Symptom.SLOW_LINKS
+        ? sample.corePercent() >= SATURATED_PERCENT
+        : sample.corePercent() >= RUNNING_PERCENT && (isSlow() || score >= CORE_SHARE_LAG_SAMPLES);
   }
 
   private @Nullable Symptom findSymptom(HealthSample sample) {

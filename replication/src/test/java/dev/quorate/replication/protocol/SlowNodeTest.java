@@ -148,6 +148,16 @@ class SlowNodeTest {
   }
 
   @Test
+  void coreShareFromBeforeAThrottleDoesNotDelayTheVerdict() {
+    scenario.getNode(5).submit(replica -> replica.onCoreUsage(38));
+    throttle(600, 30, 270, 5);
+    scenario.getNode(5).submit(replica -> replica.onCoreUsage(5));
+    throttle(900, 30, 270, 5);
+
+    assertThat(listSlowIds()).containsExactly(5);
+  }
+
+  @Test
   void sheddingEndsWithTheSymptomAndResumesWithIt() {
     delayLinks(nodeId -> nodeId == 5, 300);
     scenario.runFor(2_000);

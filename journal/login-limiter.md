@@ -50,7 +50,7 @@ Five servers of 8 cores, 34,000 stock pgjdbc connections, 12,000 writes a second
 ## One host
 
 One node on two cores had 2,800 sessions at 800 writes a second, with timeouts of 1 s. Another process logged in with the lightweight driver, and retried at once after a timeout.
-The flood of 5,000 such clients equals 20,000 attempts a second on eight cores. The host's load average was 50 to 90, and the same step varied fivefold, so only the large differences mean anything.
+The flood of 5,000 such clients equals 20,000 attempts a second on eight cores. The host's load average was 45 to 90, and the same step varied fivefold, so only the large differences mean anything.
 
 | Build | Burst of 3,000: its duration, and the longest wait of a session, s | Flood of 5 s: logins a second | Timeouts of sessions | Their longest wait, s |
 |---|---|---|---|---|
@@ -58,7 +58,10 @@ The flood of 5,000 such clients equals 20,000 attempts a second on eight cores. 
 | A fixed window of 16 | 5.2, 1.38 | 74 | 5,972 | 9.1 |
 | A window of 64, and one start for each 3 ms | 2.9, 0.15 | 205 | 1,766 | 7.1 |
 | Also the bound on accepting | 2.5, 0.17 | 968; 277 | 0; 0 | 0.3; 0.7 |
-ONEHOST
+| The final values | 1.3, 0.16 | 1,141; 1,467 | 0; 0 | 0.8; 0.4 |
+| 1d907683 again, right after it | 0.8, 0.96 | 1,314; 923 | 4,403; 5,415 | 7.8; 14.7 |
+
+The cost is a longer burst: 187 of the final build's 3,000 logins timed out once, and none of the old one's.
 
 - **The limiter alone did not protect the sessions.** Attempts that begin together time out together, and thousands of registrations and closings fell into one iteration.
 - **One start for each 3 ms, and at least one, was too few.** Switched within one run, bursts took 2.8 to 4.5 s, against 3.0 and 1.1 with the chosen values, and 2.4 and 1.1 with four starts. Sessions timed out in that run under each setting, while the host was slowest.
@@ -79,7 +82,12 @@ ONEHOST
 ## What stands in the way
 
 1. **Stock pgjdbc leaves a silent node after 2,013 ms over TLS 1.3, and 1,012 ms over TLS 1.2.** Only the former's close reads again. That leaves a second for the login and the transaction. The wrapper and `-Djdk.tls.client.protocols=TLSv1.2` avoid it.
+   With that property, two pauses of 5 s at full size delayed the node's own clients for 4.4 s in the JVMs' first storm, and for 2.99 s in their second. Compiling the login code costs about 2 s.
 2. **The clients' CPU.** A login costs them 3.5 ms, and more in their first storm, so eight machines manage 6,000 to 7,000 a second. In the last kill above, the slowest machine also took 3.2 s to be refused by the idle coordinator.
 3. **The survivors' own load.** With the failed node's sessions they have 6 to 20% idle, and any transaction then takes about a second.
 4. **Abandoned attempts are not free.** Each costs three or four packets, so clients that retry at once can still fill a network that has no room.
-5. A killed node's lost resets, the loss of a zone under 100,000 connections, and a kill with 34,000 connections on one host were not tried again.
+   With the node above limited to 12,000 packets a second, of which its sessions took 6,700, a burst of 800 logins took 1.0 s and harmed no session. **A burst of 2,000 caused 2,235 timeouts of sessions**, and had not ended after 11 s.
+   For its cores, that is 2.5 times a survivor's burst at full size. The shrinking of the window was not measured by itself.
+5. **The wrapper** waited 5.8 s in a pause, and its clients of healthy nodes 3.9 s. It starts a thread for each login, and hundreds of them starved the load generator's own.
+6. **With 34,000 connections on one host**, a follower's kill still delays clients for 11.9 to 12.3 s, as their logins saturate it. The earlier 10.5 s is from a faster host.
+7. A killed node's lost resets, and the loss of a zone under 100,000 connections, were not tried again.

@@ -2,7 +2,7 @@
 
 - Area: Replication and failover
 - Decision: `-Xms` and `-XX:+AlwaysPreTouch` replace the prefaulting and the expansion in the background
-- Measured: 350 lines of code and tests fewer, for a start that is 2 to 5 s longer with 7 GiB
+- Measured: 350 lines of code and tests fewer, for a start that is 2 to 7 s longer with 7 GiB
 
 ## Problem
 
@@ -46,4 +46,4 @@ A heap size in `QUORATE_JAVA_OPTIONS` turns the default off, since the JVM refus
 
 The kernel needs about twice as long to free a pre-touched heap: 0.65 to 1.2 s for 7 GiB, against 0.35 to 0.41 for 6 GiB that grew on demand. [The memory holder](killed-node-sockets.md) hides that.
 
-A node of `20g` on three busy cores was ready after 11 s. Commit 487e3210, "Pre-touch the heap at the start instead of expanding it", removed the two classes.
+On the separate machines, new nodes of `20g` were ready after 10 to 14 s instead of 7.5, and a restarted one listened after 10 s instead of 4.6. Commit 487e3210, "Pre-touch the heap at the start instead of expanding it", removed the two classes.

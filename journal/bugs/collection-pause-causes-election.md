@@ -12,6 +12,7 @@ collections took 487 and 714 ms, of nearly all CPU time. Once, beside `LOCKS`, a
 **Fix.** None. A statement that waits for the collector was made to start a concurrent cycle, since only allocation starts one otherwise. In
 120 s of the command below, that gave four full collections against three without, at 65 to 85% of the heap, so it was reverted. Free space
 does not prevent fragmentation; wide values would have to be held in pieces.
+Two more settings gave no gain in one run each: marking from 25% of the heap with `G1HeapWastePercent=1` had three full collections, a heap of fixed size two, and the default three.
 
 **Cost.** None.
 

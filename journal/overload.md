@@ -21,12 +21,12 @@ It recurs with five nodes and 6,000 pgjdbc clients on four cores, which carry ab
 
 | Option | Verdict |
 |---|---|
-| A window on the open transactions of a node, sized by the clients' response times | Not built. A queue in the client costs nothing, while one on the node costs 1.4 keep-alive messages and a third of a refusal each second for each client. For these 6,000, that is an estimated 80% of the capacity |
+| A window on the open transactions of a node, sized by the clients' response times | [Built later](transaction-window.md). A queue in the client costs nothing, while one on the node costs 1.4 keep-alive messages and a third of a refusal each second for each client. For these 6,000, that is an estimated 80% of the capacity |
 | A timeout for every wait for a row | Rejected. Programs wait on purpose, and a queue behind one idle holder is no overload |
 | **Locks stay deferred while many transactions fall idle together** | Chosen. 32 in 2 s on a node, for up to 10 s each |
 | **A deadline of 2 s for rows, while 500 transactions are open, slow ones end, and their number does not fall** | Chosen. PostgreSQL rarely has that many connections, so its programs do not meet it |
 | **The queues count a request's time in its socket** | Chosen, up to 1.5 s, so that a paused node still refuses nothing. It costs one `getsockopt` for each transaction that reaches the coordinator |
-| A timeout of 1 s for the start, once a backlog has lasted 5 s | Removed. By the same estimate, earlier refusals cost more than the keep-alives that they save. Neither was measured by itself |
+| A timeout of 1 s for the start, once a backlog has lasted 5 s | Removed. By the same estimate, earlier refusals cost more than the keep-alives that they save. [A later measurement](bugs/kx2-timeout-removed-on-an-estimate.md) agrees |
 
 The load generator also took a 53000 at `COMMIT` for an uncertain commit, and reported it as unresolved when it gave up. Every 53000 precedes the commit record.
 

@@ -15,7 +15,7 @@ there, and most of a local transaction is not.
 
 | Option | Verdict |
 |---|---|
-| A limit on the open transactions of a node | Not built. It caps distant clients: 1,024 transactions of nine 50 ms round trips are 2,300 a second on an idle node. [A fixed limit failed before](admission-control.md#a-lower-limit-makes-it-worse) |
+| A limit on the open transactions of a node | [Built later](transaction-window.md), with an adaptive size. A fixed one caps distant clients: 1,024 transactions of nine 50 ms round trips are 2,300 a second on an idle node. [A fixed limit failed before](admission-control.md#a-lower-limit-makes-it-worse) |
 | A window on a loop's requests to the coordinator | Not built. The session's node cannot tell a queue from a lock wait, so one hot row would stop all its sessions |
 | Refuse by the age of the oldest transaction | Not built. A refusal sends a client to the back, which lengthens the longest wait of a backlog that would have drained |
 | **Start a few transactions in each iteration of the loop** | Chosen |

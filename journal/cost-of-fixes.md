@@ -79,3 +79,25 @@ runs without it, and only the last pair is comparable.
 The check for isolation ran for each message, through a stream, as did the watchdog's other counts of voters. They now use a loop; that was not
 profiled again. Half of the reruns' share is the indirect call through the lambda that restores the checkpoint. The statement needs one such call
 anyway, so it stays.
+
+## From 8459effd to 1d907683
+
+These fixes cost no throughput that three alternating runs can resolve. Each had a fresh cluster on a quiet 32-core virtual machine, and the invariants held.
+
+| Build | Writes a second | p99, ms | Steal, % |
+|---|---|---|---|
+| 8459effd | 25,616, 30,054, 31,470 | 27.3, 22.7, 21.0 | 1.3, 0.1, 0.0 |
+| 1d907683 | 28,996, 30,388, 31,421 | 23.6, 21.5, 21.1 | 0.1, 0.0, 0.0 |
+
+```sh
+SYSTEMS=quorate NODE_CORES=4 THREADS=6 SHIPMENTS=300000 WARMUP=35 QUORATE_RUNS='hosts=followers,clients=384' benchmarks/compare.sh 1 15
+```
+
+Each build was also profiled once, for 25 s on a busy host, with 64 pgjdbc clients on one follower at 720 writes a second.
+
+| Event loops | CPU samples, 8459effd | 1d907683 | KB allocated for a write, 8459effd | 1d907683 |
+|---|---|---|---|---|
+| Follower | 14,364 | 14,964 | 33.0 | 33.8 |
+| Coordinator | 4,403 | 4,453 | 14.3 | 14.6 |
+
+The largest costs that only the newer profile has are `WriterExclusion`, which looks up a setting for each statement, and `PendingOperands`, at 0.6% of the follower's loop each. Neither was cut.

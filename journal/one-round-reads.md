@@ -42,4 +42,4 @@ A ledger write on a follower now takes four internal round trips: this one, its 
 | Run a first locking read on the applied snapshot, and send it to the coordinator while the read round runs. Then repeat it on the confirmed snapshot, and roll back if its reply differs | One more execution. The lock is held while the node catches up. A row that the client has just written is usually stale, so the transaction diverges |
 | Draw a predicted sequence value with the first statement | Gaps after a wrong prediction, and values that are not in the order of the `nextval` calls, unlike PostgreSQL's |
 
-The first should pay only on slow links, so measure it with delays between the nodes and with `benchmarks/compare-contended.sh`.
+[A trace with delays between the nodes](write-packets.md#the-fourth-round-trip) puts the gain of the first at 4% of the mean latency.

@@ -96,7 +96,16 @@ Six files cost a scan 6 to 18% more, so a store that fits its block cache kept f
 `FileResidency` asks `mincore` about every table file, in 2% of a core. An attempt may then make 12 reads of files before it moves to a worker.
 The first version required every page, and stayed off on three of five nodes: the kernel evicted a megabyte now and then with 98 GiB free.
 A check now reloads up to 1% of the files. A page that is evicted after a check makes its loop wait for the disk, so a disk that hangs can stall loops. `HungReadIT` shows that the coordinator is then still replaced, and that a follower loses its locks.
-It gains nothing for files beyond memory, and stays off after a reboot or an ingestion until the files have been read.
+It gains nothing for files beyond memory.
+
+### Loading files into free memory
+
+Reads on the loop stayed off after a reboot, an ingestion or one large eviction. On separate machines, workers then took 0.45 of a follower's cores at 3,000 writes a second, and 0.9 at 7,000.
+A check now loads the missing chunks if they fit into half of the free memory: 256 MiB at a time, for at most a quarter of the time. After an eviction of all 200 MB of a small store, one node had them back within 20 s, and one without the change had 6 MB after 50 s.
+At 1,500 point reads a second on a busy host, a node that read on its loop took 0.31, 0.30 and 0.30 cores, and one that used workers 0.39, 0.40 and 0.39.
+
+**It did not help at full size.** On machines of 32 GB with `--memory 20g`, workers still took 0.42 to 0.69 cores after 14 minutes, with 9.6 of 11.7 GB of files cached and 7 GB free. The cause is not established.
+The monitor's CPU time and the disk's waits suggest that it loaded nothing. One missing page counts as a whole chunk of 1 MiB, so scattered evictions may have exceeded the limit of 3.5 GB. The development machine lost 3 to 29% of unused files within 80 minutes with 69 GB free. Counting pages is the first thing to try.
 
 ## The whole load, on 80 million shipments
 

@@ -89,5 +89,6 @@ The cost is a longer burst: 187 of the final build's 3,000 logins timed out once
    With the node above limited to 12,000 packets a second, of which its sessions took 6,700, a burst of 800 logins took 1.0 s and harmed no session. **A burst of 2,000 caused 2,235 timeouts of sessions**, and had not ended after 11 s.
    For its cores, that is 2.5 times a survivor's burst at full size. The shrinking of the window was not measured by itself.
 5. **The wrapper** waited 5.8 s in a pause, and its clients of healthy nodes 3.9 s. It starts a thread for each login, and hundreds of them starved the load generator's own.
+   A limit of four concurrent logins for each core of the JVM was written, and left out because it could not be measured in time.
 6. **With 34,000 connections on one host**, a follower's kill still delays clients for 11.9 to 12.3 s, as their logins saturate it. The earlier 10.5 s is from a faster host.
 7. A killed node's lost resets, and the loss of a zone under 100,000 connections, were not tried again.

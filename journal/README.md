@@ -62,6 +62,8 @@ the fix, its cost and its test.
 | [elections](elections.md) | Candidates defer to the best log, a closed connection starts an election, and the timeout is 500 ms | Simulated median outage after a kill: 24 ms, against 285 without ranking |
 | [evidence-before-growth](evidence-before-growth.md) | Refuse a promotion until three voters' logs, or every voter's `--cluster`, name the learner, and always await such a node in a unanimous election | 72 unsafe elections in 684 simulated growths became none |
 | [exit-signal](exit-signal.md) | A socket in a private descriptor table closes before a killed process frees its memory | Outage from 399-568 ms to 86-121 |
+| [heap-pre-touch](heap-pre-touch.md) | `-Xms` and `-XX:+AlwaysPreTouch` replace the prefaulting and the expansion in the background | 350 lines of code and tests fewer, for a start that is 2 to 7 s longer with 7 GiB |
+| [killed-node-sockets](killed-node-sockets.md) | Every node starts the memory holder, which closes its own descriptors. The exit signal is removed | With 4.4 GB resident, clients see a kill after 2-7 ms instead of 690-800, and the write outage is 58-108 ms instead of 510-527 |
 | [large-commits](large-commits.md) | A large transaction is sorted as its events arrive | Outage after a commit of 11 million rows: from 33-42 s to 0.13-0.71 |
 | [logical-replication](logical-replication.md) | Writers of published tables log self-contained annotations, which any node decodes from its log; slots are replicated state with a lease | One slot on a follower decodes 145,000 to 182,000 ledger transactions a second, and lags 16 to 28 ms at p99 under 12,000; publishing costs writers up to 6% |
 | [longest-waits](longest-waits.md) | An isolated node falls silent after 200 ms, and an earlier failover cancels no probation | A wrapper client leaves a bridged coordinator in 1.1 s instead of 1.9; two hung disks still take 2.75 s |
@@ -72,10 +74,12 @@ the fix, its cost and its test.
 | [protocol-groups](protocol-groups.md) | Space groups of commits and of reads by up to 2 ms, but only while threads wait for cores | With one-round reads, 81 to 96 µs of protocol and log CPU for a write at saturation, down from 128 to 145 |
 | [rejoin](rejoin.md) | The log is held for an absent member, and a rebuild reuses files | After ten minutes down, ready in 46 s with no snapshot |
 | [replica-threads](replica-threads.md) | One protocol thread owns the log sockets, and a group waits at most 1 ms | A third fewer syncs on the coordinator |
+| [shedding](shedding.md) | A saturated node is not slow. A slow one sheds only while its symptom lasts, at a rate that its peers' login queues throttle, and its remaining sessions take no locks | A follower whose clients filled its link kept 260 of 750 sessions instead of 4, in one run each; no gain in the longest wait was shown on one host |
 | [slow-links](slow-links.md) | Every node pings every member, adds the round trip to a majority to its election waits, and subtracts it from its stall timeouts | At a round trip of 150 ms, 15 of 15 failovers took one term and 1.6 to 2.0 s; before, 22 of 40 took over 3 s |
 | [slow-nodes](slow-nodes.md) | Each node compares its round trips and stalls with a majority's; a slow coordinator hands over, and any other slow node sheds its sessions | Median write with a 400 ms round trip on the coordinator: 7 ms, against 2.1 to 4.4 s without a handover |
 | [spares](spares.md) | A spare is a role in the logged configuration; the coordinator promotes it, marks the dead voter as outgoing in the same event, and then removes that | In the simulator, 96 of 400 runs with random faults made a replacement, and none lost a commit or exceeded 3 s |
 | [stalled-successor](stalled-successor.md) | A successor keeps the takeover's short timeouts for 1.5 s | The next coordinator is ready within 400-700 simulated ms; waits had reached 4.7 s |
+| [switchover-under-load](switchover-under-load.md) | Wait, delaying no one, until the open transactions have ended; that time sets the timeout of the next attempt | On a saturated host, `quorate switchover` took 1.1 to 1.5 s instead of 2.5 to 8.2, and the longest delay fell from 1.0-7.2 s to 0.7-1.1 |
 | [takeover-warm-up](takeover-warm-up.md) | A follower runs writes on a scratch database at startup | Median switchover gap from 180 to 114 ms, with noise as large |
 | [transaction-id-exhaustion](transaction-id-exhaustion.md) | A switchover at three quarters of a term's IDs, and a resignation at seven eighths | Only in the simulator: one new term, with one voter or five |
 
@@ -116,11 +120,14 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
+| [full-size-2](full-size-2.md) | Profile the faults of [the first run](full-size.md) on separate machines, and repeat them after the fixes | Not yet |
 | [full-size](full-size.md) | Bound the storms of logins first, then the cluster's own reactions to an overload, and only then the round trips | A typical write takes 66 ms against a limit of 28; a follower's pause of 5 s delays clients for 14.9 s |
 | [jdbc-wrapper](jdbc-wrapper.md) | A 1 s read timeout, and the transaction's ID before COMMIT | Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput |
 | [load-generator](load-generator.md) | `freight.sh` runs pgjdbc on a few threads that each poll their own sockets | 34,000 clients at 12,000 writes a second take 4.0 to 6.1 cores, by host, down from 6.7 |
+| [login-limiter](login-limiter.md) | Each loop starts a few handshakes in an iteration, within a window that shrinks with packet loss. The others wait before their first reply | At full size, a follower's pause of 5 s from 1.93 logins a session and 7,779 timeouts on healthy nodes to 1.00 and none. Its own clients still wait 4 to 6 s with stock pgjdbc |
 | [login-storm](login-storm.md) | Keep the heap from growing in a backlog, never starve the collector, and close a killed node's sockets at once. Leave the login itself as it is | On separate machines, the longest wait after a kill from 7-17 s to 1.3-2.0 s. After the loss of a zone, from 25-40 s and up to ten elections to 4.8-5.6 s and one |
 | [loop-affinity](loop-affinity.md) | While a node with one loop for each core is busy, pin each loop to a core and lower the priority of background threads | With four cores a node, a closed loop went from 15,700-20,500 writes a second (p99 25-32 ms) to 18,200-21,500 (19-24 ms) |
+| [loop-scheduler-review](loop-scheduler-review.md) | Sharing stays. Pinning stays only for nodes of up to four cores. Each has a switch | Sharing saves a quarter of the loops' CPU on one host. Pinning lowers the p99 by a third with four cores, and gains nothing with eight |
 | [many-connections](many-connections.md) | Clients keep off the coordinator, and the load generator has few carrier threads | The longest delay in a kill from 7.3-12.5 s to 0.6-0.7; the load generator from 11.1 cores to 7.3 |
 | [memory-budget](memory-budget.md) | One budget that fails its largest consumer | Peak resident memory at `--memory 2g` from 2,240 MiB to 1,848 |
 | [overload-pacing](overload-pacing.md) | Long statements are paced to the collector, the cores and the log | From two elections in 200 s of the mix to none from pauses in ten minutes; rows of 30 MB can still exceed `--memory` |
@@ -133,8 +140,11 @@ the fix, its cost and its test.
 | [shared-loops](shared-loops.md) | Under CPU contention, a few threads poll all event loops | From 22,500 writes a second to 26,500, or 32,700-34,000 with huge pages. Sized for latency, p99 at 12,000 a second from 400-1,150 ms to 12-58 |
 | [statement-path](statement-path.md) | Send the replies of one loop iteration together, and repeat an access log without a statement object. Keep the chain of futures | 3 to 7% less CPU for a request from batched sends, and 21 KB to 16 KB allocated for a replay. Four cores a node carry about 20,000 ledger writes a second, as before |
 | [statement-threads](statement-threads.md) | Short statements run on the event loop, and long ones on platform threads | A third less CPU than virtual threads |
+| [tail-latency](tail-latency.md) | An idle loop of the load generator runs a sibling that is late, and loops read resident files from a third of the block cache | With 34,000 connections and 12,000 writes a second, the write p99 from 87 to 16 ms. The stalls were the generator's, not the server's |
 | [transaction-pacing](transaction-pacing.md) | An event loop starts a few transactions in each iteration | Nothing by itself; it keeps open transactions short in a backlog, and bounds the queue |
+| [transaction-window](transaction-window.md) | Each event loop keeps about 150 blocks open past the capacity, and more where a probe shows latency and not a queue | On five machines at 1.3 and 4 times the capacity, 99% and 91% of it commit; before, 30-45% did at 4 times |
 | [whole-load](whole-load.md) | Keep the defaults, and report the p99 as missed | 12,000 writes a second for ten minutes at a p99 of 38.5 ms, and of 43.3 with a later build at 1.1% steal; 24.3 ms for three minutes with five cores for each node |
+| [write-packets](write-packets.md) | Remove the packets, reads and timers that carry nothing. Keep the fourth internal round trip | A follower's TCP segments for a write from 33.8 to 30.0, and 5 to 9% less CPU in its event loop |
 
 ## Storage
 
@@ -256,6 +266,7 @@ the fix, its cost and its test.
 - [The new limit on the log refused bulk loads larger than --max-log-size](bugs/bulk-load-aborts-own-transaction.md)
 - [A bulk load and a switchover waited for each other](bugs/bulk-load-blocks-switchover.md)
 - [A load omitted a partition that was rewritten while it ran](bugs/bulk-query-omits-rewritten-partition.md)
+- [A cached plan skips the write of a domain's check in a literal](bugs/cached-plan-skips-domain-check.md)
 - [Cached plans retained every obsolete catalog](bugs/cached-plans-retain-catalogs.md)
 - [A statement used sequences and names from before its function's DDL](bugs/caller-keeps-catalog-after-nested-ddl.md)
 - [A cancel spared its own FETCH and failed the next](bugs/cancel-fails-later-fetch.md)
@@ -290,6 +301,7 @@ the fix, its cost and its test.
 - [CREATE INDEX CONCURRENTLY ignored lock_timeout and deadlocks](bugs/concurrent-index-ignores-lock-timeout.md)
 - [`CREATE INDEX CONCURRENTLY` skipped the checks of other DDL](bugs/concurrent-index-skips-definition-checks.md)
 - [ON CONFLICT did not find a partial index whose predicate it implied](bugs/conflict-predicate-inference.md)
+- [A full node's refusal reached pgjdbc as "The server does not support SSL"](bugs/connection-limit-reported-as-no-ssl.md)
 - [COPY with a condition on a generated column skipped every row](bugs/copy-condition-reads-generated-column.md)
 - [A `COPY` with a foreign key or a serial column got 40001 from unrelated DDL](bugs/copy-fails-beside-unrelated-ddl.md)
 - [A large COPY got 54000 after a concurrent ANALYZE, or with a deferrable constraint](bugs/copy-loses-bulk-path.md)
@@ -333,6 +345,7 @@ the fix, its cost and its test.
 - [A deferred trigger's schema change leaked its transaction](bugs/deferred-trigger-ddl-leaks-transaction.md)
 - [A deferred trigger's schema change was stored but not announced](bugs/deferred-trigger-ddl-splits-catalog.md)
 - [A deferred trigger had the names from before a rename](bugs/deferred-trigger-keeps-old-names.md)
+- [A commit fired all deferred triggers before it checked constraints](bugs/deferred-triggers-precede-checks.md)
 - [A body called an overload that another role created later](bugs/definer-body-calls-later-overload.md)
 - [A new index or check did not conflict with a change of what its function uses](bugs/definition-does-not-lock-through-function.md)
 - [The rows of a portal could have other columns than its description](bugs/described-portal-returns-other-columns.md)
@@ -359,6 +372,7 @@ the fix, its cost and its test.
 - [A dump did not restore a body that uses another role's view](bugs/dump-fails-on-body-over-owned-view.md)
 - [A dump had no schema for a cast in function syntax](bugs/dump-leaves-function-style-cast-unqualified.md)
 - [`pg_depend` lacked the keys that a body needs](bugs/dump-omits-body-dependency-on-key.md)
+- [A restored routine loses the rules of version 4](bugs/dump-omits-rules-mark.md)
 - [A dump had a domain before the range type that its default constructs](bugs/dump-orders-domain-before-range.md)
 - [A dump replaced a user's `uuid_generate_v4`](bugs/dump-replaces-user-uuid-function.md)
 - [PostgreSQL's dump of a view with a whole row did not restore](bugs/dumped-whole-row-cast.md)
@@ -464,6 +478,7 @@ the fix, its cost and its test.
 - [A portal took its snapshot at its first Execute](bugs/kb6-portal-snapshot-at-execute.md)
 - [Definitions and rows of 0.1.0 can keep a wrong value after an upgrade](bugs/kb8-upgraded-definitions.md)
 - [Concurrent reads of wide rows took the process past its memory limit](bugs/kc1-wide-rows-exceed-memory.md)
+- [No batch committed in an overload](bugs/kc11-batches-starve-in-overload.md)
 - [Forwarded requests were not in the coordinator's budget](bugs/kc2-forwarded-requests.md)
 - [An idle coordinator whose disk hung was never replaced](bugs/kc3-idle-coordinator-disk-hang.md)
 - [A hung row store caused no failover, even while other sessions committed](bugs/kc4-busy-coordinator-row-store-hang.md)
@@ -501,6 +516,8 @@ the fix, its cost and its test.
 - [The log could take the space that a full disk needed to recover](bugs/kl7-full-disk-accounting.md)
 - [An extended-protocol COPY committed at CopyDone](bugs/kl8-copy-commits-at-copy-done.md)
 - [A prefetched reply changed the session's settings before its turn](bugs/kl9-prefetched-settings-applied-early.md)
+- [Scattered seconds have a write p99 of 50 to 270 ms](bugs/kx15-scattered-slow-seconds.md)
+- [A shorter timeout and its test were removed on an estimate](bugs/kx2-timeout-removed-on-an-estimate.md)
 - [RENAME VALUE ignored trigger conditions and bodies](bugs/label-rename-breaks-trigger-condition.md)
 - [RENAME VALUE ignored the defaults of parameters](bugs/label-rename-ignores-parameter-default.md)
 - [An index on a user's function yielded deleted and non-matching rows](bugs/label-rename-leaves-index-entries.md)
@@ -513,6 +530,7 @@ the fix, its cost and its test.
 - [A statement of over 128 KB hung behind a deferred lock wait](bugs/large-statement-hangs-session.md)
 - [A large write waited without end for the coordinator's hung row disk](bugs/large-write-waits-for-hung-row-disk.md)
 - [lastval returned another sequence's value after a repeated draw](bugs/lastval-stale-after-sequence-reset.md)
+- [A busy loop sent keep-alives late](bugs/late-keep-alives.md)
 - [A `COPY` that became a bulk load ran index functions on other rows as its own role](bugs/late-load-indexes-as-copying-role.md)
 - [A statement that met the end of a 2 s stall deposed the coordinator at once](bugs/late-waiter-deposes-coordinator.md)
 - [A recheck took a lateral row for absent if no column of its source was read](bugs/lateral-recheck-gives-nulls.md)
@@ -650,6 +668,7 @@ the fix, its cost and its test.
 - [verify and prune accepted a backup of another history](bugs/prune-accepts-backup-of-other-history.md)
 - [An UPDATE of the documented size got 53200 after a large commit of wide rows](bugs/pruned-commit-retains-wide-rows.md)
 - [A migration made PostgreSQL 18 refuse updates](bugs/publication-breaks-updates-on-postgres-18.md)
+- [A subscription can take a change of its publication for a restore](bugs/publication-change-reads-as-restore.md)
 - [A query succeeded in a session that had lost its advisory lock](bugs/query-succeeds-after-advisory-lock-loss.md)
 - [A query timeout kept the wrapper on a paused node for 11 s](bugs/query-timeout-blocks-failover.md)
 - [A DDL statement that only waited made a writer fail with 40P01](bugs/queued-ddl-causes-false-deadlock.md)
@@ -693,6 +712,7 @@ the fix, its cost and its test.
 - [recover said that nothing was changed after it cut a log](bugs/recover-claims-no-change.md)
 - [A disk image with a trust mark became a second coordinator](bugs/recovered-disk-image-forms-second-cluster.md)
 - [`recover --new-cluster` could recommend the survivor with fewer commits](bugs/recovery-ranks-survivor-by-short-log.md)
+- [A stream skipped the changes between two publications of one name](bugs/recreated-publication-skips-changes.md)
 - [Recursive queries did not follow PostgreSQL's rules for a self-reference](bugs/recursive-reference-rules.md)
 - [A referenced partition could become UNLOGGED](bugs/referenced-partition-becomes-unlogged.md)
 - [`REFRESH MATERIALIZED VIEW` and `CREATE TABLE AS` could commit a cycle](bugs/refresh-is-not-serializable.md)
@@ -738,6 +758,7 @@ the fix, its cost and its test.
 - [restore printed a stack trace on a full disk](bugs/restore-prints-stack-trace.md)
 - [A restore marked the data of cluster version 3 as version 2](bugs/restore-understates-format-version.md)
 - [The wrapper turned the maxResultBuffer error into 40001](bugs/result-buffer-error-is-retryable.md)
+- [A follower that returned from a partition still locked rows for clients that had left](bugs/retransmission-backoff-hides-departed-client.md)
 - [The documented retry loops gave up on 53000](bugs/retry-loops-fail-on-overload.md)
 - [The documented retry loops gave up on a failover's refusal](bugs/retry-loops-give-up-in-failover.md)
 - [A role without SELECT read a table through a whole-row reference](bugs/returning-whole-row-without-select.md)
@@ -762,6 +783,7 @@ the fix, its cost and its test.
 - [An expression of a routine missed a table that was committed during its wait](bugs/routine-expression-misses-new-table.md)
 - [A routine's loop became slow after another session's schema change](bugs/routine-loop-slows-after-unrelated-ddl.md)
 - [Routines were refused for garbage and shared values](bugs/routine-memory-counts-garbage-and-shared-values.md)
+- [A routine opened a cursor with the name of the client's](bugs/routine-reuses-declared-cursor-name.md)
 - [SET in a routine prevented a replay](bugs/routine-setting-prevents-replay.md)
 - [Recursive calls exhausted the heap](bugs/routine-variables-exhaust-heap.md)
 - [set_config under a row limit reported success and set nothing](bugs/row-limit-discards-set-config.md)
@@ -952,11 +974,13 @@ the fix, its cost and its test.
 - [The wrapper gave 08007 for a `CALL` inside a transaction](bugs/wrapper-call-in-transaction-gets-08007.md)
 - [The wrapper's commit computed every unread row](bugs/wrapper-commit-drains-cursor.md)
 - [The wrapper did not follow `readOnlyMode` in autocommit](bugs/wrapper-ignores-read-only-mode.md)
+- [One failed login moved all of the wrapper's sessions off a healthy node](bugs/wrapper-login-failure-moves-sessions.md)
 - [`DatabaseMetaData` did not follow its connection to another node](bugs/wrapper-metadata-stays-on-failed-node.md)
 - [A connection of the JDBC wrapper moved without the state that a routine had created](bugs/wrapper-moves-without-routine-state.md)
 - [`getNotifications` with a timeout ended a healthy session](bugs/wrapper-notification-wait-resets-socket.md)
 - [The JDBC wrapper got 25P01 for `setval` over a view with a volatile function](bugs/wrapper-refuses-setval-over-view.md)
 - [The JDBC wrapper reports 40001 after the write of a domain's check in a literal](bugs/wrapper-reports-40001-for-domain-input.md)
+- [The JDBC wrapper reported 40001 after an effect that its text did not show](bugs/wrapper-reports-40001-for-hidden-effect.md)
 - [The JDBC wrapper reported 40001 for a call that had changed a replication slot](bugs/wrapper-reports-40001-for-slot-function.md)
 - [The JDBC wrapper reported 40001 for a query that had committed a write](bugs/wrapper-reports-40001-for-unseen-write.md)
 - [The JDBC wrapper's second run of a query took a session advisory lock twice](bugs/wrapper-rerun-takes-advisory-lock-twice.md)
@@ -974,13 +998,11 @@ the fix, its cost and its test.
 ## Bugs: open
 
 - [A bulk load reports a later row's error before a duplicate](bugs/bulk-load-reports-duplicate-late.md)
-- [A cached plan skips the write of a domain's check in a literal](bugs/cached-plan-skips-domain-check.md)
 - [A pause of G1 can cause an election in the resource mix](bugs/collection-pause-causes-election.md)
 - [Scans next to a wide table can take a node past `--memory`](bugs/coordinator-exceeds-memory-in-the-mix.md)
 - [A failed wait for a deferred lock aborts the whole transaction, despite a savepoint](bugs/deferred-lock-failure-loses-savepoint.md)
 - [A definition keeps an operand's domain where PostgreSQL has the base type](bugs/definition-keeps-operand-domain.md)
 - [Some differences from PostgreSQL were documented instead of removed](bugs/differences-added-to-the-manual.md)
-- [A restored routine loses the rules of version 4](bugs/dump-omits-rules-mark.md)
 - [A duplicate in a secondary unique index did not wait for the row's writer](bugs/duplicate-does-not-wait-for-row-writer.md)
 - [An upgrade from 0.1.0 does not close its privilege holes by itself](bugs/kd5-earlier-holes.md)
 - [READ COMMITTED can get 40001 with no failover](bugs/ke10-read-committed-gets-40001.md)
@@ -988,21 +1010,23 @@ the fix, its cost and its test.
 - [A failover under 34,000 connections can delay a client for over 3 s](bugs/ke2-failover-with-34000-connections.md)
 - [Schema changes wait over 3 s in failovers on a starved host](bugs/ke4-schema-changes-on-starved-host.md)
 - [A failover after large commits can take over 3 s](bugs/ke7-failover-after-large-commits.md)
+- [A killed node's reset can be lost](bugs/killed-node-reset-lost.md)
 - [Commands before the first query fixed the snapshot and the modes](bugs/kl19-transaction-modes.md)
 - [A whole machine that is restored from a period of one voter resumes that deployment](bugs/kl2-restored-machine-resumes-old-deployment.md)
 - [Object IDs end at 2^31 and are never reused](bugs/kl5-object-ids-end.md)
 - [`FaultsIT` runs a smaller load on few cores](bugs/kt2-fault-load-scales-with-cores.md)
+- [Past its capacity, a cluster committed a third to three quarters of it](bugs/kt3-throughput-falls-past-capacity.md)
 - [The routing simulator runs no parallel plans](bugs/kt4-simulator-omits-parallel-plans.md)
 - [The benchmark of 34,000 connections asks for no transaction IDs](bugs/kt5-benchmark-omits-transaction-ids.md)
 - [The fault suite leaves some promises unchecked](bugs/kt9-fault-suite-gaps.md)
 - [A changed policy does not apply to an open snapshot](bugs/open-snapshot-keeps-policy.md)
 - [A procedure that skips its COMMIT gets 08007 in a failover](bugs/procedure-without-commit-gets-unknown-outcome.md)
-- [A subscription can take a change of its publication for a restore](bugs/publication-change-reads-as-restore.md)
-- [A stream skipped the changes between two publications of one name](bugs/recreated-publication-skips-changes.md)
 - [A transaction is not replayed after the coordinator has replaced its sequence or clock values](bugs/replaced-values-forbid-replay.md)
+- [A restarted node is slow under its full share of the load](bugs/restarted-node-is-slow-under-load.md)
 - [Remaining differences of routines and deferred triggers](bugs/routine-differences.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
 - [After a power loss, three voters wait for their learner](bugs/three-voters-wait-for-learner.md)
+- [A join with a union of constants kept its row after a lock wait](bugs/union-of-constants-keeps-its-row.md)
 
 ## Bugs: refuted
 
@@ -1024,6 +1048,7 @@ the fix, its cost and its test.
 
 ## Verdicts on leads
 
+- [Known wrong answers that remain](leads/answers.md)
 - [Leads on stored definitions, the catalog, privileges and limits](leads/catalog.md)
 - [Leads on elections, membership and waits on other machines](leads/cluster.md)
 - [Leads on a subscribed table that differed from its publisher's](leads/divergence.md)
@@ -1032,6 +1057,7 @@ the fix, its cost and its test.
 - [Leads on bulk writes, partitions and storage](leads/loads.md)
 - [The promises that the manual weakened between c8213dc3 and 8459effd](leads/manual.md)
 - [Leads on routines and triggers](leads/routines.md)
+- [Leads on the heap, cold code and a killed node's sockets](leads/runtime.md)
 - [Leads on slots, subscriptions and migration](leads/streams.md)
 - [Leads on upgrades and dumps](leads/upgrade.md)
 - [Leads on values, types and prepared statements](leads/values.md)

@@ -13,6 +13,7 @@
 | The replay of a query that streamed from its session's node | [streamed-reader](bugs/streamed-reader-fails-in-failover.md) |
 | The mark of a drained term | [switchover-fails-lock-waiter](bugs/switchover-fails-lock-waiter.md) |
 | The notice of a login backlog to a slow node | [shedding](shedding.md) |
+| Acknowledgments and answers to read probes on the connection of their request | [write-packets](write-packets.md) |
 | Running an unannounced concurrent index build again | [switchover-fails-waiting-concurrent-index](bugs/switchover-fails-waiting-concurrent-index.md) |
 | The digest or the hashes of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |

@@ -72,6 +72,16 @@ The same build with switches, on six cores of a busy host, of which the clients 
 
 Those two closed loops still carried the backlog of the run before. Only the fixed windows were measured by themselves. The commit 43aec281 has no switches; they were not kept.
 
+The final build ran `freight.sh overload` twice at READ COMMITTED, with 4,000 connections, one loop for each node, and clients on the same six cores, at a load average of 50 to 70.
+
+| Shipments | Capacity before and after the bursts | Committed at 1.3 and 4 times the first | Batches in 15 s | Longest request, s | Data |
+|---|---|---|---|---|---|
+| 200,000 | 1,324; 1,798 | 1,127; 1,701 | 2; 1 | 2.5, but **4.5** before the bursts | **Not checked** |
+| 800,000 | 1,865; 2,952 | 2,186; 2,059 | 14; 8 | 2.5 | The invariants held |
+
+Against the later capacity, that is 62 to 94%; the host's speed drifted too much to tell. The first run's cold cluster did not carry its warm-up of 600 writes a second: 3,660 connections failed, and eight
+uncertain commits outlasted their clients' 30 s, which ended the script before its check. The cause was not traced, and no run without the window was made. The second warmed up at 300, and was normal 5 s after each burst.
+
 ## What stands in the way
 
 - **READ COMMITTED.** A refused transaction of a hot row is still there after the burst, and its row serves it no faster. Thousands of such sessions also get a refusal every 2 s, which cost a fifth of the throughput on five machines.

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,23 +28,33 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
   /** A slower handshake goes on without its permit, since its client may have vanished. */
   static final long PERMIT_TIMEOUT_MILLIS = 1_000;
 
+  /**
+   * So does one whose client has acknowledged everything and sent nothing for this long. It exceeds
+   * a busy client's whole handshake, so stalled clients pass no faster than busy ones.
+   */
+  static final long IDLE_TIMEOUT_MILLIS = 250;
+
   /** Reading pauses beyond this. It exceeds any message of a handshake. */
   static final int MAX_HELD_BYTES = 16 << 10;
 
   private final HandshakeLimiter limiter;
   private final HandshakeListener listener;
+  private final BooleanSupplier isAwaitingClient;
   private ByteBuf held = Unpooled.EMPTY_BUFFER;
   private HandshakeLimiter.@Nullable Permit permit;
   private @Nullable Future<?> timer;
+  private @Nullable Future<?> idleTimer;
 
-  HandshakeGate(HandshakeLimiter limiter, HandshakeListener listener) {
+  HandshakeGate(
+      HandshakeLimiter limiter, HandshakeListener listener, BooleanSupplier isAwaitingClient) {
     this.limiter = limiter;
     this.listener = listener;
+    this.isAwaitingClient = isAwaitingClient;
   }
 
   /** Follows the end of the handshake. */
   void releasePermit(Channel channel) {
-    cancelTimer();
+    cancelTimers();
     if (permit != null) {
       if (channel.isActive()) {
         permit.recordLoss(listener.hasRetransmitted());
@@ -96,15 +107,35 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
       releasePermit(context.channel());
       return;
     }
-    cancelTimer();
+    cancelTimers();
     timer =
         context
             .executor()
             .schedule(() -> releasePermit(context.channel()), PERMIT_TIMEOUT_MILLIS, MILLISECONDS);
+    scheduleIdleCheck(context.channel(), IDLE_TIMEOUT_MILLIS);
     listener.handleStart();
     context.channel().config().setAutoRead(true);
     passInput(context);
     context.pipeline().remove(this);
+  }
+
+  private void scheduleIdleCheck(Channel channel, long delayMillis) {
+    idleTimer =
+        channel.eventLoop().schedule(() -> releasePermitIfIdle(channel), delayMillis, MILLISECONDS);
+  }
+
+  /** The handshake still reports its losses to the window, at its end or the permit's timeout. */
+  private void releasePermitIfIdle(Channel channel) {
+    if (permit == null || !channel.isActive() || listener.hasRetransmitted()) {
+      return;
+    }
+    long idleMillis =
+        isAwaitingClient.getAsBoolean() && !limiter.hasRecentLoss() ? listener.getIdleMillis() : 0;
+    if (idleMillis >= IDLE_TIMEOUT_MILLIS) {
+      permit.release();
+    } else {
+      scheduleIdleCheck(channel, IDLE_TIMEOUT_MILLIS - idleMillis);
+    }
   }
 
   private void passInput(ChannelHandlerContext context) {
@@ -115,9 +146,12 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void cancelTimer() {
+  private void cancelTimers() {
     if (timer != null) {
       timer.cancel(false);
+    }
+    if (idleTimer != null) {
+      idleTimer.cancel(false);
     }
   }
 }

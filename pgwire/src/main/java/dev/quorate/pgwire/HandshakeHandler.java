@@ -69,7 +69,7 @@ public final class HandshakeHandler extends ByteToMessageDecoder {
     this.tls = tls;
     this.requiresTls = requiresTls;
     this.listener = listener;
-    gate = new HandshakeGate(limiter, listener);
+    gate = new HandshakeGate(limiter, listener, () -> state != State.LOOKING_UP_USER);
   }
 
   static boolean isCancelRequest(ByteBuf input) {

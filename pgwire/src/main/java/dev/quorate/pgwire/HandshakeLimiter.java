@@ -53,6 +53,7 @@ public final class HandshakeLimiter {
     private final long grantedCountAtRequest;
     private boolean isActive;
     private boolean isPromised;
+    private boolean isLossReportPending;
 
     private Permit(Object address, Host host, Runnable onGrant) {
       this.address = address;
@@ -70,7 +71,8 @@ public final class HandshakeLimiter {
 
     /** Adapts the window to whether the handshake has needed a retransmission so far. */
     void recordLoss(boolean hasLoss) {
-      if (isActive) {
+      if (isLossReportPending) {
+        isLossReportPending = false;
         window =
             Math.clamp(hasLoss ? window - WINDOW_DECREMENT : window + 1, MIN_WINDOW, MAX_WINDOW);
       }
@@ -93,6 +95,7 @@ public final class HandshakeLimiter {
     private void grant() {
       leaveQueue();
       isActive = true;
+      isLossReportPending = true;
       host.activeCount++;
       host.grantedCount++;
       activeCount++;
@@ -141,6 +144,10 @@ public final class HandshakeLimiter {
     waitingCount++;
     scheduleGrants();
     return permit;
+  }
+
+  boolean hasRecentLoss() {
+    return window < MAX_WINDOW;
   }
 
   private void scheduleGrants() {

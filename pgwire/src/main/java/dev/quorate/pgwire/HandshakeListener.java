@@ -38,6 +38,14 @@ public interface HandshakeListener {
   }
 
   /**
+   * Returns for how long no data has passed in either direction, or 0 if that is unknown or the
+   * client has yet to acknowledge some.
+   */
+  default long getIdleMillis() {
+    return 0;
+  }
+
+  /**
    * Returns the handler that replaces the handshake after AuthenticationOk. It sends the
    * ParameterStatus, BackendKeyData and ReadyForQuery messages.
    *

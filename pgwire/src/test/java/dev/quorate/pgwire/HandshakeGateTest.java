@@ -1,5 +1,6 @@
 package dev.quorate.pgwire;
 
+import static dev.quorate.pgwire.HandshakeGate.IDLE_TIMEOUT_MILLIS;
 import static dev.quorate.pgwire.HandshakeLimiter.MAX_WINDOW;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -31,6 +32,8 @@ class HandshakeGateTest implements HandshakeListener {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nowNanos;
   private boolean hasRetransmitted;
+  private long idleMillis;
+  private boolean isLookupBlocked;
   private int startCount;
   private final HandshakeLimiter limiter = new HandshakeLimiter(tasks::add, () -> nowNanos);
   private final List<String> calls = new ArrayList<>();
@@ -73,6 +76,53 @@ class HandshakeGateTest implements HandshakeListener {
     assertThat(measureWindowAfterLogins()).isEqualTo(HandshakeLimiter.MIN_WINDOW);
     hasRetransmitted = false;
     assertThat(measureWindowAfterLogins()).isEqualTo(MAX_WINDOW);
+  }
+
+  @Test
+  void idleClientReleasesItsPermitOnceAndCanStillLogIn() {
+    EmbeddedChannel stalled = requestTls(HOST, MAX_WINDOW).getFirst();
+    List<EmbeddedChannel> waiting = requestTls(HOST, 2);
+
+    idleMillis = IDLE_TIMEOUT_MILLIS - 100;
+    advanceTime(stalled, IDLE_TIMEOUT_MILLIS);
+    assertThat(countAnswered(waiting)).isZero();
+    idleMillis = IDLE_TIMEOUT_MILLIS;
+    advanceTime(stalled, 100);
+    assertThat(countAnswered(waiting)).isEqualTo(1);
+
+    send(stalled, createStartupPacket());
+    assertThat(calls).containsExactly("authenticate", "create session");
+    assertThat(countAnswered(waiting)).isEqualTo(1);
+  }
+
+  @Test
+  void idleClientKeepsItsPermitDuringALookupOrAfterARetransmission() {
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_WINDOW);
+    List<EmbeddedChannel> waiting = requestTls(HOST, 1);
+    idleMillis = IDLE_TIMEOUT_MILLIS;
+
+    isLookupBlocked = true;
+    send(active.get(0), createStartupPacket());
+    advanceTime(active.get(0), IDLE_TIMEOUT_MILLIS);
+    hasRetransmitted = true;
+    advanceTime(active.get(1), IDLE_TIMEOUT_MILLIS);
+
+    assertThat(countAnswered(waiting)).isZero();
+  }
+
+  @Test
+  void lossAfterAnEarlyReleaseShrinksTheWindowAndSuspendsEarlyReleases() {
+    List<EmbeddedChannel> active = requestTls(HOST, MAX_WINDOW);
+    idleMillis = IDLE_TIMEOUT_MILLIS;
+    advanceTime(active.getFirst(), IDLE_TIMEOUT_MILLIS);
+    hasRetransmitted = true;
+    send(active.getFirst(), createStartupPacket());
+    hasRetransmitted = false;
+
+    List<EmbeddedChannel> waiting = requestTls(HOST, 1);
+    active.forEach(client -> advanceTime(client, IDLE_TIMEOUT_MILLIS));
+
+    assertThat(countAnswered(waiting)).isZero();
   }
 
   private long measureWindowAfterLogins() {
@@ -216,7 +266,9 @@ class HandshakeGateTest implements HandshakeListener {
   public CompletableFuture<Authentication> getAuthentication(
       String user, Map<String, String> parameters) {
     calls.add("authenticate");
-    return CompletableFuture.completedFuture(new Authentication(null));
+    return isLookupBlocked
+        ? new CompletableFuture<>()
+        : CompletableFuture.completedFuture(new Authentication(null));
   }
 
   @Override
@@ -227,6 +279,11 @@ class HandshakeGateTest implements HandshakeListener {
   @Override
   public boolean hasRetransmitted() {
     return hasRetransmitted;
+  }
+
+  @Override
+  public long getIdleMillis() {
+    return idleMillis;
   }
 
   @Override

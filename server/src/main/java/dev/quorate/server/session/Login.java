@@ -23,6 +23,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -188,6 +189,18 @@ final class Login implements HandshakeListener {
   @Override
   public boolean hasRetransmitted() {
     return channel instanceof EpollSocketChannel socket && socket.tcpInfo().totalRetrans() > 0;
+  }
+
+  @Override
+  public long getIdleMillis() {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return 0;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    // Data that could not be sent yet is not unacknowledged, but TCP probes for it.
+    return info.unacked() > 0 || info.probes() > 0
+        ? 0
+        : Math.min(info.lastDataSent(), info.lastDataRecv());
   }
 
   @Override

@@ -3,7 +3,9 @@ package dev.quorate.server.execution;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the open transaction blocks of one event loop's sessions against a {@link WindowLimit}.
@@ -30,9 +32,58 @@ public final class TransactionWindow {
 
   private static final long DEFERRED_LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A block that has awaited its client for this long in all leaves the window, once the client is
+   * known to be the cause. The ledger's nine round trips take less in an overload.
+   */
+  static final long MAX_CLIENT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** TCP delays an acknowledgment for this long, so a shorter wait says nothing of its cause. */
+  private static final long ACKNOWLEDGMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private static final long CLIENT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** One open block. */
   public final class Slot {
     private final long startNanos = clock.getAsLong();
+
+    /** The sum of the waits for the client that have ended. */
+    private long clientWaitNanos;
+
+    private long clientWaitStartNanos;
+
+    /** Null unless the block awaits its client. */
+    private @Nullable LongPredicate isClientIdle;
+
+    /**
+     * @param isClientIdle gets the length of this wait, and returns whether the client has had its
+     *     reply and has sent nothing since. Otherwise the wait is in the network or on this loop
+     */
+    public void startClientWait(LongPredicate isClientIdle) {
+      this.isClientIdle = isClientIdle;
+      clientWaitStartNanos = clock.getAsLong();
+    }
+
+    public void endClientWait() {
+      if (isClientIdle != null) {
+        isClientIdle = null;
+        clientWaitNanos += clock.getAsLong() - clientWaitStartNanos;
+      }
+    }
+
+    /** Its time so far is its sample, so think time adds little to the mean and to its noise. */
+    private boolean leaveIfClientIsIdle(long nowNanos) {
+      long waitNanos = nowNanos - clientWaitStartNanos;
+      boolean leaves =
+          isClientIdle != null
+              && waitNanos >= ACKNOWLEDGMENT_DELAY_NANOS
+              && clientWaitNanos + waitNanos >= MAX_CLIENT_WAIT_NANOS
+              && isClientIdle.test(waitNanos);
+      if (leaves) {
+        limit.recordIdleClient(startNanos, nowNanos);
+      }
+      return leaves;
+    }
 
     /** Call it once, when the block has ended. */
     public void release() {
@@ -57,6 +108,8 @@ public final class TransactionWindow {
 
   private final SequencedSet<Slot> deferredSlots = new LinkedHashSet<>();
 
+  private long lastClientCheckNanos;
+
   TransactionWindow(
       LongSupplier clock, LongSupplier wallClockMillis, int loopCount, Runnable releaseListener) {
     this.clock = clock;
@@ -68,6 +121,11 @@ public final class TransactionWindow {
   /** Returns whether a block may start, while {@code waitingCount} wait for that. */
   boolean hasRoom(int waitingCount) {
     long nowNanos = clock.getAsLong();
+    if (nowNanos - lastClientCheckNanos >= CLIENT_CHECK_INTERVAL_NANOS) {
+      lastClientCheckNanos = nowNanos;
+      countedSlots.removeIf(slot -> slot.leaveIfClientIsIdle(nowNanos));
+      expiredSlots.removeIf(slot -> slot.leaveIfClientIsIdle(nowNanos));
+    }
     expireSlots(
         nowNanos - MIN_LEASE_NANOS - LEASE_DURATION_COUNT * limit.peekDurationNanos(nowNanos));
     int openCount = expiredSlots.size() + countedSlots.size();

@@ -74,6 +74,10 @@ final class WindowLimit {
   private int sampleCount;
   private int peakOpenCount;
 
+  // Unlike the samples, these include the blocks of earlier rounds, and so the long ones.
+  private int endCount;
+  private int idleClientCount;
+
   private boolean needsProbe;
   private boolean hasFoundQueue;
   private int remainingProbeCount = REQUIRED_PROBE_COUNT;
@@ -96,7 +100,14 @@ final class WindowLimit {
     peakOpenCount = Math.max(peakOpenCount, openCount);
   }
 
+  /** Is {@link #recordEnd} for a block that leaves the window because its client is idle. */
+  void recordIdleClient(long startNanos, long nowNanos) {
+    idleClientCount++;
+    recordEnd(startNanos, nowNanos);
+  }
+
   void recordEnd(long startNanos, long nowNanos) {
+    endCount++;
     if (nowNanos - startNanos <= MAX_DURATION_NANOS) {
       lastSampleNanos = nowNanos;
       if (startNanos - roundStartNanos >= 0) {
@@ -161,6 +172,8 @@ final class WindowLimit {
     logDurationSum = 0;
     sampleCount = 0;
     peakOpenCount = 0;
+    endCount = 0;
+    idleClientCount = 0;
   }
 
   /** Follows a round that had up to {@code usedCount} open. */
@@ -171,6 +184,16 @@ final class WindowLimit {
       remainingProbeCount = REQUIRED_PROBE_COUNT;
     }
     baseNanos = Math.min(baseNanos, durationNanos);
+    if (2 * idleClientCount > endCount) {
+      // Most blocks wait for their clients, which is no queue, whatever a probe would say.
+      phase = Phase.ADJUSTING;
+      baseNanos = durationNanos;
+      hasFoundQueue = false;
+      needsProbe = false;
+      lastProbePeriod = NO_PERIOD;
+      limit = Math.max(getMinLimit(), QUEUED_COUNT + GAIN * usedCount);
+      return;
+    }
     switch (phase) {
       case ADJUSTING -> adjustLimit(usedCount);
       case HOLDING -> {

@@ -32,6 +32,7 @@ import dev.quorate.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -252,6 +253,19 @@ public final class RoutedTransaction {
    */
   public boolean mayHoldLocks() {
     return link.isOpen() && state != Plain.COMMITTING;
+  }
+
+  /** See {@link TransactionWindow.Slot#startClientWait}. */
+  public void startClientWait(LongPredicate isClientIdle) {
+    if (slot != null) {
+      slot.startClientWait(isClientIdle);
+    }
+  }
+
+  public void endClientWait() {
+    if (slot != null) {
+      slot.endClientWait();
+    }
   }
 
   /** Says whether {@link #prefetch} may find requests behind the next ones. */

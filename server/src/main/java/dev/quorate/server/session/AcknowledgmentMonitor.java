@@ -22,6 +22,8 @@ final class AcknowledgmentMonitor {
 
   private static final int UNANSWERED_CHECKS_PER_TIMEOUT = 10;
 
+  private static final long MAX_KERNEL_TICK_MILLIS = 10;
+
   private final Channel channel;
   private final long timeoutMillis;
   private boolean isCheckScheduled;
@@ -29,6 +31,19 @@ final class AcknowledgmentMonitor {
   AcknowledgmentMonitor(Channel channel, Duration timeout) {
     this.channel = channel;
     timeoutMillis = timeout.toMillis();
+  }
+
+  /**
+   * Returns whether the client has acknowledged all that was sent, and has sent nothing within
+   * {@code waitNanos}. It is a system call.
+   */
+  static boolean isClientIdle(Channel channel, long waitNanos) {
+    if (!channel.isOpen() || !(channel instanceof EpollSocketChannel socket)) {
+      return true;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return info.unacked() == 0
+        && info.lastDataRecv() + MAX_KERNEL_TICK_MILLIS >= TimeUnit.NANOSECONDS.toMillis(waitNanos);
   }
 
   /** Watches the connection until all that has been written is acknowledged. */

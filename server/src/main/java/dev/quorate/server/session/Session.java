@@ -26,6 +26,7 @@ import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       new ConnectionMemory(reason -> requestTermination(Errors.toSqlException(reason)));
   private final MessageHandler messages;
   private final int secretKey;
+  private final LongPredicate isClientIdle;
 
   private final long startTimestamp = DateTimes.readClock();
 
@@ -112,6 +114,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     this.channel = channel;
     this.state = state;
     this.secretKey = secretKey;
+    isClientIdle = waitNanos -> AcknowledgmentMonitor.isClientIdle(channel, waitNanos);
 
     eventLoop = channel.eventLoop();
     flushBatch = services.flushBatchesByLoop().computeIfAbsent(eventLoop, FlushBatch::new);
@@ -401,6 +404,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       return;
     }
     timer.endClientWait();
+    transaction.endClientWait();
     clientTimeouts.endIdlePeriod();
     isBusy = true;
     busyStartNanos = System.nanoTime();
@@ -428,6 +432,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
         reserveSettings();
         output.flushIfRequested(flushBatch);
         sendNotificationsIfIdle();
+        transaction.startClientWait(isClientIdle);
         timer.startIdle(output.hasWithheldMessages());
         if (terminationReason != null) {
           terminate(terminationReason);

@@ -12,9 +12,12 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -36,6 +39,9 @@ class TransactionWindowTest {
   private long serviceNanos;
   private long latencyNanos = 2 * MILLIS;
   private long bottleneckFreeNanos;
+
+  /** Unless null, the latency of each block, during which its client is idle. */
+  private @Nullable LongSupplier thinkTime;
 
   /** An event loop with the counts of the last {@link #run}. */
   private final class Loop {
@@ -82,8 +88,12 @@ class TransactionWindowTest {
       TransactionWindow.Slot slot = pacer.openSlot(Work.BLOCK);
       peakOpenCount = Math.max(peakOpenCount, ++openCount);
       bottleneckFreeNanos = Math.max(bottleneckFreeNanos, nowNanos) + serviceNanos;
+      // Without think time, the reply is in the bottleneck or on its way, and so unacknowledged.
+      slot.startClientWait(_ -> thinkTime != null);
+      long ownNanos =
+          thinkTime == null ? (long) (latencyNanos * random.nextDouble(0.8, 1.2)) : thinkTime.getAsLong();
       schedule(
-          bottleneckFreeNanos - nowNanos + (long) (latencyNanos * random.nextDouble(0.8, 1.2)),
+          bottleneckFreeNanos - nowNanos + ownNanos,
           () -> {
             openCount--;
             commitCount++;
@@ -188,6 +198,20 @@ class TransactionWindowTest {
     run(10_000, loop);
     assertThat(loop.commitCount).isGreaterThan(14_000);
     assertThat(loop.longestWaitNanos).isLessThan(10 * MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 1000, false", "500, 1000, true", "800, 300, true", "1500, 1000, false", "1500, 1000, true"})
+  void randomThinkTimeLimitsNothing(int ratePerSecond, int meanMillis, boolean isExponential) {
+    Loop loop = new Loop(8);
+    loop.offerRate(ratePerSecond);
+    run(3_000, loop);
+    thinkTime =
+        () -> (long) (meanMillis * MILLIS * (isExponential ? random.nextExponential() : random.nextDouble(2)));
+    run(40_000, loop);
+
+    assertThat(loop.refusalCount).isZero();
+    assertThat(loop.longestWaitNanos).isLessThan((ratePerSecond < 1_000 ? 10 : 500) * MILLIS);
   }
 
   /** These are the figures of a loop whose clients log in again after another node's failure. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Simulates event loops that always have time, whose blocks share a bottleneck elsewhere. A block
@@ -91,7 +92,9 @@ class TransactionWindowTest {
       // Without think time, the reply is in the bottleneck or on its way, and so unacknowledged.
       slot.startClientWait(_ -> thinkTime != null);
       long ownNanos =
-          thinkTime == null ? (long) (latencyNanos * random.nextDouble(0.8, 1.2)) : thinkTime.getAsLong();
+          thinkTime == null
+              ? (long) (latencyNanos * random.nextDouble(0.8, 1.2))
+              : thinkTime.getAsLong();
       schedule(
           bottleneckFreeNanos - nowNanos + ownNanos,
           () -> {
@@ -164,6 +167,18 @@ class TransactionWindowTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 2_000})
   void loopsShareABottleneckAfterAStall(int stallMillis) {
+    assertLoopsShareABottleneck(10, stallMillis);
+  }
+
+  @Test
+  @ExpectedToFail("A loop that probes while the others' load rises keeps a high limit for too long")
+  void loopsThatBecomeBusyInTurnShareABottleneck() {
+    for (int stallMillis : new int[] {0, 300, 2_000}) {
+      new TransactionWindowTest().assertLoopsShareABottleneck(100, stallMillis);
+    }
+  }
+
+  private void assertLoopsShareABottleneck(int startIntervalMillis, int stallMillis) {
     serviceNanos = MILLIS / 8;
     latencyNanos = 30 * MILLIS;
     Loop[] loops = Stream.generate(() -> new Loop(8)).limit(8).toArray(Loop[]::new);
@@ -173,7 +188,7 @@ class TransactionWindowTest {
     run(1_000, loops);
     for (Loop loop : loops) {
       loop.startClients(1_200);
-      run(10, loops);
+      run(startIntervalMillis, loops);
     }
     run(3_000, loops);
     bottleneckFreeNanos += stallMillis * MILLIS;
@@ -201,13 +216,23 @@ class TransactionWindowTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"500, 1000, false", "500, 1000, true", "800, 300, true", "1500, 1000, false", "1500, 1000, true"})
+  @CsvSource({
+    "500, 1000, false",
+    "500, 1000, true",
+    "800, 300, true",
+    "1500, 1000, false",
+    "1500, 1000, true"
+  })
   void randomThinkTimeLimitsNothing(int ratePerSecond, int meanMillis, boolean isExponential) {
     Loop loop = new Loop(8);
     loop.offerRate(ratePerSecond);
     run(3_000, loop);
     thinkTime =
-        () -> (long) (meanMillis * MILLIS * (isExponential ? random.nextExponential() : random.nextDouble(2)));
+        () ->
+            (long)
+                (meanMillis
+                    * MILLIS
+                    * (isExponential ? random.nextExponential() : random.nextDouble(2)));
     run(40_000, loop);
 
     assertThat(loop.refusalCount).isZero();

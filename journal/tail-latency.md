@@ -100,6 +100,11 @@ Before this change and the server's others of that commit, this host had a p99 o
 | Kill of a follower with 8,489 clients | **11,862 ms**, with about 47,000 refusals (53000). A second run, under a profiler, had 12,288 |
 | Pause of a follower for 5 s, without a client timeout | 7,516 ms for its 11,342 clients, and 530 for the others |
 
+## Ten minutes at full size
+
+Three consecutive runs of 5e5a0c2b, with 110 million shipments on a quiet 32-core host, had a p99 of 19.8, 18.5 and 17.3 ms. [Performance](../docs/performance.md#34000-connections) has the table.
+The earlier 43 ms came from the old generator, so this is a corrected measurement and not a gain of the server. An independent tester (a model) confirmed by reading that the workload and the timed interval are the same.
+
 ## What stands in the way
 
 - **The margin is the host's idle cores.** With 7 to 9 idle, a second's p99 is 15 to 25 ms, and with 4 to 5 it is 35 to 110. Collections, drains, flushes and compilers each take one or two for a while.

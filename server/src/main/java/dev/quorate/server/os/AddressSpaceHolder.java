@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Linux frees an address space before it closes the descriptors, which takes about 100 ms for
  * each gigabyte, and clients and peers wait meanwhile. So a child process shares the address space,
- * and frees it afterwards. The child runs no Java code, only four system calls: two close its
- * copies of the descriptors, one reads from a pipe whose other end closes with the sockets, and one
+ * and frees it afterwards. The child runs no Java code, only system calls: some ignore signals,
+ * two close its copies of the descriptors, one reads from a pipe whose other end closes with the sockets, and one
  * exits. It takes no memory, although {@code ps} shows the parent's. See
  * journal/killed-node-sockets.md.
  */
@@ -37,6 +37,7 @@ public final class AddressSpaceHolder {
   private static final int CLONE_VM = 0x100;
   private static final int O_CLOEXEC = 0x80000;
   private static final int SIG_BLOCK = 0;
+  private static final long SIG_IGN = 1;
   private static final long SIGNAL_SET_BYTES = 128;
   private static final long STACK_BYTES = 16 << 10;
   private static final long ALIGNMENT = 16;
@@ -98,6 +99,10 @@ public final class AddressSpaceHolder {
     calls = prependCall(calls, "read", readDescriptor, allocateMemory(1).address(), 1);
     calls = prependCall(calls, "close_range", readDescriptor + 1L, Integer.MAX_VALUE, 0);
     calls = prependCall(calls, "close_range", 0, Math.max(readDescriptor - 1L, 0), 0);
+    // This thread cannot block these, but the child has its own copy of the handler table.
+    for (int signal : SYNCHRONOUS_SIGNALS) {
+      calls = prependCall(calls, "signal", signal, SIG_IGN, 0);
+    }
     MemorySegment stackTop = allocateMemory(STACK_BYTES).asSlice(STACK_BYTES);
     callChecked("clone", Libc.getAddress("setcontext"), stackTop, CLONE_VM, calls);
   }

@@ -93,6 +93,20 @@ class AddressSpaceHolderTest {
     assertThat(holderHasAddressSpace()).isTrue();
   }
 
+  /** The JVM's handler of these would start its crash report in the parent's memory. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ILL", "BUS", "FPE", "SEGV"})
+  void ignoresSynchronousSignal(String signal) throws Exception {
+    runCommand("kill -%s %d".formatted(signal, holder.pid()));
+    Thread.sleep(200);
+
+    assertEcho();
+    assertThat(holderHasAddressSpace()).isTrue();
+    socket.close();
+    assertThat(parent.waitFor()).isZero();
+    waitUntilHolderExits();
+  }
+
   @Test
   void leavesParentRunningWhenKilled() throws Exception {
     holder.destroyForcibly();

@@ -40,9 +40,15 @@ final class TransactionDrainer {
     while (true) {
       Set<Long> openIds = coordinator.listOpenTransactionIds();
       long startNanos = System.nanoTime();
+      // After two long measurements the attempt would last maxDelay. Holding new transactions
+      // speeds up the open ones in an overload, but is not expected to gain more than half.
+      long measurementTimeoutMillis =
+          previousMillis > maxTimeoutMillis
+              ? Math.min(2 * maxTimeoutMillis, MAX_MEASUREMENT_MILLIS)
+              : MAX_MEASUREMENT_MILLIS;
       if (!waitUntil(
           () -> Collections.disjoint(openIds, coordinator.listOpenTransactionIds()),
-          MAX_MEASUREMENT_MILLIS)) {
+          measurementTimeoutMillis)) {
         return false;
       }
       long measuredMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +26,9 @@ class TransactionDrainerTest {
 
   /** An attempt of this length would outlast {@link #TIMEOUT}. */
   private static final Duration MAX_DELAY = Duration.ofMinutes(1);
+
+  /** At least 3 s of polls, and about half of those of the longest measurement. */
+  private static final int LATE_POLL_NUMBER = 600;
 
   private EmbeddedDatabase database;
 
@@ -60,7 +64,7 @@ class TransactionDrainerTest {
 
   /** One of them is always open for at least 150 ms more, as under thousands of remote clients. */
   @Test
-  void overlappingTransactionsDrainInOneLongAttempt() throws Exception {
+  void overlappingTransactionsDrain() throws Exception {
     AtomicBoolean isStopped = new AtomicBoolean();
     try (ExecutorService clients = Executors.newCachedThreadPool()) {
       try {
@@ -101,6 +105,41 @@ class TransactionDrainerTest {
     assertThat(pollCount).hasValue(4);
     beginWrite(2).commit().join();
     longTransaction.get().commit().join();
+  }
+
+  @Test
+  void attemptOfTheMaxDelayIsTheLast() {
+    assertGivesUpBesideSecondTransaction(Duration.ZERO, Duration.ofMillis(40));
+  }
+
+  @Test
+  void overlappingTransactionsFarBeyondTheMaxDelayCauseNoLongAttempt() {
+    assertGivesUpBesideSecondTransaction(Duration.ofMillis(150), Duration.ofMillis(100));
+  }
+
+  /** The second begins in the first measurement, and ends only if the drainer goes on polling. */
+  private void assertGivesUpBesideSecondTransaction(Duration firstDuration, Duration maxDelay) {
+    Transaction first = beginWrite(1);
+    AtomicReference<Transaction> second = new AtomicReference<>();
+    AtomicInteger pollCount = new AtomicInteger();
+    BooleanSupplier isAborted =
+        () -> {
+          if (pollCount.incrementAndGet() == 1) {
+            second.set(beginWrite(2));
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, firstDuration.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+            first.commit().join();
+          } else if (pollCount.get() == LATE_POLL_NUMBER) {
+            second.get().commit().join();
+          }
+          return false;
+        };
+
+    assertThat(startDrain(maxDelay, isAborted)).succeedsWithin(TIMEOUT).isEqualTo(false);
+
+    beginWrite(3).commit().join();
+    second.get().commit().join();
   }
 
   private CompletableFuture<Boolean> startDrain(Duration maxDelay, BooleanSupplier isAborted) {

@@ -56,6 +56,8 @@ public final class TransactionWindow {
     private @Nullable LongPredicate isClientIdle;
 
     /**
+     * Notes that the block awaits its client's next request.
+     *
      * @param isClientIdle gets the length of this wait, and returns whether the client has had its
      *     reply and has sent nothing since. Otherwise the wait is in the network or on this loop
      */

@@ -17,4 +17,4 @@ The factor of two is a compromise and was not measured in an overload. The earli
 
 **Cost.** A switchover gives up if a transaction of over 2 s is followed by one of over 4 s, where the bound was 6 s. The automatic one for avoiding sessions has half of each.
 
-**Test.** `TransactionDrainerTest.overlappingTransactionsFarBeyondTheMaxDelayCauseNoLongAttempt` fails without the fix. `attemptOfTheMaxDelayIsTheLast` covers the limit, which no test reached.
+**Test.** `TransactionDrainerTest.overlappingTransactionsFarBeyondTheMaxDelayCauseNoLongAttempt` fails without the fix. `attemptOfTheMaxDelayIsTheLast` and `longMeasurementsCauseOneShortAndOneLongAttempt` cover the limit and the number of attempts, which no test did.

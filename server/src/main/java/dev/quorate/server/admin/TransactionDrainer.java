@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * attempt it measures, without delaying any, how long the open transactions take to end. That sets
  * the attempt's timeout at any load. See journal/switchover-under-load.md.
  */
-final class TransactionDrainer {
+class TransactionDrainer {
   private static final long MIN_TIMEOUT_MILLIS = 40;
   private static final long MIN_RETRY_DELAY_MILLIS = 200;
   private static final long MAX_MEASUREMENT_MILLIS = 6_000;
@@ -70,7 +70,7 @@ final class TransactionDrainer {
   }
 
   /** Makes new transactions wait, and releases them unless the open ones end in time. */
-  private boolean attemptDrain(long timeoutMillis) {
+  boolean attemptDrain(long timeoutMillis) {
     CompletableFuture<?> drained = coordinator.drain();
     if (waitUntil(drained::isDone, timeoutMillis)) {
       return true;

@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Linux frees an address space before it closes the descriptors, which takes about 100 ms for
  * each gigabyte, and clients and peers wait meanwhile. So a child process shares the address space,
- * and frees it afterwards. The child runs no Java code, only system calls: some ignore signals,
- * two close its copies of the descriptors, one reads from a pipe whose other end closes with the sockets, and one
- * exits. It takes no memory, although {@code ps} shows the parent's. See
+ * and frees it afterwards. The child runs no Java code, only system calls: some ignore signals, two
+ * close its copies of the descriptors, one reads from a pipe whose other end closes with the
+ * sockets, and one exits. It takes no memory, although {@code ps} shows the parent's. See
  * journal/killed-node-sockets.md.
  */
 public final class AddressSpaceHolder {

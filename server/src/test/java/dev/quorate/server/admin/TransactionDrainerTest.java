@@ -8,6 +8,8 @@ import dev.quorate.transaction.Transaction;
 import dev.quorate.transaction.engine.EmbeddedDatabase;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -108,6 +110,29 @@ class TransactionDrainerTest {
   }
 
   @Test
+  void longMeasurementsCauseOneShortAndOneLongAttempt() {
+    List<Long> timeoutsMillis = new ArrayList<>();
+    // Each measurement polls once, so it lasts at least this long.
+    BooleanSupplier isAborted =
+        () -> {
+          sleep(Duration.ofMillis(150));
+          return false;
+        };
+    TransactionDrainer drainer =
+        new TransactionDrainer(database.getCoordinator(), isAborted) {
+          @Override
+          boolean attemptDrain(long timeoutMillis) {
+            timeoutsMillis.add(timeoutMillis);
+            return false;
+          }
+        };
+
+    assertThat(drainer.tryDrain(Duration.ofMillis(250))).isFalse();
+
+    assertThat(timeoutsMillis).containsExactly(40L, 250L);
+  }
+
+  @Test
   void attemptOfTheMaxDelayIsTheLast() {
     assertGivesUpBesideSecondTransaction(Duration.ZERO, Duration.ofMillis(40));
   }
@@ -126,9 +151,7 @@ class TransactionDrainerTest {
         () -> {
           if (pollCount.incrementAndGet() == 1) {
             second.set(beginWrite(2));
-            new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, firstDuration.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+            sleep(firstDuration);
             first.commit().join();
           } else if (pollCount.get() == LATE_POLL_NUMBER) {
             second.get().commit().join();
@@ -140,6 +163,12 @@ class TransactionDrainerTest {
 
     beginWrite(3).commit().join();
     second.get().commit().join();
+  }
+
+  private static void sleep(Duration duration) {
+    new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private CompletableFuture<Boolean> startDrain(Duration maxDelay, BooleanSupplier isAborted) {

@@ -79,6 +79,10 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
           context
               .executor()
               .schedule(() -> answerTlsRequest(context), TLS_REPLY_DELAY_MILLIS, MILLISECONDS);
+      if (!HandshakeHandler.isTlsRequest(held)) {
+        // A client that shuts down its output after an invalid packet still reads the error.
+        permit.grantIfAlone();
+      }
     }
     if (held.readableBytes() > MAX_HELD_BYTES) {
       context.channel().config().setAutoRead(false);

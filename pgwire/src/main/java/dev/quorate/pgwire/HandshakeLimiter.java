@@ -69,6 +69,14 @@ public final class HandshakeLimiter {
       return isPromised;
     }
 
+    /** Grants at once if nothing else waits, for one request in each iteration. */
+    void grantIfAlone() {
+      if (waitingCount == 1 && activeCount < window && !hasGrantedEarly) {
+        hasGrantedEarly = true;
+        grant();
+      }
+    }
+
     /** Adapts the window to whether the handshake has needed a retransmission so far. */
     void recordLoss(boolean hasLoss) {
       if (isLossReportPending) {
@@ -121,6 +129,7 @@ public final class HandshakeLimiter {
   private int activeCount;
   private int waitingCount;
   private boolean areGrantsScheduled;
+  private boolean hasGrantedEarly;
 
   public HandshakeLimiter(EventLoop eventLoop) {
     // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets again.
@@ -160,6 +169,7 @@ public final class HandshakeLimiter {
 
   private void grantPermits(long iterationNanos) {
     areGrantsScheduled = false;
+    hasGrantedEarly = false;
     int count =
         Math.clamp(
             iterationNanos / ITERATION_NANOS_PER_GRANT,

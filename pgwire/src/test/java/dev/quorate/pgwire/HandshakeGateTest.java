@@ -71,6 +71,18 @@ class HandshakeGateTest implements HandshakeListener {
   }
 
   @Test
+  void onePlainStartupInEachIterationStartsBeforeTheNextRead() {
+    connect(HOST).writeInbound(createStartupPacket());
+    connect(HOST).writeInbound(createStartupPacket());
+    assertThat(startCount).isEqualTo(1);
+
+    tasks.remove().run();
+    assertThat(startCount).isEqualTo(2);
+    connect(HOST).writeInbound(createStartupPacket());
+    assertThat(startCount).isEqualTo(3);
+  }
+
+  @Test
   void windowShrinksWithRetransmissionsAndRecovers() {
     hasRetransmitted = true;
     assertThat(measureWindowAfterLogins()).isEqualTo(HandshakeLimiter.MIN_WINDOW);

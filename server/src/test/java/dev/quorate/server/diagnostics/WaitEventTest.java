@@ -14,6 +14,7 @@ import dev.quorate.transaction.LockInfo;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,13 +127,17 @@ class WaitEventTest {
     Future<?> update =
         startInBackground(() ->
             execute(holder, "WITH u AS (" + UPDATE + " RETURNING 1) SELECT pg_sleep(60) FROM u"));
-    waitUntil(() -> !cluster.database.getCoordinator().listLocks().isEmpty());
+    // One listing is checked, since a lock of the set-up or of a first attempt can vanish.
+    waitUntil(() -> {
+      String transactionId = queryActivity(holder, "backend_xid");
+      List<LockInfo> locks = cluster.database.getCoordinator().listLocks();
+      return !locks.isEmpty()
+          && locks.getFirst().processId() == getProcessId(holder)
+          && Long.toString(locks.getFirst().transactionId()).equals(transactionId);
+    });
 
-    LockInfo lock = cluster.database.getCoordinator().listLocks().getFirst();
-    assertThat(lock.processId()).isEqualTo(getProcessId(holder));
-    assertThat(queryActivity(holder, "backend_xid")).isEqualTo(Long.toString(lock.transactionId()));
     execute(monitor, "CREATE USER reader");
-    String cancel = "SELECT pg_cancel_backend(" + lock.processId() + ")";
+    String cancel = "SELECT pg_cancel_backend(" + getProcessId(holder) + ")";
     try (Connection reader = cluster.connect(COORDINATOR, "user=reader")) {
       assertSqlState("42501", () -> execute(reader, cancel));
     }

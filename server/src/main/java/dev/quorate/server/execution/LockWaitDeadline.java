@@ -133,7 +133,6 @@ public final class LockWaitDeadline {
         && services.overloadDetector().isOverloaded(nowNanos)
         && (waitedNanos >= overloadTimeoutNanos
             || lockGroup.isQueuedBehind(MAX_OVERLOAD_QUEUE_LENGTH))) {
-      services.overloadDetector().recordRefusal(nowNanos);
       statement.interrupt(createOverloadRefusal(waitedNanos));
     } else {
       scheduleCheck(false);

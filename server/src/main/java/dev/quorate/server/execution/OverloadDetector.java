@@ -56,14 +56,6 @@ public final class OverloadDetector {
     }
   }
 
-  /** An early refusal stands for a slow end, which it has prevented. */
-  void recordRefusal(long nowNanos) {
-    int count = openCount.get();
-    if (count >= MIN_OPEN_COUNT) {
-      recordSlowEnd(count, nowNanos);
-    }
-  }
-
   synchronized boolean isOverloaded(long nowNanos) {
     return wasOverloaded && nowNanos - overloadEndNanos < 0;
   }

@@ -7,6 +7,7 @@ import static dev.quorate.server.session.TestCluster.queryValue;
 import static dev.quorate.server.session.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.quorate.server.NodeConfig;
 import dev.quorate.server.session.TestCluster;
@@ -14,6 +15,7 @@ import dev.quorate.server.session.WireClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -87,6 +89,35 @@ class OverloadTest {
       // The first 8 are refused after 1,700 ms.
       assertThatThrownBy(() -> execute(last, UPDATE))
           .hasMessageFindingMatch("the statement waited ([0-9]{3}|1[0-6][0-9]{2}) ms");
+    }
+  }
+
+  @Test
+  void earlyRefusalsDoNotProlongTheOverload() throws Exception {
+    List<WireClient> idleClients = new ArrayList<>();
+    try (Connection holder = cluster.connect(COORDINATOR);
+        Connection last = cluster.connect(FOLLOWER)) {
+      for (int index = 0; index < 520; index++) {
+        idleClients.add(new WireClient(cluster.getPort(FOLLOWER)));
+        idleClients.getLast().add('Q', "SET quorate.local_execution = off; BEGIN; SELECT FROM t").flush();
+        idleClients.getLast().readUntil('Z');
+      }
+      queueOfSlowHoldersIsRefusedWithoutEffect("READ COMMITTED");
+      execute(holder, "BEGIN; SELECT FROM t FOR UPDATE");
+      for (WireClient client : idleClients.subList(0, 8)) {
+        client.add('Q', "ROLLBACK; SET lock_timeout = '1h'; BEGIN; " + UPDATE).flush();
+      }
+      waitUntil(() -> countLockWaits() == 8);
+
+      // No attempt takes a second, so the overload ends after 10 s, and the timeout applies.
+      execute(last, "SET statement_timeout = 600");
+      String state;
+      do {
+        state = catchThrowableOfType(SQLException.class, () -> execute(last, UPDATE)).getSQLState();
+      } while (state.equals("53000") && !Thread.currentThread().isInterrupted());
+      assertThat(state).isEqualTo("57014");
+    } finally {
+      clients.addAll(idleClients);
     }
   }
 

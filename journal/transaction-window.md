@@ -82,6 +82,9 @@ The final build ran `freight.sh overload` twice at READ COMMITTED, with 4,000 co
 Against the later capacity, that is 62 to 94%; the host's speed drifted too much to tell. The first run's cold cluster did not carry its warm-up of 600 writes a second: 3,660 connections failed, and eight
 uncertain commits outlasted their clients' 30 s, which ended the script before its check. The cause was not traced, and no run without the window was made. The second warmed up at 300, and was normal 5 s after each burst.
 
+With [idle clients](bugs/window-throttles-think-time.md) leaving the window, five machines committed 22,400 to 24,100 of a capacity of 24,200 in three trials at four times that, at the default level. The longest request took 2.4 s, and the cluster was
+normal after about 4 s. In three pauses of a follower, healthy nodes' clients waited 1.7, 2.7 and 1.2 s. A third run on six cores at READ COMMITTED committed 1,447 and 2,547 of 2,290, with one batch in each burst and a request of **3.02 s**.
+
 ## What stands in the way
 
 - **READ COMMITTED.** A refused transaction of a hot row is still there after the burst, and its row serves it no faster. Thousands of such sessions also get a refusal every 2 s, which cost a fifth of the throughput on five machines.

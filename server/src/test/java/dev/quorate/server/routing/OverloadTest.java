@@ -99,7 +99,10 @@ class OverloadTest {
         Connection last = cluster.connect(FOLLOWER)) {
       for (int index = 0; index < 520; index++) {
         idleClients.add(new WireClient(cluster.getPort(FOLLOWER)));
-        idleClients.getLast().add('Q', "SET quorate.local_execution = off; BEGIN; SELECT FROM t").flush();
+        idleClients
+            .getLast()
+            .add('Q', "SET quorate.local_execution = off; BEGIN; SELECT FROM t")
+            .flush();
         idleClients.getLast().readUntil('Z');
       }
       queueOfSlowHoldersIsRefusedWithoutEffect("READ COMMITTED");

@@ -100,6 +100,10 @@ class KnownDifferencesTest extends DatabaseTest {
           UPDATE item SET code = w FROM (SELECT n, v + 1 AS w FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) u) c WHERE n = code | 21
           UPDATE item SET code = c.v + d.v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) d USING (n) WHERE n = code | 40
           UPDATE item SET code = v FROM (VALUES (1, 10), (2, 20)) c (n, v) WHERE n = code | 2
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20.5) c WHERE n = code | 2
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10.5 AS v UNION ALL SELECT 2, 20 UNION ALL SELECT 3, 30.5) c WHERE n = code | 2
+          UPDATE item SET code = v FROM (SELECT 3 AS n, 30 AS v UNION ALL (SELECT 1, 10 UNION ALL SELECT 2::int2, 20)) c WHERE n = code | 2
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v, 'a' UNION ALL SELECT 2, '20', NULL) c WHERE n = code | 20
           INSERT INTO item SELECT v FROM item JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c ON n = code FOR UPDATE OF item | 22
           """)
   void joinWithAUnionOfConstantsMatchesAgainAfterALockWait(String sql, String expectedCode) {

@@ -40,7 +40,8 @@ final class SetOperationBinder {
         inputs = new ArrayList<>(List.of(project(left, slots)));
       }
       inputs.add(project(right, slots));
-      node = new LogicalNode.Append(inputs);
+      node =
+          new LogicalNode.Append(inputs, hasOtherTypes(left, slots) || hasOtherTypes(right, slots));
       if (!operation.all()) {
         node = LogicalNode.createDistinct(node, slots);
       }
@@ -48,6 +49,18 @@ final class SetOperationBinder {
       node = compareCounts(operation, project(left, slots), project(right, slots), slots);
     }
     return createResult(node, left, slots);
+  }
+
+  /** Returns whether a branch of {@code query} has a typed column that differs from its slot. */
+  private static boolean hasOtherTypes(BoundQuery query, List<Slot> slots) {
+    for (int index = 0; index < slots.size(); index++) {
+      DataType type = query.columns().get(index).value().type();
+      if (!type.is(Types.UNKNOWN)
+          && type.getDeclaredOid() != slots.get(index).type().getDeclaredOid()) {
+        return true;
+      }
+    }
+    return query.node() instanceof LogicalNode.Append append && append.hasMixedTypes();
   }
 
   /**

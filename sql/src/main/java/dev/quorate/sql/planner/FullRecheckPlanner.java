@@ -133,7 +133,7 @@ final class FullRecheckPlanner {
 
   private void findUnions(LogicalNode node) {
     if (isUnionOfConstants(node)) {
-      if (hasOnlyPlainValues(node) && node.getFreeSlots().isEmpty()) {
+      if (hasOnlyPlainValues(node) && !hasMixedTypes(node) && node.getFreeSlots().isEmpty()) {
         unions.add(createRowLoaders(node));
         changingSlots.or(node.getProducedSlots());
         writtenSlots.or(node.getProducedSlots());
@@ -143,6 +143,12 @@ final class FullRecheckPlanner {
     } else if (isRepeated(node)) {
       node.getInputs().forEach(this::findUnions);
     }
+  }
+
+  /** PostgreSQL does not flatten such a union, so its recheck keeps the row that was joined. */
+  private static boolean hasMixedTypes(LogicalNode node) {
+    return (node instanceof LogicalNode.Append append && append.hasMixedTypes())
+        || node.getInputs().stream().anyMatch(FullRecheckPlanner::hasMixedTypes);
   }
 
   private static boolean hasOnlyPlainValues(LogicalNode node) {

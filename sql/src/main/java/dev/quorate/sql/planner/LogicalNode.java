@@ -134,8 +134,16 @@ public sealed interface LogicalNode {
 
   record Lock(LogicalNode input, RowLock lock) implements Unary {}
 
-  /** All inputs write the slots that later nodes read. */
-  record Append(List<LogicalNode> inputs) implements LogicalNode {}
+  /**
+   * All inputs write the slots that later nodes read.
+   *
+   * @param hasMixedTypes whether an input of a union is cast to the common column types
+   */
+  record Append(List<LogicalNode> inputs, boolean hasMixedTypes) implements LogicalNode {
+    public Append(List<LogicalNode> inputs) {
+      this(inputs, false);
+    }
+  }
 
   record RecursiveUnion(
       LogicalNode anchor, LogicalNode step, List<Slot> slots, Slot workTable, boolean isDistinct)

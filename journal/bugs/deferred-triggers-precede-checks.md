@@ -13,7 +13,7 @@ row's checks, as there. The checks stay pending and run again after the last tri
 
 **Rejected.** One queue of both, which would give up the batches of every transaction without deferred triggers.
 
-**Cost.** A transaction with both runs those checks twice. A unique check still follows the triggers of its own statement. PostgreSQL moves the check of a new row
-behind a trigger if the row is updated again after that trigger's write; here it keeps its position (by reading; not run).
+**Cost.** A transaction with both runs those checks twice. A unique check still follows the triggers of its own statement.
+The check of an updated child [needed another fix](deferred-check-of-an-updated-child.md).
 
 **Test.** `ScriptTest` with `deferred-order.sql`, recorded from PostgreSQL 15.

@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,19 +76,24 @@ public final class DeferredChecks implements SessionState.Resource {
     /** Runs the checks before {@code position} that this has yet to run. */
     void runChecksBefore(ExecutionContext context, long position) {
       Map<ConstraintId, List<PendingCheck>> due = new LinkedHashMap<>();
-      getInstance(context.getSession())
-          .checksByConstraint
-          .forEach((id, checks) -> {
-            int start = runCountsByList.getOrDefault(checks, 0);
-            int end = start;
-            while (end < checks.size() && checks.get(end).position() < position) {
-              end++;
-            }
-            if (end > start) {
-              runCountsByList.put(checks, end);
-              due.put(id, List.copyOf(checks.subList(start, end)));
-            }
-          });
+      DeferredChecks pending = getInstance(context.getSession());
+      pending.checksByConstraint.forEach((id, checks) -> {
+        int start = runCountsByList.getOrDefault(checks, 0);
+        int end = start;
+        while (end < checks.size() && checks.get(end).position() < position) {
+          end++;
+        }
+        if (end > start) {
+          runCountsByList.put(checks, end);
+          int staleCount = pending.staleCountsByList.getOrDefault(checks, 0);
+          due.put(
+              id,
+              IntStream.range(start, end)
+                  .filter(index -> index >= staleCount || !checks.get(index).isFromChild())
+                  .mapToObj(checks::get)
+                  .toList());
+        }
+      });
       if (!due.isEmpty()) {
         context.runInNewFrame(current ->
             due.forEach((id, checks) -> tryRunChecks(current, id, checks, includesDeferred)));
@@ -103,6 +109,10 @@ public final class DeferredChecks implements SessionState.Resource {
   private record ConstraintId(int tableOid, int constraintOid) {}
 
   private final Map<ConstraintId, List<PendingCheck>> checksByConstraint = new LinkedHashMap<>();
+
+  /** For each list of checks, how many preceded the last update or deletion in their table. */
+  private final IdentityHashMap<List<PendingCheck>, Integer> staleCountsByList =
+      new IdentityHashMap<>();
 
   private boolean toleratesTransientDuplicates;
 
@@ -129,6 +139,22 @@ public final class DeferredChecks implements SessionState.Resource {
             context.getSession(),
             new ConstraintId(table.oid(), constraint.oid()),
             List.of(new PendingCheck(row, false, null, Long.MAX_VALUE)));
+  }
+
+  /**
+   * Records an update or deletion in {@code table}. PostgreSQL skips the check of a replaced child
+   * version. A check does not identify its row, so {@link EarlyRunner} leaves all earlier checks of
+   * the table's children to the final run.
+   */
+  static void recordReplacedRow(SessionState session, Table table) {
+    DeferredChecks pending = session.findResource(DeferredChecks.class);
+    if (pending != null) {
+      pending.checksByConstraint.forEach((id, checks) -> {
+        if (id.tableOid() == table.oid()) {
+          pending.staleCountsByList.put(checks, checks.size());
+        }
+      });
+    }
   }
 
   public static boolean hasPendingChecks(SessionState session) {
@@ -240,6 +266,9 @@ public final class DeferredChecks implements SessionState.Resource {
   @Override
   public void resetTransactionState() {
     checksByConstraint.clear();
+    if (!staleCountsByList.isEmpty()) {
+      staleCountsByList.clear();
+    }
   }
 
   private void addChecks(SessionState session, ConstraintId id, List<PendingCheck> checks) {

@@ -2,6 +2,7 @@ package dev.quorate.sql.dml;
 
 import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.catalog.Catalog;
+import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.Publication;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.codec.RowCodec;
@@ -53,6 +54,7 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
   private final Counters<RelationCounter> counters;
   private final int columnCount;
   private final RowKeys keys;
+  private final boolean hasDeferrableForeignKey;
 
   /** Null for insertions. */
   private final @Nullable AddedReferrers addedReferrers;
@@ -81,6 +83,11 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     this.footprint = footprint;
     columnCount = expressions.getTable().columns().size();
     keys = new RowKeys(expressions, layout);
+    hasDeferrableForeignKey =
+        table.constraints().stream()
+            .anyMatch(constraint ->
+                constraint instanceof Constraint.ForeignKey
+                    && table.getTiming(constraint) != Constraint.Timing.NOT_DEFERRABLE);
     changedPositions = changedColumns.stream().toArray();
     changedMask = ColumnMasks.of(changedColumns);
     Catalog catalog = expressions.getCatalog();
@@ -251,6 +258,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     declareNestedWrite(context);
     if (before != null) {
       requireCurrent(context.getTransaction(), before);
+      if (hasDeferrableForeignKey) {
+        DeferredChecks.recordReplacedRow(context.getSession(), table);
+      }
     }
     if (triggers != null && before != null) {
       // A trigger sees the whole row.

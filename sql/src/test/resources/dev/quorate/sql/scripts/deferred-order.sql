@@ -79,3 +79,32 @@ INSERT INTO slot VALUES (1, 1), (2, 1)
 COMMIT
 SELECT count(*), (SELECT count(*) FROM slot) FROM part
   1998|1
+-- The check of a child version that a later write has replaced does not precede a trigger
+CREATE TABLE child (id int PRIMARY KEY, note text, item_id int REFERENCES item DEFERRABLE INITIALLY DEFERRED)
+BEGIN
+INSERT INTO child VALUES (1, '', -1)
+  INSERT 0 1
+INSERT INTO request VALUES (-1)
+  INSERT 0 1
+UPDATE child SET note = 'a'
+  UPDATE 1
+COMMIT
+BEGIN
+INSERT INTO child VALUES (2, '', -2)
+  INSERT 0 1
+DELETE FROM child WHERE id = 2
+  DELETE 1
+INSERT INTO request VALUES (-2)
+  INSERT 0 1
+INSERT INTO child VALUES (3, '', -2)
+  INSERT 0 1
+COMMIT
+BEGIN
+INSERT INTO child VALUES (4, '', -3)
+  INSERT 0 1
+INSERT INTO request VALUES (-4)
+  INSERT 0 1
+UPDATE child SET note = 'b'
+  UPDATE 3
+COMMIT
+  ERROR 23503

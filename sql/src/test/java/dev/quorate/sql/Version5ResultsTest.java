@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -299,6 +300,29 @@ class Version5ResultsTest {
     session.execute("SET synchronize_seqscans = off");
     restoreFunction("get_standard");
     session.execute("UPDATE item SET price = 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STABLE, IMMUTABLE, base", "IMMUTABLE, STABLE, domain"})
+  void restoredStandardBodyKeepsItsOperandTypesAfterAChangeOfVolatility(
+      String oldVolatility, String newVolatility, String expectedKind) {
+    database.raiseClusterVersion();
+    session.execute(
+        """
+        CREATE FUNCTION altered(amount) RETURNS text %s RETURN get_kind(NULLIF($1, 0));
+        ALTER FUNCTION altered %s
+        """
+            .formatted(oldVolatility, newVolatility));
+    assertThat(session.query("SELECT altered(2)")).containsExactly(expectedKind);
+
+    session.execute("SET synchronize_seqscans = off");
+    restoreFunction("altered");
+    restoreFunction("altered");
+    session.execute("RESET synchronize_seqscans");
+
+    assertThat(session.query("SELECT altered(2)")).containsExactly(expectedKind);
+    assertThat(session.query("SELECT pg_get_functiondef('altered'::regproc)").getFirst())
+        .doesNotContain("/*");
   }
 
   @Test

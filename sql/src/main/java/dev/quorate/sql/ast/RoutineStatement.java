@@ -59,6 +59,12 @@ public sealed interface RoutineStatement extends DdlStatement.Extended {
    */
   String VERSION_4_COMMENT = "/* quorate.rules_version = 4 */ ";
 
+  /** In a dump, precedes a standard body that has base types although its attributes imply none. */
+  String BASE_TYPES_COMMENT = "/* quorate.operand_types = base */ ";
+
+  /** Is the opposite of {@link #BASE_TYPES_COMMENT}. Either follows {@link #VERSION_4_COMMENT}. */
+  String DOMAIN_TYPES_COMMENT = "/* quorate.operand_types = domain */ ";
+
   /**
    * {@code CREATE FUNCTION} or {@code CREATE PROCEDURE}.
    *

@@ -79,18 +79,33 @@ final class RoutineCreation {
   /** Turns the comment of a dump into the mark, and fixes the operand types of a standard body. */
   private static RoutineDefinition chooseRules(Catalog catalog, RoutineDefinition routine) {
     boolean isVersion5 = catalog.getClusterVersion().isAtLeast(ClusterVersion.V5);
-    RoutineDefinition.Body body = routine.body();
-    if (body.source().startsWith(RoutineStatement.VERSION_4_COMMENT)) {
-      String source = body.source().substring(RoutineStatement.VERSION_4_COMMENT.length());
-      RoutineDefinition restored =
-          routine.withCode(routine.parameters(), body.withSource(source, body.usedOids()));
-      return isVersion5
-          ? restored.withAttributes(restored.attributes().withVersion4Rules())
-          : restored;
+    if (routine.body().source().startsWith(RoutineStatement.VERSION_4_COMMENT)) {
+      routine = removeComment(routine, RoutineStatement.VERSION_4_COMMENT);
+      if (isVersion5) {
+        routine = routine.withAttributes(routine.attributes().withVersion4Rules());
+      }
     }
-    return isVersion5 && body.isStandard() && !routine.mayHaveStoredResults()
-        ? routine.withCode(routine.parameters(), body.withBaseTypes())
+    if (!routine.body().isStandard()) {
+      return routine;
+    }
+    boolean usesBaseTypes = !routine.mayHaveStoredResults();
+    if (routine.body().source().startsWith(RoutineStatement.BASE_TYPES_COMMENT)) {
+      routine = removeComment(routine, RoutineStatement.BASE_TYPES_COMMENT);
+      usesBaseTypes = true;
+    } else if (routine.body().source().startsWith(RoutineStatement.DOMAIN_TYPES_COMMENT)) {
+      routine = removeComment(routine, RoutineStatement.DOMAIN_TYPES_COMMENT);
+      usesBaseTypes = false;
+    }
+    return isVersion5 && usesBaseTypes
+        ? routine.withCode(routine.parameters(), routine.body().withBaseTypes())
         : routine;
+  }
+
+  private static RoutineDefinition removeComment(RoutineDefinition routine, String comment) {
+    RoutineDefinition.Body body = routine.body();
+    return routine.withCode(
+        routine.parameters(),
+        body.withSource(body.source().substring(comment.length()), body.usedOids()));
   }
 
   /** Stores {@code routine}, whose OID is ignored, and returns it with its OID. */

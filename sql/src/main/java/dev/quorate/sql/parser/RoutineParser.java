@@ -139,10 +139,16 @@ final class RoutineParser {
     if (!tokens.isAtStatementEnd()) {
       int start = tokens.peek().start();
       parseStandardBody(tokens);
-      String comment = RoutineStatement.VERSION_4_COMMENT;
-      standardBody =
-          tokens.getSourceFrom(
-              tokens.hasTextBefore(start, comment) ? start - comment.length() : start);
+      for (String comment :
+          List.of(
+              RoutineStatement.BASE_TYPES_COMMENT,
+              RoutineStatement.DOMAIN_TYPES_COMMENT,
+              RoutineStatement.VERSION_4_COMMENT)) {
+        if (tokens.hasTextBefore(start, comment)) {
+          start -= comment.length();
+        }
+      }
+      standardBody = tokens.getSourceFrom(start);
       // They are the routine's parameters, not the statement's.
       tokens.takeParameterCount();
     }

@@ -4,6 +4,7 @@ import dev.quorate.sql.ast.Expr;
 import dev.quorate.sql.ast.QualifiedName;
 import dev.quorate.sql.ast.RoutineStatement;
 import dev.quorate.sql.binder.NameTranslator;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.RoutineDefinition.Mode;
 import dev.quorate.sql.catalog.RoutineDefinition.Parameter;
@@ -116,7 +117,21 @@ final class RoutinePrinter {
   }
 
   private String printStandardBody() {
-    return printMark(context, routine) + new StandardBodyPrinter(context, routine).printBody();
+    return printMark(context, routine)
+        + printOperandTypes()
+        + new StandardBodyPrinter(context, routine).printBody();
+  }
+
+  /** A restore derives the operand types from the attributes, which ALTER may have changed. */
+  private String printOperandTypes() {
+    if (routine.keepsOperandDomain() == routine.mayHaveStoredResults()
+        || !context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
+        || !context.getSession().getSettings().isDumpSession()) {
+      return "";
+    }
+    return routine.keepsOperandDomain()
+        ? RoutineStatement.DOMAIN_TYPES_COMMENT
+        : RoutineStatement.BASE_TYPES_COMMENT;
   }
 
   /** Only a dump shows the mark: a tool that compares schemas would replace the routine. */

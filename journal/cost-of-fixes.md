@@ -101,3 +101,8 @@ Each build was also profiled once, for 25 s on a busy host, with 64 pgjdbc clien
 | Coordinator | 4,403 | 4,453 | 14.3 | 14.6 |
 
 The largest costs that only the newer profile has are `WriterExclusion`, which looks up a setting for each statement, and `PendingOperands`, at 0.6% of the follower's loop each. Neither was cut.
+
+## With the limits on logins and open transactions
+
+66a7b32f committed 29,181, 28,437 and 30,484 writes a second, alternately with 28,666, 30,328 and 31,450 of 8459effd. [Performance](../docs/performance.md#ledger-throughput) has the table, with PostgreSQL and 7c5c2f1.
+The median is 3.8% lower, inside the older build's own range, and was not traced. So the [savings of packets](write-packets.md) show no gain with pgbench on one host.

@@ -70,6 +70,29 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
+  @ExpectedToFail("An update postpones the checks of all rows of its table")
+  void deferredCheckPrecedesALaterTriggerDespiteAnotherRowsUpdate() throws IOException {
+    client.query(
+        """
+        CREATE TABLE part (id int PRIMARY KEY, item_id int REFERENCES item DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO part VALUES (1, NULL);
+        CREATE FUNCTION add_item() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO item VALUES (2); RETURN NULL; END $$;
+        CREATE TABLE request (id int);
+        CREATE CONSTRAINT TRIGGER adds AFTER INSERT ON request DEFERRABLE INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION add_item()
+        """);
+
+    assertThat(
+            client.query(
+                """
+                INSERT INTO part VALUES (2, 2); INSERT INTO request VALUES (1);
+                UPDATE part SET id = 3 WHERE id = 1
+                """))
+        .contains("E(23503)");
+  }
+
+  @Test
   @ExpectedToFail("Pending events forbid every change of a column")
   void columnCanBeRenamedWithPendingEvents() throws IOException {
     client.query(

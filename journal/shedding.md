@@ -43,7 +43,7 @@ The margin between 44% and 53% is thin, and steal lowers the share. So a wrong v
 |---|---|
 | It stops after two samples without the symptom, although logins are still refused | If the node's own load was the cause, or the steal has passed, the rest of the sessions can stay. A saturated coordinator loses that load by handing over |
 | Only transactions that are open on the coordinator end at once | They are the ones that delay other nodes |
-| Any other session waits before its first lock, for up to 1.7 s | That is what allows a limit on the rate. Ending it instead would tie the logins to the rate of transactions. Those that wait are ended first |
+| Any other session waits before its first lock, for up to 1.7 s | That is what allows a limit on the rate. Ending it instead would tie the logins to the rate of transactions. Those that wait are ended first, and [at the latest after that time](bugs/slow-node-refuses-instead-of-shedding.md) |
 | 250 sessions a second for each core, or more if the five seconds need it | At 4 ms a login, a third of three equal peers |
 | An eighth of that while a peer has 25 pending logins for each core | Established sessions come before logins, so logins queue exactly when a peer has no capacity left. A peer's CPU share was rejected as the signal: it stays above any limit once the peer has taken its part |
 

@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +26,20 @@ final class LockGate implements OpeningGate {
 
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-  /** That of the queues in an overload. */
+  /** The session then ends out of turn, which leaves its client time to commit elsewhere. */
   private static final long SHEDDING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_700);
 
   private static final int TCP_ESTABLISHED = 1;
 
   private final Router router;
   private final Channel channel;
+  private final Consumer<SqlException> terminateSession;
   private volatile boolean isAwaitingShedding;
 
-  LockGate(Router router, Channel channel) {
+  LockGate(Router router, Channel channel, Consumer<SqlException> terminateSession) {
     this.router = router;
     this.channel = channel;
+    this.terminateSession = terminateSession;
   }
 
   /** Returns whether the last request was held because this node sheds. It is thread-safe. */
@@ -53,9 +56,13 @@ final class LockGate implements OpeningGate {
       isAwaitingShedding = isShedding;
     }
     if (isShedding) {
-      return waitedNanos < SHEDDING_TIMEOUT_NANOS
-          ? router.awaitDelay(POLL_INTERVAL_MILLIS)
-          : CompletableFuture.failedFuture(createRefusal());
+      if (waitedNanos >= SHEDDING_TIMEOUT_NANOS) {
+        terminateSession.accept(
+            new SqlException(
+                SqlState.ADMIN_SHUTDOWN,
+                "terminating connection because this node is slower than its peers"));
+      }
+      return router.awaitDelay(POLL_INTERVAL_MILLIS);
     }
     return router.hadFailoverWithin(CLIENT_PROBE_PERIOD.plusNanos(waitedNanos))
             && isClientUnresponsive()
@@ -73,12 +80,5 @@ final class LockGate implements OpeningGate {
     }
     EpollTcpInfo info = socket.tcpInfo();
     return info.state() != TCP_ESTABLISHED || info.retransmits() > 0;
-  }
-
-  private static SqlException createRefusal() {
-    return new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES,
-            "this node is slower than its peers, and they cannot take its sessions yet")
-        .with(SqlException.Field.HINT, "The transaction did not commit. Retry it after a delay.");
   }
 }

@@ -30,13 +30,15 @@ class LockGateTest extends ScriptedClusterTest {
   }
 
   @Test
-  void waitEndsAsInAnOverloadOrByItsOwnTimeout() {
+  void waitEndsByItsOwnTimeoutOrEndsTheSession() {
     ClientConnection session = connectToSheddingNode();
 
-    assertThat(session.query("UPDATE item SET weight = 1")).isEqualTo("E(53000)");
     session.query("SET statement_timeout = 200");
     assertThat(session.query("UPDATE item SET weight = 1")).isEqualTo("E(57014)");
     assertThat(session.query("SELECT weight FROM item")).isEqualTo("D(0) C(SELECT 1)");
+    session.query("RESET statement_timeout");
+    assertThat(session.query("UPDATE item SET weight = 1")).contains("E(57P01)");
+    assertThat(session.isOpen()).isFalse();
   }
 
   @Test
@@ -46,9 +48,10 @@ class LockGateTest extends ScriptedClusterTest {
     assertThat(session.query("COMMIT")).isEqualTo("C(COMMIT)");
 
     session.query("BEGIN; UPDATE item SET weight = weight + 1 WHERE id = 1");
-    cluster.loop.runFor(5_000_000);
+    cluster.loop.runFor(2_000_000);
     assertThat(cluster.getCoordinator().listLocks()).isEmpty();
-    assertThat(session.query("COMMIT")).isEqualTo("E(53000)");
+    cluster.loop.runFor(3_000_000);
+    assertThat(session.isOpen()).isFalse();
     assertThat(queryInOtherSession("SELECT weight FROM item")).isEqualTo("D(1) C(SELECT 1)");
   }
 

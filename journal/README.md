@@ -120,7 +120,7 @@ the fix, its cost and its test.
 | Entry | Decision | Measured gain or cost |
 |---|---|---|
 | [admission-control](admission-control.md) | A high admission limit, lock grants by earliest waiter, and slower keep-alives | In overload, from 1,980 writes a second to 4,430, with other changes |
-| [full-size-2](full-size-2.md) | Profile the faults of [the first run](full-size.md) on separate machines, and repeat them after the fixes | Not yet |
+| [full-size-2](full-size-2.md) | Bound what a node has in flight, because its network queue fails before its CPU does. Next, make the clients' logins cheaper | A follower's pause of 5 s delays healthy clients for 1.1 to 3.3 s and its own for 3.3 to 7.1, against 14.9 in [the first run](full-size.md). At four times the capacity, 87 to 98% of it commits, against 30 to 45% |
 | [full-size](full-size.md) | Bound the storms of logins first, then the cluster's own reactions to an overload, and only then the round trips | A typical write takes 66 ms against a limit of 28; a follower's pause of 5 s delays clients for 14.9 s |
 | [jdbc-wrapper](jdbc-wrapper.md) | A 1 s read timeout, and the transaction's ID before COMMIT | Wait on a paused node from 2.0-2.2 s to 1.0-1.2; costs 8-18% of throughput |
 | [load-generator](load-generator.md) | `freight.sh` runs pgjdbc on a few threads that each poll their own sockets | 34,000 clients at 12,000 writes a second take 4.0 to 6.1 cores, by host, down from 6.7 |
@@ -338,6 +338,7 @@ the fix, its cost and its test.
 - [A handled violation of a default partition committed a cycle](bugs/default-partition-violation-is-not-validated.md)
 - [The catalogs printed a default's constant as it was typed](bugs/default-printed-as-typed.md)
 - [A deferrable unique constraint stopped a subscription](bugs/deferrable-unique-stops-subscription.md)
+- [The deferred check of an updated child ran too early](bugs/deferred-check-of-an-updated-child.md)
 - [A deferred unique or exclusion check deadlocked with an update of the conflicting row](bugs/deferred-duplicate-deadlocks-with-update.md)
 - [A deferred foreign key locked its parent row at the write](bugs/deferred-foreign-key-locks-early.md)
 - [A statement behind a deferred lock wait had no timeout, cancel or keep-alive](bugs/deferred-lock-wait-ignores-cancel.md)
@@ -369,6 +370,7 @@ the fix, its cost and its test.
 - [A restarted node kept the dropped schema public](bugs/dropped-public-schema-survives-on-follower.md)
 - [`DROP ROLE` ignored the temporary tables of other sessions](bugs/dropped-role-owns-temporary-table.md)
 - [A dropped superuser still administered the cluster in its open transaction](bugs/dropped-superuser-administers-cluster.md)
+- [A restore changed the operand types of an altered routine](bugs/dump-changes-operand-types-of-altered-routine.md)
 - [A dump did not restore a body that uses another role's view](bugs/dump-fails-on-body-over-owned-view.md)
 - [A dump had no schema for a cast in function syntax](bugs/dump-leaves-function-style-cast-unqualified.md)
 - [`pg_depend` lacked the keys that a body needs](bugs/dump-omits-body-dependency-on-key.md)
@@ -440,6 +442,7 @@ the fix, its cost and its test.
 - [A getter threw 40001 after a resolved commit](bugs/getter-reports-commit-as-rolled-back.md)
 - [The entries of large GIN values exhausted the heap](bugs/gin-entries-exhaust-heap.md)
 - [Go's lib/pq lost its connection in a `COPY FROM STDIN` that took over 250 ms](bugs/go-copy-in-breaks-on-keep-alive.md)
+- [A client that half-closes after an invalid startup packet gets no error](bugs/half-closed-client-gets-no-error.md)
 - [A handler caught an error that came from a placeholder of nextval](bugs/handler-catches-placeholder-overflow.md)
 - [A function with a handler did not find a cursor of the coordinator](bugs/handler-hides-coordinator-cursor.md)
 - [An exception handler hid a write that a stale snapshot refused](bugs/handler-hides-refused-write.md)
@@ -559,6 +562,7 @@ the fix, its cost and its test.
 - [A rebooted node with a damaged or quarantined log ignored the newer voters](bugs/loss-in-metadata-is-ignored.md)
 - [An empty disk ignored a mark that named one newer voter](bugs/mark-with-one-newer-voter-is-ignored.md)
 - [A materialized view pruned partitions in UTC](bugs/materialized-view-prunes-in-utc.md)
+- [A SIGSEGV to the memory holder hung its node](bugs/memory-holder-signal-hangs-node.md)
 - [A MERGE deleted the children of a surviving parent](bugs/merge-cascade-deletes-moved-children.md)
 - [MERGE got 21000 for a deleted row whose key another target had taken](bugs/merge-reused-key-gets-21000.md)
 - [MERGE did not recheck the second match of a changed row](bugs/merge-skips-recheck-on-second-match.md)
@@ -613,6 +617,7 @@ the fix, its cost and its test.
 - [A recheck took a subquery under OR or NOT for a semijoin](bugs/optional-filter-recheck-skips-row.md)
 - [A recheck took a subquery in an outer join's ON for a semijoin](bugs/outer-join-recheck-drops-match.md)
 - [A `regproc` constant prevented overloads of its function](bugs/overload-refused-under-regproc-constant.md)
+- [Early refusals kept an idle cluster overloaded](bugs/overload-state-sustains-itself.md)
 - [A valid P-521 certificate was refused](bugs/p521-certificate-refused.md)
 - [Three large COPYs into empty tables at once got 53200](bugs/parallel-copy-limited-by-memory.md)
 - [A parameter kept the collation of its first use](bugs/parameter-keeps-collation.md)
@@ -704,6 +709,7 @@ the fix, its cost and its test.
 - [The coordinator trimmed the log that a rebuilt node was about to read](bugs/rebuild-restarts-after-log-trim.md)
 - [A node with a replaced disk elected itself in a configuration from the cluster's past](bugs/rebuilding-node-elects-itself.md)
 - [A rebuilding node took over alone, and halted every intact node](bugs/rebuilding-node-halts-cluster.md)
+- [A recheck tried all constants of a union with mixed types](bugs/recheck-of-a-union-with-mixed-types.md)
 - [After a lock wait, a long READ COMMITTED statement did not test a volatile condition again](bugs/recheck-omits-volatile-condition.md)
 - [A recheck called a derived table's volatile function again](bugs/recheck-repeats-derived-table-call.md)
 - [The second match of a changed row was not rechecked](bugs/recheck-skipped-on-second-match.md)
@@ -820,6 +826,7 @@ the fix, its cost and its test.
 - [A subscription missed a gap before its first stream](bugs/slot-gap-before-first-stream-is-ignored.md)
 - [A slot's changes were lost if reading them began a transaction block](bugs/slot-read-in-block-loses-changes.md)
 - [Where a majority was slow, one takeover after another timed out](bugs/slow-majority-never-completes-takeover.md)
+- [A slow node refuses a statement instead of ending its session](bugs/slow-node-refuses-instead-of-shedding.md)
 - [Writes and logins were held while a node applied the log after a failover](bugs/slow-takeover-holds-writes-and-logins.md)
 - [`SlowTakeoverTest` failed on a busy host](bugs/slow-takeover-test-races-with-view.md)
 - [Small definitions filled the heap below their limit](bugs/small-definitions-fill-heap-below-limit.md)
@@ -843,6 +850,7 @@ the fix, its cost and its test.
 - [A commit that stalled for 100 ms looked like a step of the clock](bugs/stalled-commit-looks-like-clock-step.md)
 - [A stalled consumer delayed the other slots of its node](bugs/stalled-consumer-throttles-other-slots.md)
 - [A follower with a stalled disk kept its row locks](bugs/stalled-follower-keeps-row-locks.md)
+- [Stalled handshakes delayed other logins on an idle node](bugs/stalled-handshakes-delay-logins.md)
 - [A body needed its caller's USAGE of each schema](bugs/standard-body-needs-schema-usage.md)
 - [Stopping the coordinator beside a large commit delays other writes for over 3 s](bugs/stop-beside-a-large-commit-delays-writes.md)
 - [Closing a portal that had written got 57014 under log backpressure](bugs/stopped-portal-fails-under-backpressure.md)
@@ -867,6 +875,7 @@ the fix, its cost and its test.
 - [A lock waiter got 40001 after a switchover](bugs/switchover-fails-lock-waiter.md)
 - [A switchover failed a transaction whose first command was SAVEPOINT](bugs/switchover-fails-savepoint-transaction.md)
 - [CREATE INDEX CONCURRENTLY got 08007 while it waited for a switchover](bugs/switchover-fails-waiting-concurrent-index.md)
+- [A switchover held writes for an attempt that could not succeed](bugs/switchover-holds-writes-in-vain.md)
 - [A table copy blocked a synchronous publisher forever](bugs/table-copy-blocks-synchronous-publisher.md)
 - [A table copy decoded UTF-8 with the database's `client_encoding`](bugs/table-copy-decodes-with-default-client-encoding.md)
 - [A table copy missed a commit that PostgreSQL had yet to finish](bugs/table-copy-misses-unfinished-commit.md)
@@ -966,6 +975,7 @@ the fix, its cost and its test.
 - [Raising a column's limit gave 40001 to open transactions that had selected it](bugs/widening-fails-open-transactions.md)
 - [Widening an integer did not validate a check that depends on its width](bugs/widening-skips-check.md)
 - [The arguments of window calls ran for rows that did not use them](bugs/window-arguments-run-for-every-row.md)
+- [An idle node held and refused blocks with think time](bugs/window-throttles-think-time.md)
 - [A data-modifying WITH query in SET corrupted indexes](bugs/with-query-in-set-corrupts-indexes.md)
 - [An autocommit write through the wrapper got 0A000 after ADD COLUMN](bugs/wrapper-autocommit-fails-after-add-column.md)
 - [An autocommit write through the wrapper ignored its query timeout](bugs/wrapper-autocommit-ignores-query-timeout.md)
@@ -1025,6 +1035,7 @@ the fix, its cost and its test.
 - [A restarted node is slow under its full share of the load](bugs/restarted-node-is-slow-under-load.md)
 - [Remaining differences of routines and deferred triggers](bugs/routine-differences.md)
 - [After a power loss, fewer than five voters wait for a learner or a former member](bugs/small-cluster-waits-for-learner.md)
+- [Think time makes an idle cluster refuse waits for rows](bugs/think-time-refuses-row-waits.md)
 - [After a power loss, three voters wait for their learner](bugs/three-voters-wait-for-learner.md)
 - [A join with a union of constants kept its row after a lock wait](bugs/union-of-constants-keeps-its-row.md)
 

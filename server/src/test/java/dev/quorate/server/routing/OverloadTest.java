@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hundreds of clients write one row. */
 @Timeout(60)
@@ -121,6 +122,29 @@ class OverloadTest {
       assertThat(state).isEqualTo("57014");
     } finally {
       clients.addAll(idleClients);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A client's think time counts as a slow transaction")
+  void thinkTimeIsNoOverload() throws Exception {
+    sendToAll("SET quorate.local_execution = off; BEGIN; SELECT FROM t");
+    readReplies();
+    Thread.sleep(1_000);
+    for (WireClient client : clients.subList(0, 25)) {
+      client.query("COMMIT");
+      Thread.sleep(100);
+    }
+    try (Connection holder = cluster.connect(COORDINATOR);
+        Connection last = cluster.connect(FOLLOWER)) {
+      execute(holder, "BEGIN; SELECT FROM t FOR UPDATE");
+      for (WireClient client : clients.subList(0, 8)) {
+        client.add('Q', "SET lock_timeout = '1h'; BEGIN; " + UPDATE).flush();
+      }
+      waitUntil(() -> countLockWaits() == 8);
+
+      execute(last, "SET statement_timeout = 1500");
+      TestCluster.assertSqlState("57014", () -> execute(last, UPDATE));
     }
   }
 

@@ -20,3 +20,5 @@ The shorter timeout gives over three times the refusals, and no more throughput:
 **Cost.** A refusal comes after 1.7 s, and that of a retry after 2.4 s.
 
 **Test.** `TransactionWindowTest.lastingBacklogKeepsItsTimeout` holds a backlog for 20 s, and bounds the longest wait from both sides within 25 ms, as well as the refusals and the throughput.
+
+An independent tester (a model) read the replacement. Its bounds are tighter, but it checks 1.7 s instead of the removed 1 s, and drives transaction blocks where the old test drove single requests.

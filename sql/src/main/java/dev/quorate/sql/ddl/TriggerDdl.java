@@ -6,6 +6,7 @@ import dev.quorate.sql.ast.TriggerStatement;
 import dev.quorate.sql.binder.NameTranslator;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogObject;
+import dev.quorate.sql.catalog.Column;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Relation;
@@ -23,6 +24,7 @@ import dev.quorate.transaction.TableLockMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the statements about triggers, and keeps triggers consistent with their tables. */
@@ -247,7 +249,7 @@ final class TriggerDdl {
       if (old != null
           && (table == null
               || table.storageId() != old.storageId()
-              || !table.columns().equals(old.columns()))
+              || !differOnlyInNames(old.columns(), table.columns()))
           && DeferredTriggers.hasPendingEvents(
               context.createExecutionContext().getSession(), oid)) {
         throw createPendingEventsError(old);
@@ -262,6 +264,23 @@ final class TriggerDdl {
         replaceCopies(context, table);
       }
     }
+  }
+
+  /** A rename also changes the text of the generated columns that use the name. */
+  private static boolean differOnlyInNames(List<Column> before, List<Column> after) {
+    return before.size() == after.size()
+        && IntStream.range(0, before.size())
+            .allMatch(position -> {
+              Column old = before.get(position);
+              Column column = after.get(position);
+              return column.equals(
+                  old.withName(column.name())
+                      .withGeneration(
+                          old.generation(),
+                          old.generation() == Column.Generation.STORED
+                              ? column.expression()
+                              : old.expression()));
+            });
   }
 
   private static int getParentOid(@Nullable Table table) {

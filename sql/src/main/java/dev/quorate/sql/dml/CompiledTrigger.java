@@ -107,13 +107,18 @@ final class CompiledTrigger {
     if (currentTrigger == null) {
       return null;
     }
-    // Pending events forbid a change of the columns.
+    // Pending events forbid any other change of the columns.
     Relation currentRelation = catalog.get(Relation.class, relation.oid());
     return currentTrigger.name().equals(trigger.name())
             && currentRelation.name().equals(relation.name())
+            && listColumnNames(currentRelation).equals(listColumnNames(relation))
             && catalog.get(Schema.class, currentRelation.schemaOid()).name().equals(schemaName)
         ? this
         : new CompiledTrigger(context, currentRelation, currentTrigger, event);
+  }
+
+  private static List<String> listColumnNames(Relation relation) {
+    return relation.columns().stream().map(Column::name).toList();
   }
 
   /** Tests {@code session_replication_role} and WHEN. */

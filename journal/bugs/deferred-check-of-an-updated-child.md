@@ -12,6 +12,6 @@ version, and checks the new one at the position of the update.
 **Fix.** An update or deletion in a table leaves the earlier checks of its children to the final run, after the last trigger. A check has only the parent's key, and
 adding the child's would take memory for every deferred row.
 
-**Cost.** If the update or deletion was of another row, a commit can succeed where PostgreSQL gives 23503. The constraint holds then, as a trigger has added the parent.
+**Cost.** If the update or deletion was of another row, a commit can succeed where PostgreSQL gives 23503. The constraint holds then, as a trigger has added the parent. [A later fix](deferred-check-follows-another-rows-update.md) tracks the rows.
 
 **Test.** `ScriptTest` with `deferred-order.sql`.

@@ -70,7 +70,6 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("An update postpones the checks of all rows of its table")
   void deferredCheckPrecedesALaterTriggerDespiteAnotherRowsUpdate() throws IOException {
     client.query(
         """
@@ -93,7 +92,28 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("Pending events forbid every change of a column")
+  @ExpectedToFail("An update that keeps the reference leaves no check of its own")
+  void triggersUpdateChecksItsRowDuringSetConstraints() throws IOException {
+    client.query(
+        """
+        CREATE TABLE part (note text, item_id int REFERENCES item DEFERRABLE INITIALLY DEFERRED);
+        CREATE FUNCTION run_command() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN EXECUTE NEW.command; RETURN NULL; END $$;
+        CREATE TABLE request (command text);
+        CREATE CONSTRAINT TRIGGER runs AFTER INSERT ON request DEFERRABLE INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION run_command()
+        """);
+
+    assertThat(
+            client.query(
+                """
+                INSERT INTO request VALUES ('UPDATE part SET note = NULL'), ('INSERT INTO item VALUES (2)');
+                INSERT INTO part VALUES ('', 2); SET CONSTRAINTS ALL IMMEDIATE
+                """))
+        .contains("E(23503)");
+  }
+
+  @Test
   void columnCanBeRenamedWithPendingEvents() throws IOException {
     client.query(
         """

@@ -15,11 +15,13 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.sql.settings.ConstraintModes;
 import dev.quorate.sql.type.Values;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +39,18 @@ public final class DeferredChecks implements SessionState.Resource {
    * @param childRow the only child to check, or null for all. A NOT VALID foreign key tolerates the
    *     others
    * @param position see {@link DeferredTriggers#getPosition}; 0 unless the check is deferred
+   * @param childVersion the child that left a deferred check, or null if it is not tracked
    */
   record PendingCheck(
-      Object[] values, boolean isFromChild, @Nullable ChildRow childRow, long position) {
+      Object[] values,
+      boolean isFromChild,
+      @Nullable ChildRow childRow,
+      long position,
+      ChildVersions.@Nullable Version childVersion) {
+    PendingCheck(Object[] values, boolean isFromChild, @Nullable ChildRow childRow, long position) {
+      this(values, isFromChild, childRow, position, null);
+    }
+
     PendingCheck(Object[] values, boolean isFromChild, @Nullable ChildRow childRow) {
       this(values, isFromChild, childRow, 0);
     }
@@ -49,7 +60,7 @@ public final class DeferredChecks implements SessionState.Resource {
     }
 
     PendingCheck withPosition(long newPosition) {
-      return new PendingCheck(values, isFromChild, childRow, newPosition);
+      return new PendingCheck(values, isFromChild, childRow, newPosition, childVersion);
     }
 
     boolean isMove() {
@@ -69,6 +80,13 @@ public final class DeferredChecks implements SessionState.Resource {
     private final IdentityHashMap<List<PendingCheck>, Integer> runCountsByList =
         new IdentityHashMap<>();
 
+    /** Checks of tracked children, which wait for the position of the child's last write. */
+    private final Queue<ChildCheck> childChecks =
+        new PriorityQueue<>(Comparator.comparingLong(ChildCheck::position));
+
+    private record ChildCheck(
+        ConstraintId id, Object[] values, ChildVersions.Version version, long position) {}
+
     EarlyRunner(boolean includesDeferred) {
       this.includesDeferred = includesDeferred;
     }
@@ -78,22 +96,31 @@ public final class DeferredChecks implements SessionState.Resource {
       Map<ConstraintId, List<PendingCheck>> due = new LinkedHashMap<>();
       DeferredChecks pending = getInstance(context.getSession());
       pending.checksByConstraint.forEach((id, checks) -> {
-        int start = runCountsByList.getOrDefault(checks, 0);
-        int end = start;
-        while (end < checks.size() && checks.get(end).position() < position) {
-          end++;
+        int staleCount = pending.staleCountsByList.getOrDefault(checks, 0);
+        int index = runCountsByList.getOrDefault(checks, 0);
+        for (; index < checks.size() && checks.get(index).position() < position; index++) {
+          PendingCheck check = checks.get(index);
+          if (check.childVersion() != null) {
+            childChecks.add(
+                new ChildCheck(id, check.values(), check.childVersion(), check.position()));
+          } else if (index >= staleCount || !check.isFromChild()) {
+            due.computeIfAbsent(id, _ -> new ArrayList<>()).add(check);
+          }
         }
-        if (end > start) {
-          runCountsByList.put(checks, end);
-          int staleCount = pending.staleCountsByList.getOrDefault(checks, 0);
-          due.put(
-              id,
-              IntStream.range(start, end)
-                  .filter(index -> index >= staleCount || !checks.get(index).isFromChild())
-                  .mapToObj(checks::get)
-                  .toList());
-        }
+        runCountsByList.put(checks, index);
       });
+      while (!childChecks.isEmpty() && childChecks.element().position() < position) {
+        ChildCheck check = childChecks.remove();
+        ChildVersions.Version version = check.version();
+        byte[] childKey = version.getKey();
+        if (version.getPosition() >= position) {
+          childChecks.add(
+              new ChildCheck(check.id(), check.values(), version, version.getPosition()));
+        } else if (childKey != null) {
+          due.computeIfAbsent(check.id(), _ -> new ArrayList<>())
+              .add(new PendingCheck(check.values(), true, new ChildRow(childKey, null)));
+        }
+      }
       if (!due.isEmpty()) {
         context.runInNewFrame(current ->
             due.forEach((id, checks) -> tryRunChecks(current, id, checks, includesDeferred)));
@@ -113,6 +140,8 @@ public final class DeferredChecks implements SessionState.Resource {
   /** For each list of checks, how many preceded the last update or deletion in their table. */
   private final IdentityHashMap<List<PendingCheck>, Integer> staleCountsByList =
       new IdentityHashMap<>();
+
+  private final ChildVersions childVersions = new ChildVersions();
 
   private boolean toleratesTransientDuplicates;
 
@@ -141,14 +170,21 @@ public final class DeferredChecks implements SessionState.Resource {
             List.of(new PendingCheck(row, false, null, Long.MAX_VALUE)));
   }
 
+  /** Returns the version by which a check follows the child that was just written. */
+  static ChildVersions.Version trackChild(SessionState session, byte[] childKey) {
+    return getInstance(session).childVersions.trackRow(session, childKey);
+  }
+
   /**
-   * Records an update or deletion in {@code table}. PostgreSQL skips the check of a replaced child
-   * version. A check does not identify its row, so {@link EarlyRunner} leaves all earlier checks of
-   * the table's children to the final run.
+   * Records an update in {@code table}, or a deletion if {@code newKey} is null. An untracked check
+   * does not identify its child, so {@link EarlyRunner} leaves all earlier ones of the table to the
+   * final run.
    */
-  static void recordReplacedRow(SessionState session, Table table) {
+  static void recordReplacedRow(
+      SessionState session, Table table, byte[] oldKey, byte @Nullable [] newKey) {
     DeferredChecks pending = session.findResource(DeferredChecks.class);
     if (pending != null) {
+      pending.childVersions.recordReplacement(session, oldKey, newKey);
       pending.checksByConstraint.forEach((id, checks) -> {
         if (id.tableOid() == table.oid()) {
           pending.staleCountsByList.put(checks, checks.size());
@@ -243,7 +279,9 @@ public final class DeferredChecks implements SessionState.Resource {
 
   static long estimateBytes(PendingCheck check) {
     ChildRow row = check.childRow();
+    byte[] trackedKey = check.childVersion() == null ? null : check.childVersion().getKey();
     return estimateBytes(check.values())
+        + (trackedKey == null ? 0 : ChildVersions.ENTRY_BYTES + trackedKey.length)
         + (row == null ? 0 : 2L * (CHECK_OVERHEAD_BYTES + row.key().length));
   }
 
@@ -266,6 +304,7 @@ public final class DeferredChecks implements SessionState.Resource {
   @Override
   public void resetTransactionState() {
     checksByConstraint.clear();
+    childVersions.clear();
     if (!staleCountsByList.isEmpty()) {
       staleCountsByList.clear();
     }

@@ -8,6 +8,7 @@ import dev.quorate.sql.catalog.Constraint.Action;
 import dev.quorate.sql.catalog.Privilege;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.sql.dml.AfterEventCodec.Decoder;
 import dev.quorate.sql.dml.AfterEventCodec.EncodedEvent;
@@ -160,6 +161,9 @@ final class ForeignKeyEnforcer {
   /** Maps the referenced table to its partition whose rows {@link #checkReferencedRow} gets. */
   private final ColumnMap writtenColumns;
 
+  /** Null until it is needed. Without such triggers, the order of deferred checks has no effect. */
+  private volatile @Nullable Boolean hasDeferrableTriggers;
+
   /** Null unless this is a result of {@link #getCurrent}, which compiles its actions there. */
   private @Nullable Catalog boundCatalog;
 
@@ -247,16 +251,19 @@ final class ForeignKeyEnforcer {
     // definition of the parent, which the values of the check depend on.
     boolean isDeferred =
         DeferredChecks.isDeferred(context.getSession(), mapping.child, mapping.constraint);
-    boolean waitsForCommit =
-        isDeferred
-            && context.getSession().isInTransactionBlock()
-            && context.getTransaction().getUsedSizeFraction() < MAX_DEFERRAL_SIZE_FRACTION;
+    boolean hasSpareMemory =
+        isDeferred && context.getTransaction().getUsedSizeFraction() < MAX_DEFERRAL_SIZE_FRACTION;
+    boolean waitsForCommit = hasSpareMemory && context.getSession().isInTransactionBlock();
     if (waitsForCommit) {
       context.getTransaction().lockTable(mapping.parent.oid(), TableLockMode.WRITE);
     }
     if (waitsForCommit || !lockParent(context, reference)) {
       ChildRow row = mapping.constraint.validated() ? null : new ChildRow(child.key(), null);
-      addCheck(context, reference, new PendingCheck(reference.values(), true, row));
+      ChildVersions.Version version =
+          hasSpareMemory && hasDeferrableTriggers(context)
+              ? DeferredChecks.trackChild(context.getSession(), child.key())
+              : null;
+      addCheck(context, reference, new PendingCheck(reference.values(), true, row, 0, version));
     } else if (context.repeatsParentChecks() && !isDeferred) {
       context
           .getAfterEvents()
@@ -264,6 +271,15 @@ final class ForeignKeyEnforcer {
               ForeignKeyEvent.QUEUE,
               new RepeatedCheck(this, reference, child.key(), child.value()));
     }
+  }
+
+  private boolean hasDeferrableTriggers(ExecutionContext context) {
+    Boolean result = hasDeferrableTriggers;
+    if (result == null) {
+      result = context.getCatalog().list(Trigger.class).stream().anyMatch(Trigger::isDeferrable);
+      hasDeferrableTriggers = result;
+    }
+    return result;
   }
 
   /** {@code isRewrite} tells that the statement had already written the row. */

@@ -258,9 +258,6 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     declareNestedWrite(context);
     if (before != null) {
       requireCurrent(context.getTransaction(), before);
-      if (hasDeferrableForeignKey) {
-        DeferredChecks.recordReplacedRow(context.getSession(), table);
-      }
     }
     if (triggers != null && before != null) {
       // A trigger sees the whole row.
@@ -277,6 +274,10 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     } else {
       after =
           before == null ? storeNewRow(context, newRow) : storeUpdatedRow(context, before, newRow);
+    }
+    if (before != null && hasDeferrableForeignKey) {
+      DeferredChecks.recordReplacedRow(
+          context.getSession(), table, before.key(), after == null ? null : after.key());
     }
     counters.increment(
         newRow == null
@@ -316,6 +317,9 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
     target.declareNestedWrite(context);
     requireCurrent(context.getTransaction(), before);
     context.getTransaction().deleteForMove(before.key());
+    if (hasDeferrableForeignKey) {
+      DeferredChecks.recordReplacedRow(context.getSession(), table, before.key(), null);
+    }
     StoredRow after = target.storeNewRow(context, targetRow);
     counters.increment(RelationCounter.DELETED_ROWS);
     target.counters.increment(RelationCounter.INSERTED_ROWS);

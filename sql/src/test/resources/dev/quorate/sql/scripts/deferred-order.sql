@@ -108,3 +108,65 @@ UPDATE child SET note = 'b'
   UPDATE 3
 COMMIT
   ERROR 23503
+-- A write of another child postpones no check
+BEGIN
+INSERT INTO child VALUES (5, '', -5), (6, '', -5)
+  INSERT 0 2
+INSERT INTO request VALUES (-5)
+  INSERT 0 1
+DELETE FROM child WHERE id = 6
+  DELETE 1
+COMMIT
+  ERROR 23503
+-- A check follows its row's key, and runs at the position of the row's last write
+BEGIN
+INSERT INTO child VALUES (5, '', -5)
+  INSERT 0 1
+UPDATE child SET id = 6 WHERE id = 5
+  UPDATE 1
+INSERT INTO request VALUES (-5)
+  INSERT 0 1
+COMMIT
+  ERROR 23503
+BEGIN
+INSERT INTO child VALUES (5, '', -5)
+  INSERT 0 1
+INSERT INTO request VALUES (-5)
+  INSERT 0 1
+SAVEPOINT undone
+UPDATE child SET id = 6 WHERE id = 5
+  UPDATE 1
+ROLLBACK TO undone
+COMMIT
+  ERROR 23503
+-- A row that moves to another partition leaves no check behind
+CREATE TABLE piece (id int PRIMARY KEY, item_id int REFERENCES item DEFERRABLE INITIALLY DEFERRED) PARTITION BY LIST (id)
+CREATE TABLE piece_1 PARTITION OF piece FOR VALUES IN (1)
+CREATE TABLE piece_2 PARTITION OF piece DEFAULT
+BEGIN
+INSERT INTO piece VALUES (1, -6)
+  INSERT 0 1
+INSERT INTO request VALUES (-6)
+  INSERT 0 1
+UPDATE piece SET id = 2
+  UPDATE 1
+INSERT INTO piece VALUES (1, -6)
+  INSERT 0 1
+COMMIT
+-- A pending event has the column names of its commit
+CREATE TABLE note (id int, body text, twice int GENERATED ALWAYS AS (id * 2) STORED)
+CREATE FUNCTION show_note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE INFO '% %', NEW.body, to_json(NEW); RETURN NULL; END$$
+CREATE CONSTRAINT TRIGGER shows AFTER INSERT ON note INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION show_note()
+BEGIN
+INSERT INTO note VALUES (1, 'a')
+  INSERT 0 1
+ALTER TABLE note RENAME body TO summary
+ALTER TABLE note RENAME id TO body
+SET CONSTRAINTS shows IMMEDIATE
+  INFO 1 {"body":1,"summary":"a","twice":2}
+SET CONSTRAINTS shows DEFERRED
+INSERT INTO note VALUES (2, 'b')
+  INSERT 0 1
+ALTER TABLE note ALTER summary SET DEFAULT ''
+  ERROR 55006
+ROLLBACK

@@ -175,7 +175,7 @@ public final class TemporaryStorage {
    * needs {@link ClusterVersion#V3}.
    */
   public static Set<Integer> updateUses(
-      Transaction transaction, int processId, Map<Integer, Use> usesByOid) {
+      Transaction transaction, Catalog catalog, int processId, Map<Integer, Use> usesByOid) {
     Map<Integer, Use> added = new TreeMap<>(usesByOid);
     readKinds(transaction, processId, processId + 1)
         .forEach((claim, kind) -> {
@@ -191,9 +191,26 @@ public final class TemporaryStorage {
         // This reruns the statement, whose names were resolved before the change.
         transaction.refreshSnapshot();
       }
-      transaction.put(new Claim(processId, oid).toKey(), new byte[] {use.kind}, ColumnMasks.ALL);
+      transaction.put(new Claim(processId, oid).toKey(), encodeUse(use, catalog), ColumnMasks.ALL);
     });
     return added.keySet();
+  }
+
+  private static byte[] encodeUse(Use use, Catalog catalog) {
+    return catalog.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? ByteBuffer.allocate(1 + Integer.BYTES).put(use.kind).putInt(catalog.getDatabaseOid()).array()
+        : new byte[] {use.kind};
+  }
+
+  /** Returns whether the use {@code claim} is known to be from another database that exists. */
+  public static boolean isFromOtherDatabase(Transaction transaction, Catalog catalog, Claim claim) {
+    byte[] value = transaction.getForUpdate(claim.toKey(), LockMode.EXCLUSIVE, ColumnMasks.ALL);
+    if (value == null || value.length == 1) {
+      return false;
+    }
+    int databaseOid = ByteBuffer.wrap(value).getInt(1);
+    return databaseOid != catalog.getDatabaseOid()
+        && catalog.find(DatabaseDefinition.class, databaseOid) != null;
   }
 
   /** Returns whether the newest commit lacks the object {@code oid}. The snapshot does not move. */

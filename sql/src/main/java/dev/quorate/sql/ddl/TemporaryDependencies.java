@@ -74,7 +74,7 @@ final class TemporaryDependencies {
     Transaction transaction = execution.getTransaction();
     for (int id :
         TemporaryStorage.updateUses(
-            transaction, execution.getSession().getProcessId(), usesByOid)) {
+            transaction, catalog, execution.getSession().getProcessId(), usesByOid)) {
       // The claim may have waited for DROP ROLE.
       Role role = catalog.find(Role.class, toStoredUseId(id));
       if (role != null && TemporaryStorage.isDropped(transaction, role.oid())) {
@@ -109,12 +109,18 @@ final class TemporaryDependencies {
     checkUses(context, role, id, uses, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop");
   }
 
-  /** Lets {@code roleOid} be dropped. Other sessions keep their tables, which no one can edit. */
+  /**
+   * Frees this database's claims on {@code roleOid}. Other sessions keep their tables, which no one
+   * can edit.
+   */
   static void releaseRole(DdlContext context, int roleOid) {
     int id = toStoredUseId(roleOid);
     for (int processId :
         TemporaryStorage.lockAndListUsers(context.transaction, id, EnumSet.allOf(Use.class))) {
-      TemporaryStorage.free(context.transaction, new TemporaryStorage.Claim(processId, id));
+      TemporaryStorage.Claim claim = new TemporaryStorage.Claim(processId, id);
+      if (!TemporaryStorage.isFromOtherDatabase(context.transaction, context.getCatalog(), claim)) {
+        TemporaryStorage.free(context.transaction, claim);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.sql.TestSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,21 @@ class TemporaryRoleDependencyTest extends dev.quorate.sql.DatabaseTest {
 
     assertThat(session.getSqlState("DROP ROLE importer")).isEqualTo("00000");
     other.execute("RESET ROLE; CREATE TEMP TABLE later ()");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP OWNED BY importer", "REASSIGN OWNED BY importer TO quorate"})
+  void releaseCoversOnlyItsOwnDatabase(String release) {
+    session.execute("CREATE DATABASE billing");
+    try (TestSession owner = database.connectTo("billing", "quorate");
+        TestSession operator = database.connectTo("billing", "quorate")) {
+      owner.execute(CREATE);
+      session.execute(release);
+      assertThat(session.getSqlState("DROP ROLE importer")).isEqualTo("2BP01");
+
+      operator.execute(release);
+      assertThat(session.getSqlState("DROP ROLE importer")).isEqualTo("00000");
+    }
   }
 
   @Test

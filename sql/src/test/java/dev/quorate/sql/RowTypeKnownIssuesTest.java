@@ -40,12 +40,13 @@ class RowTypeKnownIssuesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("The array is passed as one element of the variadic parameter")
   void transitionFunctionCanBeVariadic() {
     session.execute("CREATE FUNCTION append(int[], VARIADIC int[]) RETURNS int[] RETURN $1 || $2");
     assertThat(
             session.getSqlState(
                 "CREATE AGGREGATE collect (VARIADIC int[]) (sfunc = append, stype = int[])"))
         .isEqualTo("00000");
+    assertThat(session.query("SELECT collect(n, -n) FROM generate_series(1, 2) n"))
+        .containsExactly("{1,-1,2,-2}");
   }
 }

@@ -227,7 +227,22 @@ final class FunctionBinder {
 
   /** Binds a call of a function of an aggregate, whose arguments are the slots of {@code types}. */
   Call bindSupportCall(QualifiedName name, List<DataType> types) {
-    return bindSupportCall(Expr.FunctionCall.of(name, List.of()), types);
+    return bindSupportCall(createSupportCall(name, types), types);
+  }
+
+  /** A support function takes an array as the whole of its variadic parameter. */
+  private Expr.FunctionCall createSupportCall(QualifiedName name, List<DataType> types) {
+    boolean passesArray =
+        types.getLast().isArray()
+            && scope.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
+            && scope.resolver.findRoutines(name).stream()
+                .anyMatch(routine ->
+                    routine.listInputTypeOids().size() == types.size()
+                        && routine.parameters().stream()
+                            .anyMatch(parameter ->
+                                parameter.mode() == RoutineDefinition.Mode.VARIADIC));
+    return new Expr.FunctionCall(
+        name, List.of(), false, false, passesArray, List.of(), false, null, null, name.position());
   }
 
   private Call bindSupportCall(Expr.FunctionCall call, List<DataType> types) {
@@ -247,8 +262,8 @@ final class FunctionBinder {
   }
 
   SupportFunction resolveSupportFunction(QualifiedName name, List<DataType> declaredTypes) {
-    Expr.FunctionCall call = Expr.FunctionCall.of(name, List.of());
     List<DataType> types = declaredTypes.stream().map(PolymorphicTypes::instantiateSample).toList();
+    Expr.FunctionCall call = createSupportCall(name, types);
     Routine bound = bindSupportCall(call, types).getRoutine();
     RoutineDefinition routine = statement.calls.findRoutine(call);
     if (routine != null) {

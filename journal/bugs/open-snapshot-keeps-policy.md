@@ -1,22 +1,27 @@
-# A changed policy does not apply to an open snapshot
+# A changed policy did not apply to an open snapshot
 
-Status: open
+Status: fixed
 
 **Found by** a review of the manual (by a model).
 
-**Symptom.** After `ALTER POLICY`, an open transaction still reads the rows that its snapshot's policy shows. PostgreSQL applies the new policy to a table that the transaction has yet to read, and makes the DDL wait otherwise.
+**Symptom.** After `ALTER POLICY`, an open transaction still read the rows that its snapshot's policy shows. PostgreSQL applies the new policy to a table that the transaction has yet to read, and makes the DDL wait otherwise.
 
-**Cause.** Policies are part of the snapshot's catalog.
+**Cause.** Policies and views are part of the snapshot's catalog.
 
-**Fix.** None, since each design breaks a stronger promise.
+**Fix.** The next statement gets 40001 if the change may hide rows from its role (`LaterRowFilters`): row security starts to apply, a permissive policy is gone, a restrictive one is new,
+or a view is replaced whose sources the role cannot read in full. Policies are compared by their conditions, so one that is dropped and created again fails no one.
+A plan from the snapshot's own catalog is not reused then. On the coordinator, a created or dropped policy now counts as a change of privileges.
+
+**Rejected.**
 
 - The new policy on the old rows is not serializable. On PostgreSQL 18, one transaction changed a row's tenant from 1 to 2 and the policy likewise.
-  The row was visible before and after it, but an open `SERIALIZABLE READ ONLY` transaction counted 0 rows. Quorate counted 1.
-- An error fails a reader for a conflict.
+  The row was visible before and after it, but an open `SERIALIZABLE READ ONLY` transaction counted 0 rows.
 - A wait for all open readers lets any follower's idle session block DDL.
+- The error itself was rejected at first, since it fails a reader. But a `REVOKE` does too, and an idle transaction could read hidden rows without bound.
 
-The transaction sees only what its role could read when it took the snapshot. `REVOKE` applies at its next statement.
+**What remains.** A replaced function that a policy or view calls keeps its snapshot's body, and an open cursor its plan.
 
-**Cost.** None.
+**Cost.** A reader that is subject to the changed policy or view gets 40001, where PostgreSQL's continues. Exempt roles and other tables are not affected.
 
-**Test.** `TransactionKnownIssuesTest.changedPolicyAppliesToTheNextStatement` is expected to fail.
+**Test.** `LaterPrivilegesTest.statementFailsIfALaterFilterMayHideItsRows` and `TransactionKnownIssuesTest.changedPolicyFailsTheNextStatement`, which expected PostgreSQL's empty result before.
+`rowsAndSystemTablesKeepTheSnapshot` expected the old rows after `ENABLE ROW LEVEL SECURITY`, and now enables it on another table.

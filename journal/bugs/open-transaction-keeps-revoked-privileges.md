@@ -24,7 +24,7 @@ since been withdrawn (`LaterPrivileges`, `PrivilegeIntersection`). All checks re
 **Cost.** Each later statement of a replica's transaction compares one number. After a schema change, an old snapshot's catalog is compared with the new one once, in time
 proportional to its objects; that was not timed. A transaction that spans a move of its privilege to a role that it did not have, or of a view and its tables to another owner, gets 42501, where PostgreSQL continues.
 
-**What remains.** A follower enforces the change once it has applied it. A changed policy or view still applies only to later snapshots, and an open cursor keeps its privileges, as documented.
-All three show only rows that the role could read when it took the snapshot.
+**What remains.** A follower enforces the change once it has applied it. An open cursor keeps its privileges, as documented, and a changed policy has [its own fix](open-snapshot-keeps-policy.md).
+Both show only rows that the role could read when it took the snapshot.
 
 **Test.** `LaterPrivilegesTest`.

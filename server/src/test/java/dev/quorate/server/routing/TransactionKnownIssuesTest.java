@@ -26,8 +26,7 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
   }
 
   @Test
-  @ExpectedToFail("Policies are read from the catalog of the transaction's snapshot")
-  void changedPolicyAppliesToTheNextStatement() {
+  void changedPolicyFailsTheNextStatement() {
     runInSession(
         """
         CREATE ROLE reader;
@@ -40,7 +39,7 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
     assertThat(queryInOtherSession("ALTER POLICY visible ON account USING (false)"))
         .isEqualTo("C(ALTER POLICY)");
     cluster.loop.runFor(REQUEST_MICROS);
-    assertThat(session.query("TABLE account")).isEqualTo("C(SELECT 0)");
+    assertThat(session.query("TABLE account")).startsWith("E(40001");
   }
 
   @Test

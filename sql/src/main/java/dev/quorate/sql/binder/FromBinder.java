@@ -304,6 +304,7 @@ final class FromBinder {
    * Puts the {@code rows} of {@code view} behind a barrier if it hides rows from {@code reader}.
    */
   static LogicalNode protectRows(LogicalNode rows, ViewDefinition view, NameResolver reader) {
+    reader.requireCurrentView(view);
     return view.isSecurityBarrier() || !reader.canReadSources(view)
         ? LogicalNode.createBarrier(rows)
         : rows;

@@ -91,6 +91,16 @@ public record Acl(
         || getGranted(granteeOid).contains(privilege);
   }
 
+  /** Returns whether {@code other} differs from this ACL at most by further grants. */
+  boolean isIncludedIn(Acl other) {
+    return ownerOid == other.ownerOid
+        && rowSecurity.equals(other.rowSecurity)
+        && revokedFromOwner.containsAll(other.revokedFromOwner)
+        && grants.keySet().stream().allMatch(oid -> other.getGranted(oid).containsAll(getGranted(oid)))
+        && columnGrants.keySet().stream()
+            .allMatch(position -> getColumnAcl(position).isIncludedIn(other.getColumnAcl(position)));
+  }
+
   public Set<Privilege> getGranted(int granteeOid) {
     return grants.getOrDefault(granteeOid, Set.of());
   }

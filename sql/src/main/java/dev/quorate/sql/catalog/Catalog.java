@@ -73,18 +73,23 @@ public final class Catalog {
   /** Null unless this is the result of {@link LaterPrivileges}. */
   private final @Nullable Catalog stored;
 
+  /** Null unless {@link #stored} is set, and policies or views have changed since. */
+  final @Nullable LaterRowFilters laterRowFilters;
+
   /** The last result of {@link LaterPrivileges}: plans are cached by the identity of a catalog. */
   volatile @Nullable LaterPrivileges laterPrivileges;
 
   Catalog(CatalogVersion version, int databaseOid, @Nullable Catalog permanent) {
-    this(version, databaseOid, permanent, null);
+    this(version, databaseOid, permanent, null, null);
   }
 
   private Catalog(
       CatalogVersion version,
       int databaseOid,
       @Nullable Catalog permanent,
-      @Nullable Catalog stored) {
+      @Nullable Catalog stored,
+      @Nullable LaterRowFilters laterRowFilters) {
+    this.laterRowFilters = laterRowFilters;
     this.stored = stored;
     this.version = version;
     this.databaseOid = databaseOid;
@@ -731,8 +736,8 @@ public final class Catalog {
     return new Catalog(version, databaseOid, base);
   }
 
-  Catalog asSubstituteFor(Catalog original) {
-    return new Catalog(version, databaseOid, original.permanent, original);
+  Catalog asSubstituteFor(Catalog original, @Nullable LaterRowFilters filters) {
+    return new Catalog(version, databaseOid, original.permanent, original, filters);
   }
 
   Catalog withComments(int objectOid, List<Comment> comments) {

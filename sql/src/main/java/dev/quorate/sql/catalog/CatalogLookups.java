@@ -65,6 +65,7 @@ public final class CatalogLookups {
     return planned.getDatabaseOid() == current.getDatabaseOid()
         && !planned.isOverlay()
         && !current.isOverlay()
+        && current.laterRowFilters == null
         && !contains(ANY_TABLE)
         && !planned.getTableChanges().mayDiffer(current.getTableChanges(), this::contains);
   }

@@ -237,7 +237,7 @@ public final class CatalogReads {
   private static void markObsoletePlans(
       Transaction transaction, @Nullable CatalogObject before, @Nullable CatalogObject after) {
     if (before instanceof Table old && after instanceof Table table) {
-      if (!old.acl().equals(table.acl())) {
+      if (!old.acl().isIncludedIn(table.acl())) {
         transaction.markAltered(AlterationIds.PRIVILEGES);
       }
       if (!old.withAcl(table.acl())
@@ -245,9 +245,22 @@ public final class CatalogReads {
           .equals(table)) {
         transaction.markAltered(AlterationIds.getDefinitionId(table.oid()));
       }
-    } else if (before instanceof Role || (before != null && after != null)) {
+    } else if (before instanceof Role
+        || before instanceof Policy
+        || after instanceof Policy
+        || (before != null && after != null && !onlyGainsGrants(before, after))) {
       transaction.markAltered(AlterationIds.PRIVILEGES);
     }
+  }
+
+  private static boolean onlyGainsGrants(CatalogObject before, CatalogObject after) {
+    Acl oldAcl = Acl.findFor(before);
+    Acl newAcl = Acl.findFor(after);
+    return oldAcl != null
+        && newAcl != null
+        && !oldAcl.equals(newAcl)
+        && oldAcl.isIncludedIn(newAcl)
+        && after.equals(newAcl.tryAttachTo(before));
   }
 
   /** Marks the rows of {@code pg_class} and {@code pg_namespace} that show {@code object}. */

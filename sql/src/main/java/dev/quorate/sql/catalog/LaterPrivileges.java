@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * catalog, so none needs to know of this.
  *
  * @param schemaVersion the version that has the later privileges
- * @param merged null if none was withdrawn
+ * @param merged null if none was withdrawn, and there are no {@link LaterRowFilters}
  */
 record LaterPrivileges(long schemaVersion, @Nullable Catalog merged) {
   /** {@code catalogReader} reads the catalog at the position of {@code transaction}. */
@@ -31,9 +31,11 @@ record LaterPrivileges(long schemaVersion, @Nullable Catalog merged) {
   }
 
   private static @Nullable Catalog merge(Catalog original, Catalog later) {
-    Catalog merged =
-        new PrivilegeIntersection(original, later.inDatabase(original.getDatabaseOid()))
-            .createCatalog();
-    return merged.equals(original) ? null : merged.asSubstituteFor(original);
+    Catalog successor = later.inDatabase(original.getDatabaseOid());
+    Catalog merged = new PrivilegeIntersection(original, successor).createCatalog();
+    LaterRowFilters filters = LaterRowFilters.find(original, successor);
+    return merged.equals(original) && filters == null
+        ? null
+        : merged.asSubstituteFor(original, filters);
   }
 }

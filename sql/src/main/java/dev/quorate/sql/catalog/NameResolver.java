@@ -316,6 +316,9 @@ public final class NameResolver {
 
   public boolean isSubjectToRowSecurity(Relation relation) {
     if (!catalog.isSubjectToRowSecurity(role, relation.acl())) {
+      if (catalog.laterRowFilters != null && catalog.laterRowFilters.appliesTo(role, relation)) {
+        throw createChangedPoliciesError(relation);
+      }
       return false;
     }
     Catalog stored = catalog.getStored();
@@ -336,7 +339,23 @@ public final class NameResolver {
             listPolicies(stored, stored.get(Role.class, role.oid()), table, command))) {
       throw createChangedPoliciesError(table);
     }
+    if (catalog.laterRowFilters != null
+        && catalog.laterRowFilters.mayRestrict(catalog, role, table, command)) {
+      throw createChangedPoliciesError(table);
+    }
     return policies;
+  }
+
+  /** Throws 40001 if {@code view} has been replaced since the snapshot, and limits the role. */
+  public void requireCurrentView(ViewDefinition view) {
+    if (catalog.laterRowFilters != null
+        && catalog.laterRowFilters.hasChanged(view)
+        && !canReadSources(view)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access because a concurrent change replaced view \"%s\""
+              .formatted(view.name()));
+    }
   }
 
   /**
@@ -350,7 +369,7 @@ public final class NameResolver {
             .formatted(relation.name()));
   }
 
-  private static List<Policy> listPolicies(
+  static List<Policy> listPolicies(
       Catalog catalog, Role role, Table table, PolicyStatement.Command command) {
     Set<Integer> roleOids = catalog.getMemberships(role);
     roleOids.add(Acl.PUBLIC);

@@ -92,7 +92,7 @@ class LaterPrivilegesTest extends DatabaseTest {
           CREATE ROLE retired;
           CREATE ROLE auditor;
           GRANT SELECT ON salary TO auditor;
-          ALTER TABLE salary ENABLE ROW LEVEL SECURITY
+          ALTER TABLE journal ENABLE ROW LEVEL SECURITY
           """);
 
       assertThat(analyst.query(query)).isEqualTo(expectedRows);
@@ -163,6 +163,62 @@ class LaterPrivilegesTest extends DatabaseTest {
       if (expected.equals("00000")) {
         assertThat(analyst.query("TABLE salary")).isNotEmpty().isEqualTo(expectedRows);
       }
+    }
+  }
+
+  /** A setup, a change, a statement, and its result in a snapshot from before the change. */
+  static Stream<Arguments> listFilterChanges() {
+    return """
+    ALTER TABLE salary DISABLE ROW LEVEL SECURITY | ALTER TABLE salary ENABLE ROW LEVEL SECURITY | TABLE salary | 40001
+    ALTER TABLE salary OWNER TO analyst | ALTER TABLE salary FORCE ROW LEVEL SECURITY | TABLE salary | 40001
+    SELECT | ALTER POLICY own ON salary USING (false) | TABLE salary | 40001
+    SELECT | ALTER POLICY own ON salary USING (false) | SELECT sum_salary() | 40001
+    SELECT | ALTER POLICY own ON salary TO staff | TABLE salary | 40001
+    SELECT | DROP POLICY own ON salary | TABLE salary | 40001
+    SELECT | CREATE POLICY low ON salary AS RESTRICTIVE USING (false) | TABLE salary | 40001
+    ALTER VIEW report OWNER TO staff | DROP POLICY own ON salary | TABLE report | 40001
+    SELECT | CREATE OR REPLACE VIEW report AS TABLE salary LIMIT 0 | TABLE report | 40001
+    SELECT | ALTER VIEW report SET (security_invoker = true) | TABLE report | 40001
+    ALTER ROLE analyst BYPASSRLS | CREATE OR REPLACE VIEW report AS TABLE salary LIMIT 0 | TABLE report | 00000
+    SELECT | CREATE OR REPLACE VIEW report AS TABLE salary | TABLE report | 00000
+    SELECT | ALTER VIEW report RENAME TO summary | TABLE report | 00000
+    SELECT | DROP POLICY own ON salary | TABLE report | 00000
+    SELECT | DROP POLICY own ON salary | TABLE journal | 00000
+    ALTER TABLE salary OWNER TO analyst | DROP POLICY own ON salary | TABLE salary | 00000
+    SELECT | DROP POLICY own ON salary; CREATE POLICY same ON salary USING (amount > 0) | TABLE salary | 00000
+    SELECT | CREATE POLICY everyone ON salary USING (true) | TABLE salary | 00000
+    SELECT | CREATE POLICY low ON salary AS RESTRICTIVE TO staff USING (false) | TABLE salary | 00000
+    SELECT | CREATE POLICY low ON salary AS RESTRICTIVE FOR DELETE USING (false) | TABLE salary | 00000
+    SELECT | ALTER POLICY own ON salary WITH CHECK (false) | TABLE salary | 00000
+    SELECT | DROP POLICY own ON salary; ALTER TABLE salary DISABLE ROW LEVEL SECURITY | TABLE salary | 00000
+    """
+        .lines()
+        .map(line -> line.split(" \\| ", -1))
+        .flatMap(fields ->
+            Stream.of(READ_ONLY, "BEGIN")
+                .map(begin -> Arguments.of(begin, fields[0], fields[1], fields[2], fields[3])));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFilterChanges")
+  void statementFailsIfALaterFilterMayHideItsRows(
+      String begin, String setup, String change, String query, String expectedState) {
+    session.execute(
+        """
+        CREATE ROLE staff;
+        GRANT SELECT ON salary, report TO PUBLIC;
+        ALTER TABLE salary ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON salary USING (amount > 0);
+        """
+            + setup);
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, begin);
+      analyst.execute("TABLE journal");
+      analyst.execute(query);
+      // The write keeps the snapshot from moving.
+      applyChange("INSERT INTO journal VALUES (2); " + change);
+
+      assertThat(analyst.getSqlState(query)).isEqualTo(expectedState);
     }
   }
 

@@ -315,11 +315,19 @@ class ObsoletePlanTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("A plan does not record the privileges that it needs")
   void copyOutlastsAnUnrelatedGrant() {
     session.execute("CREATE SEQUENCE counter");
     assertCopyOutlastsChange(
         "depot_id int, id int DEFAULT nextval('counter')", "GRANT SELECT ON depot TO PUBLIC");
+  }
+
+  @Test
+  @ExpectedToFail("A plan does not record the privileges that it needs")
+  void copyOutlastsAnUnrelatedRevoke() {
+    session.execute(
+        "CREATE SEQUENCE counter; CREATE TABLE unrelated (); GRANT SELECT ON unrelated TO PUBLIC");
+    assertCopyOutlastsChange(
+        "depot_id int, id int DEFAULT nextval('counter')", "REVOKE ALL ON unrelated FROM PUBLIC");
   }
 
   private void assertCopyOutlastsAnUnrelatedSchemaChange(String columns) {

@@ -239,8 +239,8 @@ final class FunctionBinder {
                 .anyMatch(routine ->
                     routine.listInputTypeOids().size() == types.size()
                         && routine.parameters().stream()
-                            .anyMatch(parameter ->
-                                parameter.mode() == RoutineDefinition.Mode.VARIADIC));
+                            .anyMatch(
+                                parameter -> parameter.mode() == RoutineDefinition.Mode.VARIADIC));
     return new Expr.FunctionCall(
         name, List.of(), false, false, passesArray, List.of(), false, null, null, name.position());
   }

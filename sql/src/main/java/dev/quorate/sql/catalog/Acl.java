@@ -96,9 +96,11 @@ public record Acl(
     return ownerOid == other.ownerOid
         && rowSecurity.equals(other.rowSecurity)
         && revokedFromOwner.containsAll(other.revokedFromOwner)
-        && grants.keySet().stream().allMatch(oid -> other.getGranted(oid).containsAll(getGranted(oid)))
+        && grants.keySet().stream()
+            .allMatch(oid -> other.getGranted(oid).containsAll(getGranted(oid)))
         && columnGrants.keySet().stream()
-            .allMatch(position -> getColumnAcl(position).isIncludedIn(other.getColumnAcl(position)));
+            .allMatch(
+                position -> getColumnAcl(position).isIncludedIn(other.getColumnAcl(position)));
   }
 
   public Set<Privilege> getGranted(int granteeOid) {

@@ -198,7 +198,10 @@ public final class TemporaryStorage {
 
   private static byte[] encodeUse(Use use, Catalog catalog) {
     return catalog.getClusterVersion().isAtLeast(ClusterVersion.V5)
-        ? ByteBuffer.allocate(1 + Integer.BYTES).put(use.kind).putInt(catalog.getDatabaseOid()).array()
+        ? ByteBuffer.allocate(1 + Integer.BYTES)
+            .put(use.kind)
+            .putInt(catalog.getDatabaseOid())
+            .array()
         : new byte[] {use.kind};
   }
 

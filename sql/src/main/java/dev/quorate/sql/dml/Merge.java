@@ -139,10 +139,11 @@ record Merge(
         mode,
         recheck.reader().columnMask(),
         currentKey -> {
+          LockRows.requireSamePartition(key, currentKey);
           if (LockRows.isAlreadyModified(transaction, currentKey)) {
             throw createSecondWriteError();
           }
-          return LockRows.isInSamePartition(transaction, key, currentKey);
+          return true;
         });
   }
 

@@ -162,7 +162,6 @@ class LockWaitVariantsTest extends DatabaseTest {
     assertThat(rows.join()).containsExactly("99", "100");
   }
 
-  /** The commit has more moves than are recorded by key. */
   @Test
   void updateReachesAMovedRowWhoseKeyHasAnEqualRow() {
     session.execute(
@@ -192,10 +191,9 @@ class LockWaitVariantsTest extends DatabaseTest {
     assertThat(session.query("SELECT id FROM item WHERE price = 11")).contains("0", "15000");
   }
 
-  /** A spilled commit leaves no versions, which show moves, lock modes and equal updates. */
+  /** A spilled commit leaves no versions, which show lock modes and equal updates. */
   private static boolean needsRowVersions(LockWaitScenario scenario) {
-    return scenario.first().contains("SET id")
-        || scenario.statement().contains("KEY SHARE")
+    return scenario.statement().contains("KEY SHARE")
         || (scenario.statement().contains("nextval") && scenario.first().endsWith("kind = 1"));
   }
 

@@ -26,7 +26,7 @@ class PrunedHistoryTest extends DatabaseTest {
         new MemoryLimits(limits.transactionBytes(), limits.budget(), 1_000, Duration.ZERO));
   }
 
-  /** Only the statement of a moved row runs again, and so also updates the later rows. */
+  /** The results are PostgreSQL's: the statement keeps its snapshot, and so skips new rows. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '!',
@@ -35,8 +35,10 @@ class PrunedHistoryTest extends DatabaseTest {
           DELETE FROM item WHERE id = 2; INSERT INTO item VALUES (4, 10) ! 1|11 3|11 4|10
           UPDATE item SET price = 20 WHERE id = 2; INSERT INTO item VALUES (4, 10); UPDATE item SET id = 5 WHERE id = 4 ! 1|11 2|21 3|11 5|10
           UPDATE item SET id = 20 WHERE id = 2 ! 1|11 3|11 20|11
-          UPDATE item SET id = 20 WHERE id = 2; INSERT INTO item VALUES (2, 100) ! 1|11 2|101 3|11 20|11
-          UPDATE item SET id = 20 WHERE id = 2; INSERT INTO item VALUES (2, 10) ! 1|11 2|11 3|11 20|11
+          UPDATE item SET id = 20 WHERE id = 2; INSERT INTO item VALUES (2, 100) ! 1|11 2|100 3|11 20|11
+          UPDATE item SET id = 20 WHERE id = 2; INSERT INTO item VALUES (2, 10) ! 1|11 2|10 3|11 20|11
+          UPDATE item SET id = 20 WHERE id = 2; UPDATE item SET id = 30 WHERE id = 20; INSERT INTO item VALUES (20, 10) ! 1|11 3|11 20|10 30|11
+          DELETE FROM item WHERE id = 2; UPDATE item SET id = 2, price = 30 WHERE id = 3; INSERT INTO item VALUES (4, 10) ! 1|11 2|31 4|10
           """)
   void updateReachesEachRowThatExistedThroughout(String change, String expectedRows) {
     session.execute(

@@ -10,9 +10,9 @@ import dev.quorate.transaction.LockedRow;
 import dev.quorate.transaction.locks.LockGroup;
 import dev.quorate.transaction.locks.LockModes;
 import dev.quorate.transaction.versions.LaterVersions;
+import dev.quorate.transaction.versions.Removal;
 import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.Snapshot;
-import dev.quorate.transaction.versions.Version;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -107,7 +107,7 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
     if (LaterVersions.checkDeletion(current, key)) {
       return null;
     }
-    Version removal = LaterVersions.followMoves(current, key);
+    Removal removal = LaterVersions.followMoves(current, key);
     while (true) {
       byte[] currentKey = removal == null ? key : removal.getMovedKey();
       if (currentKey == null || !mayLock.test(currentKey)) {
@@ -117,8 +117,8 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
           removal == null
               ? lockTarget(key, snapshotValue, mode, revealedMask)
               : getForUpdate(currentKey, mode, revealedMask);
-      Version lastRemoval = LaterVersions.followMoves(current, key);
-      if (Objects.equals(removal, lastRemoval)) {
+      Removal lastRemoval = LaterVersions.followMoves(current, key);
+      if (Removal.isSameWrite(removal, lastRemoval)) {
         return value == null ? null : new LockedRow(currentKey, value);
       }
       locks.held.discardLastRequest();
@@ -138,6 +138,12 @@ final class ReadCommittedTransaction extends ReadWriteTransaction {
   @Override
   public boolean followsMove(byte[] key) {
     return LaterVersions.followMoves(statements.getSnapshot(), key) != null;
+  }
+
+  @Override
+  public byte @Nullable [] findMovedKey(byte[] key) {
+    Removal removal = LaterVersions.followMoves(statements.getSnapshot(), key);
+    return removal == null || get(key, ColumnMasks.NONE) == null ? null : removal.getMovedKey();
   }
 
   @Override

@@ -24,91 +24,93 @@ public final class LaterVersions {
   }
 
   /**
-   * Returns whether the row that the position has under a locked entry was deleted since, even if
-   * its key is in use again. If the row may have moved to a key that is no longer known, the
-   * attempt becomes stale, so that its rerun finds the row there.
+   * Returns whether the row that the position has under a locked entry has left it since, even if
+   * its key is in use again.
    */
   public static boolean checkRemoval(
       Snapshot snapshot, RowEntry entry, byte @Nullable [] newestValue) {
-    Version removal = findRemoval(snapshot, entry, null);
-    snapshot.followsMoves |= removal != null && removal.isMove;
-    if (removal == null && mayHaveLostMove(snapshot, entry.key)) {
-      snapshot.markStale();
-    }
-    return removal != null || newestValue == null;
-  }
-
-  /** Returns false if the chain of {@code key} has every move of its row after the position. */
-  private static boolean mayHaveLostMove(Snapshot snapshot, Key key) {
-    Commit position = snapshot.getPosition();
-    return (snapshot.history.isPrunedAfter(position)
-            || snapshot.rows.spilledCommits.findWriter(key.bytes, position.sequence) != 0)
-        && snapshot.history.moves.mayBeMovedAfter(position.sequence, key);
+    return findRemoval(snapshot, entry.key.bytes, entry, null) != null || newestValue == null;
   }
 
   /**
    * Returns the last committed move or deletion of the row that the position has under {@code key},
-   * or null if that row has never moved. If versions were pruned from an attempt that has met a
-   * move, it can no longer tell the rows of one key apart, and becomes stale.
+   * or null if that row has never moved.
    */
-  public static @Nullable Version followMoves(Snapshot snapshot, byte[] key) {
-    Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
-    Version lastRemoval = null;
+  public static @Nullable Removal followMoves(Snapshot snapshot, byte[] key) {
+    Removal removal = findRemoval(snapshot, key, null);
+    Removal lastRemoval = null;
     while (removal != null && removal.movedKey != null) {
-      Version next = findRemoval(snapshot, snapshot.rows.find(new Key(removal.movedKey)), removal);
+      Removal next = findRemoval(snapshot, removal.movedKey, removal);
       lastRemoval = next == null ? removal : next;
       removal = next;
     }
     if (lastRemoval != null) {
-      snapshot.followsMoves = true;
-      snapshot.dependOn(lastRemoval.commit);
-    }
-    if (snapshot.followsMoves && !snapshot.history.isCompleteAfter(snapshot.getPosition())) {
-      snapshot.markStale();
-      return null;
+      snapshot.dependOn(snapshot.history.findCommitAtOrAfter(lastRemoval.sequence));
     }
     return lastRemoval;
   }
 
   /** Returns whether the row that the position has under {@code key} was deleted under that key. */
   public static boolean isDeletedWithoutMove(Snapshot snapshot, byte[] key) {
-    Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
-    return removal != null && !removal.isMove;
+    Removal removal = findRemoval(snapshot, key, null);
+    return removal != null && removal.movedKey == null;
   }
 
   /** Is {@link #isDeletedWithoutMove} for a statement whose reply shows the deletion. */
   public static boolean checkDeletion(Snapshot snapshot, byte[] key) {
-    Version removal = findRemoval(snapshot, snapshot.rows.find(new Key(key)), null);
-    if (removal == null || removal.isMove) {
+    Removal removal = findRemoval(snapshot, key, null);
+    if (removal == null || removal.movedKey != null) {
       return false;
     }
-    if (mayHaveLostMove(snapshot, new Key(key))) {
-      // The deleted row may be one that took the key of a moved one.
-      snapshot.markStale();
-    }
-    snapshot.dependOn(removal.commit);
+    snapshot.dependOn(snapshot.history.findCommitAtOrAfter(removal.sequence));
     return true;
   }
 
+  private static @Nullable Removal findRemoval(
+      Snapshot snapshot, byte[] key, @Nullable Removal move) {
+    return findRemoval(snapshot, key, snapshot.rows.find(new Key(key)), move);
+  }
+
   /**
-   * Returns the first committed deletion in {@code entry} after {@code move}, or else the position.
+   * Returns the first known removal from {@code key} after {@code move}, or else the position. The
+   * {@link MoveLog} supplies the moves that have no versions. If it has lost some, the attempt
+   * becomes stale, so that its rerun finds each row under its new key.
    */
-  private static @Nullable Version findRemoval(
-      Snapshot snapshot, @Nullable RowEntry entry, @Nullable Version move) {
-    long sequence = (move == null ? snapshot.getPosition() : move.commit).sequence;
+  private static @Nullable Removal findRemoval(
+      Snapshot snapshot, byte[] key, @Nullable RowEntry entry, @Nullable Removal move) {
+    History history = snapshot.history;
+    Commit position = snapshot.getPosition();
+    Commit last = history.getLast();
+    long sequence = move == null ? position.sequence : move.sequence;
     int index = move == null ? Integer.MAX_VALUE : move.index;
-    Version removal = null;
-    for (Version version = entry == null ? null : entry.findCommitted(snapshot.history.getLast());
+    Removal removal = null;
+    for (Version version = entry == null ? null : entry.findCommitted(last);
         version != null
             && (version.commit.sequence == sequence
                 ? version.index > index
                 : version.commit.sequence > sequence);
         version = version.older) {
       if (version.value() == null) {
-        removal = version;
+        removal = new Removal(key, version.movedKey, version.commit.sequence, version.index);
       }
     }
-    return removal;
+    // Each source is checked after it was read, because it can lose writes at any time.
+    boolean mayLackVersions =
+        history.isPrunedAfter(position)
+            || snapshot.rows.spilledCommits.findWriter(key, position.sequence) != 0;
+    if (!mayLackVersions || !history.moves.mayHaveMoveAfter(position.sequence, key)) {
+      return removal;
+    }
+    Removal logged = history.moves.findRemoval(key, sequence, index);
+    if (!history.moves.isCompleteAfter(position.sequence, key)) {
+      snapshot.markStale();
+      return null;
+    }
+    return logged != null
+            && logged.sequence <= last.sequence
+            && (removal == null || Removal.WRITE_ORDER.compare(logged, removal) < 0)
+        ? logged
+        : removal;
   }
 
   /** Returns whether a commit after the position is known to have written {@code key}. */

@@ -58,9 +58,6 @@ public final class Snapshot {
   /** The running attempt's reads no longer hold at {@link #position}, so it must be rerun. */
   private boolean stale;
 
-  /** The running attempt has met a row with a new key, so it needs all later versions. */
-  boolean followsMoves;
-
   /** The schema for which the running attempt was planned. Catching up can move past it. */
   private long attemptSchemaVersion;
 
@@ -126,7 +123,6 @@ public final class Snapshot {
     Snapshot copy = new Snapshot(this, pinned.openCopy(), position);
     copy.isFixed = true;
     copy.mayCatchUp = false;
-    copy.followsMoves = followsMoves;
     copy.oldestReadSequence = oldestReadSequence;
     copy.attemptSchemaVersion = attemptSchemaVersion;
     copy.planSequence = planSequence;
@@ -213,7 +209,6 @@ public final class Snapshot {
     isFinal = false;
     requireView(loadSequence);
     stale = false;
-    followsMoves = false;
     startPlan();
     hasObsoletePrivileges =
         isolation == Isolation.SERIALIZABLE && precedesAlteration(AlterationIds.PRIVILEGES);

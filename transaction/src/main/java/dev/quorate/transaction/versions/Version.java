@@ -23,10 +23,7 @@ public final class Version implements Change {
   private final byte[] key;
   private final byte @Nullable [] value;
 
-  /** Whether this deletion gave the row another key. It is set before the commit. */
-  boolean isMove;
-
-  /** The key that a move gave the row. */
+  /** The key that this deletion gave the row, if it moved it. It is set before the commit. */
   byte @Nullable [] movedKey;
 
   /** Whether the writer held an exclusive lock, as for a change of a unique key. */
@@ -67,11 +64,6 @@ public final class Version implements Change {
   @Override
   public byte @Nullable [] value() {
     return value;
-  }
-
-  /** Returns the row's key after this deletion, or null if the row has ended. */
-  public byte @Nullable [] getMovedKey() {
-    return movedKey;
   }
 
   boolean conflictsWith(long readMask) {

@@ -64,6 +64,9 @@ public final class WriteSet {
 
   private int spillCount;
 
+  /** The deletion of a row that the next write stores under another key. */
+  private @Nullable Version unfinishedMove;
+
   /** How many of the logged changes came from disk, or -1 while the spilled ones are unlogged. */
   private int loggedSpilledCount;
 
@@ -124,20 +127,24 @@ public final class WriteSet {
           "the writes of this transaction exceed the limit of %d MiB; commit in smaller batches"
               .formatted(MAX_ENCODED_BYTES >> 20));
     }
-    if (!changes.isEmpty() && changes.getLast() instanceof Version last && last.isMove) {
-      last.movedKey = entry.key.bytes;
+    if (unfinishedMove != null) {
+      finishMove(unfinishedMove, entry.key.bytes);
     }
     add(entry.push(commit, size(), changedMask, value, spilledCommits));
   }
 
   /** Marks the last change, a deletion, as that of a row whose key changes. */
   public void markLastAsMove() {
-    Version deletion = (Version) changes.getLast();
-    deletion.isMove = true;
+    unfinishedMove = (Version) changes.getLast();
+  }
+
+  private void finishMove(Version deletion, byte[] newKey) {
+    unfinishedMove = null;
+    deletion.movedKey = newKey;
     if (commit.moves == null) {
       commit.moves = new MoveLog.Moves();
     }
-    commit.moves.addKey(deletion.entry.key);
+    commit.moves.addMove(deletion.key(), newKey, deletion.index);
   }
 
   public void add(Change change) {
@@ -215,6 +222,12 @@ public final class WriteSet {
 
   /** Undoes all but the first {@code keptCount} changes, in memory alone. */
   public void undo(int keptCount) {
+    if (unfinishedMove != null && unfinishedMove.index >= keptCount) {
+      unfinishedMove = null;
+    }
+    if (commit.moves != null) {
+      commit.moves.truncate(keptCount);
+    }
     if (spilled != null) {
       spilled.truncateChanges(keptCount);
       offsets = offsets.truncate(keptCount);

@@ -8,9 +8,15 @@ Status: open
 
 **Cause.** PostgreSQL's recheck keeps no row of such a union, so it tries all of them. `FullRecheck` kept the joined one.
 
-**Fix.** `FullRecheck` loads each constant row in turn and takes the first that passes. That covers derived tables in inner joins. Of 13 statements that were compared with PostgreSQL 15,
-four still differ: a union in `WITH`, one on the nullable side of an outer join, and two of `MERGE`, where PostgreSQL matches the other constant but writes the values of the first.
+**Fix.** `FullRecheck` loads each constant row in turn and takes the first that passes. The first fix covered derived tables in inner joins. The second made the recheck a list of stages with
+backtracking, so that the nullable side of an outer join gets nulls only if no constant satisfies `ON`. It also looks through filters and an inlined `WITH`. A `MERGE` matches
+any constant, but writes the values of the one that it had joined, as PostgreSQL does. The backtracking also restores the nulls that a failed try gave another relation.
+
+Of 51 more statements that were compared with PostgreSQL 15 and 18, two differ. In one, the nullable side joins the union with another relation. The other is a `MERGE` with an inequality and an
+`INSERT` action, where PostgreSQL inserts a source row that still matches; with an equality it does not. A union of a table and constants also keeps its row, since the
+recheck does not know which branch gave it.
 
 **Cost.** At SERIALIZABLE, such a statement runs again after any change of a column that its conditions read.
 
-**Test.** `KnownDifferencesTest.joinWithAUnionOfConstantsMatchesAgainAfterALockWait`. `outerJoinWithAUnionOfConstantsMatchesAgainAfterALockWait` is expected to fail.
+**Test.** `KnownDifferencesTest.joinWithAUnionOfConstantsMatchesAgainAfterALockWait`. `unionOfATableAndAConstantMatchesAgainAfterALockWait` and
+`outerJoinWithAJoinOfConstantsMatchesAgainAfterALockWait` are expected to fail.

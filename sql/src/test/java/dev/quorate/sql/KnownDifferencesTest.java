@@ -86,7 +86,7 @@ class KnownDifferencesTest extends DatabaseTest {
     assertThat(session.query("SELECT currval('counter')")).containsExactly("" + expectedCount);
   }
 
-  /** The blocker changes the code from 1 to 2. The results are those of PostgreSQL 15. */
+  /** The blocker changes the code from 1 to 2, and {@code @} is a union. The results are those of PostgreSQL 15. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -105,25 +105,96 @@ class KnownDifferencesTest extends DatabaseTest {
           UPDATE item SET code = v FROM (SELECT 3 AS n, 30 AS v UNION ALL (SELECT 1, 10 UNION ALL SELECT 2::int2, 20)) c WHERE n = code | 2
           UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v, 'a' UNION ALL SELECT 2, '20', NULL) c WHERE n = code | 20
           INSERT INTO item SELECT v FROM item JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c ON n = code FOR UPDATE OF item | 22
+          WITH c AS @ UPDATE item SET code = v FROM c WHERE n = code | 20
+          WITH c AS NOT MATERIALIZED @ UPDATE item SET code = v FROM c WHERE n = code | 20
+          WITH c AS MATERIALIZED @ UPDATE item SET code = v FROM c WHERE n = code | 2
+          WITH c AS @ UPDATE item SET code = c.v + d.v FROM c, c d WHERE c.n = code AND d.n = code | 2
+          WITH c AS @, d AS (SELECT n, v + 1 AS w FROM c) UPDATE item SET code = w FROM d WHERE n = code | 21
+          WITH c AS @ UPDATE item SET code = 9 WHERE code IN (SELECT n FROM c) | 9
+          WITH c AS @ UPDATE item SET code = 9 WHERE EXISTS (SELECT FROM c WHERE n = code) | 9
+          WITH c AS @ DELETE FROM item USING c WHERE n = code | 0
+          WITH c AS (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20.5) UPDATE item SET code = v FROM c WHERE n = code | 2
+          WITH c AS (SELECT 1 AS n, 10 AS v), d AS (SELECT 2, 20) UPDATE item SET code = v FROM (TABLE c UNION ALL TABLE d) u WHERE n = code | 20
+          WITH c AS @ INSERT INTO item SELECT v FROM item JOIN c ON n = code FOR UPDATE OF item | 22
+          WITH c AS @ INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN c ON n = code FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n = code FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(v, 5) FROM @ c RIGHT JOIN item ON n = code FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n = code - 1 FOR UPDATE OF item | 12
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n = code + 1 FOR UPDATE OF item | 7
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n <= code FOR UPDATE OF item | 12
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n >= code FOR UPDATE OF item | 42
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n <= code WHERE coalesce(v, 0) = 10 * code FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n = code WHERE coalesce(v, 0) < 15 FOR UPDATE OF item | 2
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n = code - 1 WHERE n IS NULL FOR UPDATE OF item | 2
+          INSERT INTO item SELECT coalesce(w, 5) FROM item LEFT JOIN (SELECT n, coalesce(v, 0) + 1 AS w FROM @ u) c ON n = code FOR UPDATE OF item | 23
+          INSERT INTO item SELECT coalesce(w, 5) FROM item LEFT JOIN (SELECT n, coalesce(v, 0) + 1 AS w FROM @ u) c ON n = code - 1 FOR UPDATE OF item | 13
+          INSERT INTO item SELECT coalesce(w, 5) FROM item LEFT JOIN (SELECT n, coalesce(v, 0) + 1 AS w FROM @ u) c ON n = code + 1 FOR UPDATE OF item | 7
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN (SELECT * FROM @ u WHERE v < 15) c ON n = code FOR UPDATE OF item | 7
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN (SELECT * FROM @ u WHERE v < 25) c ON n = code FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(c.v, 5) + coalesce(d.v, 100) FROM item LEFT JOIN @ c ON c.n = code LEFT JOIN @ d ON d.n = c.n + 1 FOR UPDATE OF item | 122
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN LATERAL (SELECT * FROM @ u WHERE n = code) c ON true FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20.5) c ON n = code FOR UPDATE OF item | 7
+          UPDATE item SET code = v FROM (SELECT * FROM @ u WHERE v < 15) c WHERE n = code | 2
+          UPDATE item SET code = v FROM (SELECT * FROM @ u ORDER BY n) c WHERE n = code | 2
+          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = v | 10
+          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = 9 | 9
+          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN DELETE | 0
+          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN INSERT VALUES (100 * n) | 210
+          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN DO NOTHING | 10
+          MERGE INTO item USING (SELECT 2 AS n, 20 AS v UNION ALL SELECT 1, 10) c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN INSERT VALUES (100 * n) | 210
+          MERGE INTO item USING (SELECT 3 AS n, 30 AS v UNION ALL SELECT 1, 10) c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN INSERT VALUES (100 * n) | 402
+          MERGE INTO item USING (SELECT 1 AS n, 10 AS v UNION ALL SELECT 3, 30) c ON n = code WHEN MATCHED THEN UPDATE SET code = v | 2
+          UPDATE item SET code = v FROM (SELECT * FROM @ u WHERE v < 25) c WHERE n = code | 20
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20 WHERE now() IS NOT NULL) c WHERE n = code | 20
+          UPDATE item SET code = v FROM (SELECT 1 AS n, 10 AS v WHERE now() IS NOT NULL UNION ALL SELECT 2, 20 WHERE now() IS NULL) c WHERE n = code | 2
+          UPDATE item SET code = 9 WHERE code IN (SELECT n FROM @ u WHERE v < 25) | 9
+          UPDATE item SET code = coalesce(w, 5) FROM (SELECT 3 AS n UNION ALL SELECT 1 UNION ALL SELECT 2) c LEFT JOIN (VALUES (1, 10), (3, 30)) x (m, w) ON m = n WHERE n <= code | 10
+          INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN @ c ON n = code AND now() IS NULL FOR UPDATE OF item | 7
+          INSERT INTO item SELECT coalesce(k, 5) FROM item LEFT JOIN (SELECT n, 7 AS k FROM @ u) c ON n = code - 1 FOR UPDATE OF item | 9
+          INSERT INTO item SELECT v FROM item LEFT JOIN @ c ON true WHERE n = code FOR UPDATE OF item | 22
+          INSERT INTO item SELECT coalesce(v, 5) FROM (SELECT code + 0 AS m FROM item) s LEFT JOIN @ c ON n = m FOR UPDATE OF s | 22
+          WITH c AS @ MERGE INTO item USING c ON n = code WHEN MATCHED AND n = 1 THEN UPDATE SET code = code + v | 12
           """)
   void joinWithAUnionOfConstantsMatchesAgainAfterALockWait(String sql, String expectedCode) {
+    String union = "(SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20)";
     session.execute("CREATE TABLE item AS SELECT 1 AS code");
     session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET code = 2");
     CompletableFuture<String> sqlState =
-        startBlocked("BEGIN ISOLATION LEVEL READ COMMITTED; " + sql + "; COMMIT");
+        startBlocked("BEGIN ISOLATION LEVEL READ COMMITTED; " + sql.replace("@", union) + "; COMMIT");
     session.execute("COMMIT");
 
     assertThat(sqlState.join()).isEqualTo("00000");
-    assertThat(session.query("SELECT sum(code) FROM item")).containsExactly(expectedCode);
+    assertThat(session.query("SELECT coalesce(sum(code), 0) FROM item")).containsExactly(expectedCode);
   }
 
   @Test
-  @ExpectedToFail("The row is rechecked against the constant that it matched")
   void outerJoinWithAUnionOfConstantsMatchesAgainAfterALockWait() {
     joinWithAUnionOfConstantsMatchesAgainAfterALockWait(
         """
         INSERT INTO item SELECT coalesce(v, 5) FROM item
         LEFT JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20) c ON n = code FOR UPDATE OF item
+        """,
+        "22");
+  }
+
+  @Test
+  @ExpectedToFail("The row is rechecked against the row that it matched")
+  void unionOfATableAndAConstantMatchesAgainAfterALockWait() {
+    joinWithAUnionOfConstantsMatchesAgainAfterALockWait(
+        """
+        UPDATE item SET code = v
+        FROM (SELECT code AS n, 10 AS v FROM item UNION ALL SELECT 2, 20) c WHERE n = code
+        """,
+        "20");
+  }
+
+  @Test
+  @ExpectedToFail("The row is rechecked against the row that it matched")
+  void outerJoinWithAJoinOfConstantsMatchesAgainAfterALockWait() {
+    joinWithAUnionOfConstantsMatchesAgainAfterALockWait(
+        """
+        INSERT INTO item SELECT coalesce(v, 5) FROM item
+        LEFT JOIN (@ c JOIN (VALUES (1), (2)) x (m) ON m <= n) ON n = code FOR UPDATE OF item
         """,
         "22");
   }

@@ -10,14 +10,27 @@ import java.util.List;
  * Repeats the joins, projections and conditions of one row with the newest versions of its locked
  * tables, as PostgreSQL does at READ COMMITTED. The other relations keep the rows that were joined.
  *
- * @param capture stores what {@code steps} need of the scanned versions
- * @param unions for each joined UNION ALL of constants, the scalars that load its rows. PostgreSQL
- *     tries them all again, and takes the first that matches
- * @param steps a condition that also writes the slots that it computes again
+ * @param capture stores what {@code stages} need of the scanned versions
+ * @param writtenSlots the slots that {@code stages} compute again
+ * @param overwrittenSlots those of them that a stage can read before a later one writes them
+ * @param keepsJoinedRow whether {@code writtenSlots} get their earlier values back, as the source of a MERGE does
  */
 public record FullRecheck(
-    List<LockedTable> tables, Scalar capture, List<List<Scalar>> unions, Scalar steps)
+    List<LockedTable> tables,
+    Scalar capture,
+    List<Stage> stages,
+    RowLayout writtenSlots,
+    RowLayout overwrittenSlots,
+    boolean keepsJoinedRow)
     implements Condition {
+  /**
+   * Conditions that also write slots. A joined UNION ALL of constants has an alternative for each
+   * row, since PostgreSQL tries them all again, and takes the first that passes the later stages.
+   *
+   * @param fallback applies if no alternative holds
+   */
+  public record Stage(List<Scalar> alternatives, Scalar fallback) {}
+
   /** See {@link LockRows.Recheck} for {@code scannedValueSlot}. */
   public record LockedTable(TableReader reader, int scannedValueSlot) {}
 
@@ -45,19 +58,32 @@ public record FullRecheck(
     for (int index = 0; index < tables.size(); index++) {
       tables.get(index).reader.loadValue(newestValues.get(index), frame);
     }
-    return findMatch(0, frame, context);
+    Object[] joinedRow = keepsJoinedRow ? writtenSlots.captureRow(frame) : null;
+    boolean isMatched = findMatch(0, frame, context);
+    if (joinedRow != null) {
+      writtenSlots.restoreRow(joinedRow, frame);
+    }
+    return isMatched;
   }
 
-  private boolean findMatch(int unionIndex, Object[] frame, EvaluationContext context) {
-    if (unionIndex == unions.size()) {
-      return steps.test(frame, context);
+  private boolean findMatch(int stageIndex, Object[] frame, EvaluationContext context) {
+    if (stageIndex == stages.size()) {
+      return true;
     }
-    for (Scalar row : unions.get(unionIndex)) {
-      row.evaluate(frame, context);
-      if (findMatch(unionIndex + 1, frame, context)) {
-        return true;
+    Stage stage = stages.get(stageIndex);
+    Object[] savedSlots = overwrittenSlots.captureRow(frame);
+    boolean hasRow = false;
+    for (Scalar alternative : stage.alternatives) {
+      if (alternative.test(frame, context)) {
+        if (findMatch(stageIndex + 1, frame, context)) {
+          return true;
+        }
+        hasRow = true;
       }
+      overwrittenSlots.restoreRow(savedSlots, frame);
     }
-    return false;
+    return !hasRow
+        && stage.fallback.test(frame, context)
+        && findMatch(stageIndex + 1, frame, context);
   }
 }

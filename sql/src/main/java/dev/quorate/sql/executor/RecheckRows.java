@@ -5,11 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies {@code recheck} to the rows for which a {@link LockRows} in {@code input} has asked for
  * it.
- *
- * @param writtenSlots the slots of {@code input} that {@code recheck} computes again
  */
-public record RecheckRows(Operator input, FullRecheck recheck, RowLayout writtenSlots)
-    implements Operator {
+public record RecheckRows(Operator input, FullRecheck recheck) implements Operator {
   @Override
   public Cursor open(Object[] frame, QueryContext context) {
     return new PipelineCursor(input.open(frame, context)) {
@@ -21,7 +18,7 @@ public record RecheckRows(Operator input, FullRecheck recheck, RowLayout written
           if (!recheck.isNeeded(frame)) {
             return true;
           }
-          savedSlots = writtenSlots.captureRow(frame);
+          savedSlots = recheck.writtenSlots().captureRow(frame);
           if (recheck.test(frame, context)) {
             return true;
           }
@@ -31,7 +28,7 @@ public record RecheckRows(Operator input, FullRecheck recheck, RowLayout written
 
       private boolean advanceInput() {
         if (savedSlots != null) {
-          writtenSlots.restoreRow(savedSlots, frame);
+          recheck.writtenSlots().restoreRow(savedSlots, frame);
           savedSlots = null;
         }
         return source.next();

@@ -18,10 +18,13 @@ import dev.quorate.sql.expression.Slot;
 import dev.quorate.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Plans the {@link FullRecheck} of the rows of one logical node. */
 final class FullRecheckPlanner {
@@ -35,15 +38,24 @@ final class FullRecheckPlanner {
   private final BitSet rowSlots;
   private final BitSet requiredSlots;
   private final BitSet readSlots = new BitSet();
-  private final BitSet writtenSlots = new BitSet();
+  private final BitSet overwrittenSlots = new BitSet();
+  private final BitSet unionSlots = new BitSet();
   private final BitSet barrierSlots = new BitSet();
   private final List<Scalar> captures = new ArrayList<>();
 
   /** Collected from the last to the first, so that only what a later one reads is computed. */
   private final List<Scalar> reversedSteps = new ArrayList<>();
 
-  /** See {@link FullRecheck#unions}. */
-  private final List<List<Scalar>> unions = new ArrayList<>();
+  /** The stages that follow {@link #reversedSteps}, from the last to the first. */
+  private final List<FullRecheck.Stage> reversedStages = new ArrayList<>();
+
+  /** The unions of constants in inner joins. They are loaded before all steps. */
+  private final List<FullRecheck.Stage> unions = new ArrayList<>();
+
+  /** The outer joins whose nullable side is a union of constants. */
+  private final Set<LogicalNode> unionJoins = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private boolean keepsJoinedRow;
 
   private boolean isVolatile;
 
@@ -69,6 +81,34 @@ final class FullRecheckPlanner {
     findUnions(rows);
     findChangingSlots(rows);
     addSteps(rows);
+    finishStage();
+  }
+
+  /**
+   * Lets a MERGE target match any row of {@code source}, if that is a union of constants. As in
+   * PostgreSQL, the action still reads the row that was joined.
+   */
+  static FullRecheckPlanner createForMerge(
+      Planner planner,
+      BoundTable table,
+      LogicalNode source,
+      Scalar condition,
+      BitSet requiredSlots,
+      BitSet unjoinableSlots) {
+    LogicalNode rows = new LogicalNode.TableScan(table);
+    boolean hasUnion = ConstantUnions.isRecomputed(source) && source.getFreeSlots().isEmpty();
+    if (hasUnion) {
+      rows = new LogicalNode.Join(FromItem.JoinType.INNER, source, rows, Constant.TRUE);
+    }
+    FullRecheckPlanner result =
+        new FullRecheckPlanner(
+            planner,
+            List.of(table),
+            new LogicalNode.Filter(rows, condition),
+            requiredSlots,
+            unjoinableSlots);
+    result.keepsJoinedRow = hasUnion;
+    return result;
   }
 
   int getScannedValueSlot(BoundTable table) {
@@ -82,7 +122,7 @@ final class FullRecheckPlanner {
 
   /** Returns whether a row can match other rows than those that it was joined with. */
   boolean hasUnions() {
-    return !unions.isEmpty();
+    return !unions.isEmpty() || !unionJoins.isEmpty();
   }
 
   BitSet getReadSlots() {
@@ -98,18 +138,30 @@ final class FullRecheckPlanner {
     List<FullRecheck.LockedTable> tables = new ArrayList<>();
     scannedValueSlots.forEach((table, slot) ->
         tables.add(new FullRecheck.LockedTable(table.createReader(readSlots), slot.index())));
+    List<FullRecheck.Stage> stages = new ArrayList<>(unions);
+    stages.addAll(reversedStages.reversed());
+    stages.replaceAll(stage ->
+        new FullRecheck.Stage(
+            Scalars.mapAll(stage.alternatives(), planner.compiler::compileSimplified),
+            planner.compiler.compileSimplified(stage.fallback())));
     return new FullRecheck(
         tables,
         planner.compiler.compileSimplified(Junction.and(captures)),
-        unions.stream()
-            .map(rows -> Scalars.mapAll(rows, planner.compiler::compileSimplified))
-            .toList(),
-        planner.compiler.compileSimplified(Junction.and(reversedSteps.reversed())));
+        stages,
+        planner.slots.createLayout(List.of(), SlotSets.unite(overwrittenSlots, unionSlots)),
+        planner.slots.createLayout(List.of(), overwrittenSlots),
+        keepsJoinedRow);
   }
 
   Operator createOperator(Operator lockedRows) {
-    return new RecheckRows(
-        lockedRows, compileRecheck(), planner.slots.createLayout(List.of(), writtenSlots));
+    return new RecheckRows(lockedRows, compileRecheck());
+  }
+
+  private void finishStage() {
+    reversedStages.add(
+        new FullRecheck.Stage(
+            List.of(Junction.and(List.copyOf(reversedSteps.reversed()))), Constant.FALSE));
+    reversedSteps.clear();
   }
 
   /** Returns whether the recheck repeats {@code node}. Any other keeps the row that it gave. */
@@ -132,53 +184,19 @@ final class FullRecheckPlanner {
   }
 
   private void findUnions(LogicalNode node) {
-    if (isUnionOfConstants(node)) {
-      if (hasOnlyPlainValues(node) && !hasMixedTypes(node) && node.getFreeSlots().isEmpty()) {
-        unions.add(createRowLoaders(node));
-        changingSlots.or(node.getProducedSlots());
-        writtenSlots.or(node.getProducedSlots());
-      }
+    if (ConstantUnions.isRecomputed(node) && node.getFreeSlots().isEmpty()) {
+      unions.add(
+          new FullRecheck.Stage(
+              ConstantUnions.createRowLoaders(node, unionSlots), Constant.FALSE));
+      changingSlots.or(node.getProducedSlots());
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
       findUnions(join.left());
+      if (ConstantUnions.isRecomputed(join.right()) && ConstantUnions.isPlain(join.condition())) {
+        unionJoins.add(join);
+      }
     } else if (isRepeated(node)) {
       node.getInputs().forEach(this::findUnions);
     }
-  }
-
-  /** PostgreSQL does not flatten such a union, so its recheck keeps the row that was joined. */
-  private static boolean hasMixedTypes(LogicalNode node) {
-    return (node instanceof LogicalNode.Append append && append.hasMixedTypes())
-        || node.getInputs().stream().anyMatch(FullRecheckPlanner::hasMixedTypes);
-  }
-
-  private static boolean hasOnlyPlainValues(LogicalNode node) {
-    return node.getExpressions().stream()
-            .noneMatch(value -> Scalars.isVolatile(value) || Subquery.isPartOf(value))
-        && node.getInputs().stream().allMatch(FullRecheckPlanner::hasOnlyPlainValues);
-  }
-
-  /** Returns a scalar for each row of {@code constants}, which stores it in its slots. */
-  private static List<Scalar> createRowLoaders(LogicalNode constants) {
-    return switch (constants) {
-      case LogicalNode.Values values ->
-          List.of(createLoader(Constant.TRUE, values.slots(), values.rows().getFirst()));
-      case LogicalNode.Project project ->
-          Scalars.mapAll(
-              createRowLoaders(project.input()),
-              input -> createLoader(input, project.slots(), project.values()));
-      default ->
-          constants.getInputs().stream()
-              .flatMap(input -> createRowLoaders(input).stream())
-              .toList();
-    };
-  }
-
-  private static Scalar createLoader(Scalar input, List<Slot> slots, List<Scalar> values) {
-    List<Scalar> steps = new ArrayList<>(List.of(input));
-    for (int index = 0; index < slots.size(); index++) {
-      steps.add(new Let(slots.get(index), Simplifier.simplify(values.get(index)), Constant.TRUE));
-    }
-    return Junction.and(steps);
   }
 
   private void findChangingSlots(LogicalNode node) {
@@ -193,7 +211,7 @@ final class FullRecheckPlanner {
             project.slots().get(index).index(), mayChange(value) || Scalars.isVolatile(value));
       }
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
-      if (mayChangeMatch(join)) {
+      if (mayChangeMatch(join) || unionJoins.contains(join)) {
         changingSlots.or(join.right().getProducedSlots());
       }
     }
@@ -215,7 +233,11 @@ final class FullRecheckPlanner {
       case LogicalNode.Filter filter ->
           reversedSteps.add(repeatCondition(filter.condition(), unjoinableSlots));
       case LogicalNode.Join join when join.type() == FromItem.JoinType.LEFT -> {
-        addNullExtension(join);
+        if (unionJoins.contains(join)) {
+          addUnionJoin(join);
+        } else {
+          addNullExtension(join);
+        }
         addSteps(join.left());
         return;
       }
@@ -240,11 +262,7 @@ final class FullRecheckPlanner {
     if (!mayChangeMatch(join)) {
       return;
     }
-    List<Scalar> nulls =
-        planner.slots.getSlots(join.right().getProducedSlots()).stream()
-            .filter(this::isReadLater)
-            .map(slot -> overwriteSlot(slot, new Constant(slot.type(), null)))
-            .toList();
+    Scalar nulls = storeNulls(join.right());
     int laterStepCount = reversedSteps.size();
     reversedSteps.add(reevaluateCondition(join.condition()));
     if (join.right().getFreeSlots().intersects(changingSlots)) {
@@ -254,7 +272,28 @@ final class FullRecheckPlanner {
     List<Scalar> matchSteps = reversedSteps.subList(laterStepCount, reversedSteps.size());
     Scalar match = Junction.and(matchSteps.reversed());
     matchSteps.clear();
-    reversedSteps.add(Junction.or(List.of(match, Junction.and(nulls))));
+    reversedSteps.add(Junction.or(List.of(match, nulls)));
+  }
+
+  /** Any of the constants can match, also if none did before. */
+  private void addUnionJoin(LogicalNode.Join join) {
+    finishStage();
+    reversedStages.add(
+        new FullRecheck.Stage(
+            Scalars.mapAll(
+                ConstantUnions.createRowLoaders(join.right(), unionSlots),
+                row -> Junction.and(List.of(row, Simplifier.simplify(join.condition())))),
+            storeNulls(join.right())));
+    join.condition().collectSlots(readSlots);
+    readSlots.or(join.right().getFreeSlots());
+  }
+
+  private Scalar storeNulls(LogicalNode node) {
+    return Junction.and(
+        planner.slots.getSlots(node.getProducedSlots()).stream()
+            .filter(this::isReadLater)
+            .map(slot -> overwriteSlot(slot, new Constant(slot.type(), null)))
+            .toList());
   }
 
   /**
@@ -282,7 +321,7 @@ final class FullRecheckPlanner {
   }
 
   private Scalar overwriteSlot(Slot slot, Scalar value) {
-    writtenSlots.set(slot.index());
+    overwrittenSlots.set(slot.index());
     value.collectSlots(readSlots);
     isVolatile |= Scalars.isVolatile(value);
     return new Let(slot, Simplifier.simplify(value), Constant.TRUE);
@@ -370,7 +409,7 @@ final class FullRecheckPlanner {
     if (!subquery.mayBeSemiJoin()
         || rows.getFreeSlots().intersects(rowSlots)
         || Scalars.isVolatile(condition)
-        || isUnionOfConstants(rows)
+        || ConstantUnions.isUnion(rows)
         || (subquery.getKind() == Subplan.Kind.EXISTS && Subquery.hidesSideEffects(condition))) {
       return reevaluateCondition(subquery);
     }
@@ -401,19 +440,6 @@ final class FullRecheckPlanner {
               SlotSets.unite(excludedSlots, rows.getProducedSlots())));
     }
     return Junction.and(tests);
-  }
-
-  /** PostgreSQL's recheck computes each of its rows again, so any of them can match. */
-  private static boolean isUnionOfConstants(LogicalNode node) {
-    return node instanceof LogicalNode.Append append
-        ? append.inputs().stream().allMatch(FullRecheckPlanner::isConstant)
-        : node instanceof LogicalNode.Project project && isUnionOfConstants(project.input());
-  }
-
-  private static boolean isConstant(LogicalNode node) {
-    return isUnionOfConstants(node)
-        || (node instanceof LogicalNode.Values values && values.rows().size() == 1)
-        || (node instanceof LogicalNode.Project project && isConstant(project.input()));
   }
 
   /** Loads {@code usedSlots} from the first of {@code rows} that the scanned versions matched. */

@@ -79,10 +79,14 @@ final class LockPlanner {
 
   /** See {@link Planner#planRecheck}. */
   LockRows.Recheck planRecheck(
-      BoundTable table, Scalar condition, BitSet reloadedSlots, BitSet outerJoinedSlots) {
-    LogicalNode rows = new LogicalNode.Filter(new LogicalNode.TableScan(table), condition);
+      BoundTable table,
+      LogicalNode source,
+      Scalar condition,
+      BitSet reloadedSlots,
+      BitSet outerJoinedSlots) {
     FullRecheckPlanner full =
-        new FullRecheckPlanner(planner, List.of(table), rows, reloadedSlots, outerJoinedSlots);
+        FullRecheckPlanner.createForMerge(
+            planner, table, source, condition, reloadedSlots, outerJoinedSlots);
     return createRecheck(
         table,
         Simplifier.toConjuncts(condition),

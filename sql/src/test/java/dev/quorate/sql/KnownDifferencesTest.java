@@ -86,7 +86,10 @@ class KnownDifferencesTest extends DatabaseTest {
     assertThat(session.query("SELECT currval('counter')")).containsExactly("" + expectedCount);
   }
 
-  /** The blocker changes the code from 1 to 2, and {@code @} is a union. The results are those of PostgreSQL 15. */
+  /**
+   * The blocker changes the code from 1 to 2, and {@code @} is a union. The results are those of
+   * PostgreSQL 15.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -160,11 +163,13 @@ class KnownDifferencesTest extends DatabaseTest {
     session.execute("CREATE TABLE item AS SELECT 1 AS code");
     session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET code = 2");
     CompletableFuture<String> sqlState =
-        startBlocked("BEGIN ISOLATION LEVEL READ COMMITTED; " + sql.replace("@", union) + "; COMMIT");
+        startBlocked(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; " + sql.replace("@", union) + "; COMMIT");
     session.execute("COMMIT");
 
     assertThat(sqlState.join()).isEqualTo("00000");
-    assertThat(session.query("SELECT coalesce(sum(code), 0) FROM item")).containsExactly(expectedCode);
+    assertThat(session.query("SELECT coalesce(sum(code), 0) FROM item"))
+        .containsExactly(expectedCode);
   }
 
   @Test

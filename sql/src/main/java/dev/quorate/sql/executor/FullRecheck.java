@@ -13,7 +13,8 @@ import java.util.List;
  * @param capture stores what {@code stages} need of the scanned versions
  * @param writtenSlots the slots that {@code stages} compute again
  * @param overwrittenSlots those of them that a stage can read before a later one writes them
- * @param keepsJoinedRow whether {@code writtenSlots} get their earlier values back, as the source of a MERGE does
+ * @param keepsJoinedRow whether {@code writtenSlots} get their earlier values back, as the source
+ *     of a MERGE does
  */
 public record FullRecheck(
     List<LockedTable> tables,

@@ -186,8 +186,7 @@ final class FullRecheckPlanner {
   private void findUnions(LogicalNode node) {
     if (ConstantUnions.isRecomputed(node) && node.getFreeSlots().isEmpty()) {
       unions.add(
-          new FullRecheck.Stage(
-              ConstantUnions.createRowLoaders(node, unionSlots), Constant.FALSE));
+          new FullRecheck.Stage(ConstantUnions.createRowLoaders(node, unionSlots), Constant.FALSE));
       changingSlots.or(node.getProducedSlots());
     } else if (node instanceof LogicalNode.Join join && join.type() == FromItem.JoinType.LEFT) {
       findUnions(join.left());

@@ -69,7 +69,9 @@ class MovedRowTest extends DatabaseTest {
     }
   }
 
-  /** Some of the commits spill, and some undo their moves. A new row takes only a key left by one. */
+  /**
+   * Some of the commits spill, and some undo their moves. A new row takes only a key left by one.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void updateReachesExactlyTheSurvivingRowsOfItsSnapshot(long seed) {

@@ -91,7 +91,9 @@ final class MoveLog {
     }
   }
 
-  /** Returns false if no commit after {@code sequence} has moved a row in the table of {@code key}. */
+  /**
+   * Returns false if no commit after {@code sequence} has moved a row in the table of {@code key}.
+   */
   boolean mayHaveMoveAfter(long sequence, byte[] key) {
     return tables.findLastAlteration(Keys.getTablePrefix(key)) > sequence;
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A plan with what it was made for.
  *
+ * @param roleOid the role whose privileges were checked
  * @param expiryTimestamp when to plan again, because the tables may have grown since
  * @param readIds the tables and other parts of the catalog that it uses; see {@code CatalogReads}
  * @param effects all that it may do, also through views, defaults and foreign-key actions
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 record CompiledStatement(
     Catalog catalog,
     Settings.Environment environment,
+    int roleOid,
     StatementDescription description,
     long expiryTimestamp,
     long[] readIds,
@@ -66,6 +68,7 @@ record CompiledStatement(
     return new CompiledStatement(
         other,
         environment,
+        roleOid,
         description,
         expiryTimestamp,
         readIds,

@@ -463,6 +463,7 @@ public final class SqlEngine {
     // A query without tables, such as that of the transaction's ID, is the same at any snapshot.
     if (!(compiled.plan() instanceof DataPlan && compiled.tableOids().isEmpty())) {
       transaction.restoreWaivedReads();
+      transaction.declareReader(compiled.roleOid());
     }
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);

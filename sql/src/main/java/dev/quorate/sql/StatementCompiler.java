@@ -132,6 +132,7 @@ final class StatementCompiler {
     return new CompiledStatement(
         context.getCatalog(),
         context.getPlanEnvironment(),
+        resolver.getRoleOid(),
         new StatementDescription(
             binder.getParameterTypes(takesParameters ? statement.getParameterCount() : 0),
             plan.getColumns()),

@@ -23,6 +23,11 @@ public final class AlterationIds {
     return 3 * PRIVILEGES + tableId;
   }
 
+  /** Returns the ID that marks a change after which {@code roleId} may read fewer rows. */
+  public static long getReadAccessId(long roleId) {
+    return 4 * PRIVILEGES + roleId;
+  }
+
   public static boolean isOpenWritersId(long id) {
     return id / PRIVILEGES == 3;
   }

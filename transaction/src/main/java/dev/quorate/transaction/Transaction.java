@@ -54,6 +54,12 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
    */
   double getUsedSizeFraction();
 
+  /**
+   * Declares that the running statement reads with the privileges of {@code roleId}. It is rerun if
+   * its snapshot must move past a mark of {@link AlterationIds#getReadAccessId}.
+   */
+  default void declareReader(int roleId) {}
+
   /** Returns the newest known outcome of any transaction, whatever the snapshot. */
   Outcome getOutcome(long transactionId);
 

@@ -296,6 +296,10 @@ public final class NameResolver {
     throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a table");
   }
 
+  public int getRoleOid() {
+    return role.oid();
+  }
+
   public boolean hasPrivilege(Relation relation, Privilege privilege) {
     return catalog.hasPrivilege(role, relation.acl(), privilege);
   }

@@ -307,6 +307,11 @@ sealed class ReadWriteTransaction extends SequenceAccessTransaction
     statements.getMovingSnapshot().pinDefinition(typeId);
   }
 
+  @Override
+  public void declareReader(int roleId) {
+    statements.getMovingSnapshot().declareReader(roleId);
+  }
+
   private void finishLocking(long tableId, TableLockMode mode, boolean isNewLock) {
     if (mode == TableLockMode.WRITE) {
       statements.noteIntentLock(tableId, isNewLock);

@@ -73,6 +73,11 @@ public final class Snapshot {
   /** Whether the running attempt may have a privilege that was withdrawn before it began. */
   private boolean hasObsoletePrivileges;
 
+  /** The first {@link #readerCount} are the roles whose privileges the running attempt uses. */
+  private int[] readerIds = new int[1];
+
+  private int readerCount;
+
   /** No value that the running attempt has read is from before this commit. */
   private long oldestReadSequence;
 
@@ -202,6 +207,7 @@ public final class Snapshot {
       mayCatchUp = true;
     }
     hasObsoletePrivileges = false;
+    readerCount = 0;
     if (followsSchemaChanges && history.getLast().schemaVersion != position.schemaVersion) {
       catchUpIfValid();
     }
@@ -280,6 +286,25 @@ public final class Snapshot {
     pinnedObjectIds.add(objectId);
   }
 
+  public void declareReader(int roleId) {
+    for (int index = 0; index < readerCount; index++) {
+      if (readerIds[index] == roleId) {
+        return;
+      }
+    }
+    if (readerCount == readerIds.length) {
+      readerIds = Arrays.copyOf(readerIds, 2 * readerCount);
+    }
+    readerIds[readerCount++] = roleId;
+  }
+
+  /** Returns whether {@code target} may have rows that a role of the attempt can no longer read. */
+  private boolean withdrawsReadAccess(Commit target) {
+    return target.schemaVersion != position.schemaVersion
+        && Arrays.stream(readerIds, 0, readerCount)
+            .anyMatch(id -> history.mayBeAlteredAfter(position.sequence, AlterationIds.getReadAccessId(id)));
+  }
+
   private boolean followsChangeOfPinnedDefinition() {
     for (Snapshot outer = enclosing; outer != null; outer = outer.enclosing) {
       if (outer.pinnedObjectIds != null
@@ -301,6 +326,7 @@ public final class Snapshot {
     attemptReads.clear();
     pinned.closeLookup();
     pinnedObjectIds = null;
+    readerCount = 0;
     hasObsoletePrivileges = false;
   }
 
@@ -625,6 +651,7 @@ public final class Snapshot {
     stale =
         stale
             || (hasObsoletePrivileges && attemptReads.hasObject())
+            || withdrawsReadAccess(target)
             || !attemptReads.holdsBetween(position, target, rows, history);
     hasObsoletePrivileges = false;
     position = target;
@@ -695,6 +722,9 @@ public final class Snapshot {
     PinnedView unused = new PinnedView(history, control);
     try {
       Commit target = unused.pinNewest();
+      if (withdrawsReadAccess(target)) {
+        return;
+      }
       mayCatchUp =
           validateEarlierReads(target)
               && attemptReads.holdsBetween(position, target, rows, history);

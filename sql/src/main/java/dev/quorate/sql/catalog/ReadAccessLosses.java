@@ -16,7 +16,8 @@ final class ReadAccessLosses {
     for (int oid : changedOids) {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
-      if (oldObject instanceof Role old && !(newObject instanceof Role role && keepsAccess(old, role))) {
+      if (oldObject instanceof Role old
+          && !(newObject instanceof Role role && keepsAccess(old, role))) {
         granteeOids.add(oid);
       } else if (oldObject instanceof Relation old && newObject instanceof Relation relation) {
         addFormerReaders(old.acl(), relation.acl(), granteeOids);
@@ -65,7 +66,9 @@ final class ReadAccessLosses {
               || old.columnGrants().keySet().stream()
                   .anyMatch(position ->
                       old.getColumnAcl(position).getGranted(oid).contains(Privilege.SELECT)
-                          && !acl.getColumnAcl(position).getGranted(oid).contains(Privilege.SELECT)))) {
+                          && !acl.getColumnAcl(position)
+                              .getGranted(oid)
+                              .contains(Privilege.SELECT)))) {
         granteeOids.add(oid);
       }
     }

@@ -302,7 +302,8 @@ public final class Snapshot {
   private boolean withdrawsReadAccess(Commit target) {
     return target.schemaVersion != position.schemaVersion
         && Arrays.stream(readerIds, 0, readerCount)
-            .anyMatch(id -> history.mayBeAlteredAfter(position.sequence, AlterationIds.getReadAccessId(id)));
+            .anyMatch(id ->
+                history.mayBeAlteredAfter(position.sequence, AlterationIds.getReadAccessId(id)));
   }
 
   private boolean followsChangeOfPinnedDefinition() {

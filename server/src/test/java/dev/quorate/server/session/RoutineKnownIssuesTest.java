@@ -43,6 +43,23 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
+  void securityDefinerOfAReaderCanTakeAdvisoryLocksAndAnId() throws IOException {
+    client.query(
+        """
+        CREATE FUNCTION lock_job() RETURNS boolean SECURITY DEFINER LANGUAGE plpgsql AS $$ BEGIN
+          RETURN pg_try_advisory_xact_lock(1) AND pg_try_advisory_lock(2) AND pg_advisory_unlock(2)
+            AND txid_current() > 0;
+        END $$;
+        CREATE ROLE reader; SET ROLE reader
+        """);
+
+    assertThat(client.query("BEGIN READ ONLY; SELECT 1; SELECT lock_job()")).contains("D(t)");
+    try (WireClient other = new WireClient(cluster.getPort(TestCluster.FOLLOWER))) {
+      assertThat(other.query("SELECT pg_try_advisory_xact_lock(1)")).contains("D(f)");
+    }
+  }
+
+  @Test
   @ExpectedToFail("A query moves to the coordinator only before its first reply")
   void streamedQueryCanWriteThroughAStableFunction() throws IOException {
     client.query(

@@ -7,6 +7,7 @@ import dev.quorate.sql.catalog.NameResolver;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.TemporaryObjects;
+import dev.quorate.sql.effect.Effect;
 import dev.quorate.sql.effect.PlanEffects;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -654,7 +655,9 @@ public final class ExecutionContext implements QueryContext {
     if (!transaction.isReadOnly()) {
       return body.call(this, arguments);
     }
-    requireForwardableCall();
+    // Other functions depend on the role, such as those of sequences and idempotency keys.
+    requireForwardableCall(
+        !signature.name().contains("_advisory_") && !effects.contains(Effect.ASSIGNS_TRANSACTION_ID));
     List<String> texts = Arrays.stream(arguments).map(Object::toString).toList();
     return forwardCall(new ForwardedFunctionCalls.FunctionCall(signature, effects, texts))
             instanceof String text
@@ -664,14 +667,14 @@ public final class ExecutionContext implements QueryContext {
 
   /** Has the coordinator run the LOCK statement {@code sql} for a transaction on a replica. */
   public void lockOnCoordinator(String sql) {
-    requireForwardableCall();
+    requireForwardableCall(true);
     forwardCall(new ForwardedFunctionCalls.TableLock(sql));
   }
 
-  private void requireForwardableCall() {
+  private void requireForwardableCall(boolean dependsOnRole) {
     // The coordinator would check the privileges of the session's role.
     if (!session.canForwardCalls()
-        || getCurrentRole().oid() != getSecurity().getCallerRole().oid()) {
+        || (dependsOnRole && getCurrentRole().oid() != getSecurity().getCallerRole().oid())) {
       throw new NeedsCoordinatorException();
     }
   }

@@ -233,21 +233,6 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  void procedureCannotCommitAnotherDefinitionOfAnExistingTemporaryTable() {
-    session.execute("CREATE TEMP TABLE scratch (id int)");
-    session.execute("INSERT INTO scratch VALUES (1)");
-
-    String rewrite = "ALTER TABLE scratch ALTER id TYPE text";
-    assertThat(session.getSqlState("DO $$BEGIN " + rewrite + "; COMMIT; PERFORM 1 / 0; END$$"))
-        .isEqualTo("0A000");
-    assertThat(session.query("SELECT id FROM scratch")).containsExactly("1");
-    session.execute(
-        "DO $$BEGIN TRUNCATE scratch; CREATE TEMP TABLE batch (id int); COMMIT; ALTER TABLE batch ADD PRIMARY KEY (id); COMMIT; "
-            + rewrite
-            + "; END$$");
-  }
-
-  @Test
   @ExpectedToFail("The parent row would depend on the session's time zone")
   void timestamptzCanReferToADate() {
     session.execute("CREATE TABLE parent (id date PRIMARY KEY)");
@@ -335,14 +320,6 @@ class KnownDifferencesTest extends DatabaseTest {
     session.execute("BEGIN; UPDATE stop SET n = 1");
     other.execute("SET lock_timeout = 1; BEGIN ISOLATION LEVEL READ COMMITTED");
     assertThat(other.getSqlState("INSERT INTO stop VALUES (8, 1)")).isEqualTo("55P03");
-  }
-
-  @Test
-  @ExpectedToFail("The commit cannot carry a new definition of a table of the session")
-  void procedureCanCommitAfterAlteringATemporaryTable() {
-    session.execute("CREATE TEMP TABLE scratch (id int)");
-    assertThat(session.getSqlState("DO $$BEGIN ALTER TABLE scratch ADD note text; COMMIT; END$$"))
-        .isEqualTo("00000");
   }
 
   @Test

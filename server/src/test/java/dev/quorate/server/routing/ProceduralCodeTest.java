@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -247,6 +248,67 @@ class ProceduralCodeTest extends ScriptedClusterTest {
       }
     }
     assertThat(replies).contains("E(57P01)", "D(2) C(SELECT 1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE scratch ADD note text DEFAULT 'a' | 2, 8 | D(1,7,a) D(2,8,a)
+          ALTER TABLE scratch DROP amount | 2 | D(1) D(2)
+          ALTER TABLE scratch ALTER amount TYPE numeric(3, 1) | 2, 8 | D(1,7.0) D(2,8.0)
+          ALTER TABLE scratch ADD PRIMARY KEY (id) | 2, 8 | D(1,7) D(2,8)
+          CREATE INDEX ON scratch (id) | 2, 8 | D(1,7) D(2,8)
+          """)
+  void errorKeepsTheCommittedAlterationOfATemporaryTable(
+      String change, String values, String expectedRows) {
+    for (int nodeId : new int[] {1, FOLLOWER}) {
+      ClientConnection client = connect(nodeId);
+      client.query("CREATE TEMP TABLE scratch AS SELECT 1 AS id, 7 AS amount");
+
+      assertThat(
+              client.query(
+                  """
+                  DO $$ BEGIN
+                    %s; COMMIT;
+                    INSERT INTO scratch VALUES (%s); COMMIT;
+                    ALTER TABLE scratch ALTER id TYPE text USING 'undone' || id; PERFORM 1 / 0;
+                  END $$
+                  """
+                      .formatted(change, values)))
+          .isEqualTo("E(22012)");
+      assertThat(client.query("SELECT * FROM scratch WHERE id IN (1, 2) ORDER BY id"))
+          .isEqualTo(expectedRows + " C(SELECT 2)");
+    }
+  }
+
+  /** The coordinator fails at each point of a commit that rewrites the table. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverLeavesAnAlteredTemporaryTableWholeOrEndsTheSession(boolean keepsTail) {
+    Set<String> replies = new HashSet<>();
+    boolean isAnswered = false;
+    for (long delayMicros = 0; !isAnswered; delayMicros += 250) {
+      ClientConnection client = connect(FOLLOWER);
+      client.query("CREATE TEMP TABLE staging AS SELECT 1 AS id");
+      var pending =
+          client.sendQuery(
+              """
+              DO $$ BEGIN
+                ALTER TABLE staging ALTER id TYPE text USING 'a' || id; COMMIT;
+                UPDATE staging SET id = 'b';
+              END $$
+              """);
+      cluster.loop.runFor(delayMicros);
+      isAnswered = pending.isDone();
+      failOver(keepsTail);
+      client.awaitLastReply(pending);
+      String reply = client.query("TABLE staging");
+      assertThat(reply).matches("D\\((1|a1|b)\\) C\\(SELECT 1\\)|E\\(57P01\\)");
+      replies.add(reply);
+    }
+    assertThat(replies).contains("E(57P01)", "D(a1) C(SELECT 1)");
   }
 
   @Test

@@ -164,11 +164,12 @@ public final class TransactionControl {
   }
 
   /**
-   * If the statement fails, its session returns to the earlier definitions of its temporary tables,
-   * so a commit must not store their rows under other ones.
+   * Below cluster version 5, a failover returns the session to the earlier definitions of its
+   * temporary tables, so a commit must not store their rows under other ones.
    */
   private void checkTemporaryTables() {
-    if (session.getTemporaryObjects().equals(start.settings().temporaryObjects())) {
+    if (outermost.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
+        || session.getTemporaryObjects().equals(start.settings().temporaryObjects())) {
       return;
     }
     Catalog catalog =

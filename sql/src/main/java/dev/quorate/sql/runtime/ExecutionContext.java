@@ -657,7 +657,8 @@ public final class ExecutionContext implements QueryContext {
     }
     // Other functions depend on the role, such as those of sequences and idempotency keys.
     requireForwardableCall(
-        !signature.name().contains("_advisory_") && !effects.contains(Effect.ASSIGNS_TRANSACTION_ID));
+        !signature.name().contains("_advisory_")
+            && !effects.contains(Effect.ASSIGNS_TRANSACTION_ID));
     List<String> texts = Arrays.stream(arguments).map(Object::toString).toList();
     return forwardCall(new ForwardedFunctionCalls.FunctionCall(signature, effects, texts))
             instanceof String text

@@ -18,7 +18,7 @@
 | The digest or the hashes of a statement's row locks | [replay-ignores-holder](bugs/replay-ignores-holder-of-original-lock.md) |
 | The list of transactions in a lock revocation | [clock-step](bugs/clock-step-refuses-replay.md) |
 | Domains as the types of parameters | [prepare-drops-domain](bugs/prepare-drops-parameter-domain.md) |
-| The discarded volatile calls beside a set-returning function and under `DISTINCT ON` | [volatile-calls](bugs/volatile-call-missing-after-last-set-row.md) |
+| The discarded volatile calls beside a set-returning function, under `DISTINCT ON` and in `EXISTS`; unused outputs that correlate no subquery | [volatile-calls](bugs/volatile-call-missing-after-last-set-row.md) |
 | A subscription's last commit position, its copies' markers, and its sender's process ID and start time; the second reverse publication | [A publisher's rewind](leads/streams.md) |
 | The operand types of a new view or SQL-standard body | [operand domains](bugs/definition-keeps-operand-domain.md) |
 | The functions by which a session adopts a routine's cursor | [routine cursors](leads/routines.md) |

@@ -77,13 +77,67 @@ class KnownDifferencesTest extends DatabaseTest {
           SELECT DISTINCT ON (id) @, generate_series(1, 2) FROM category ORDER BY id ! 9
           SELECT * FROM category c, ROWS FROM (generate_series(c.id, 2), @) f ! 1
           SELECT * FROM category c, ROWS FROM (generate_series(c.id, 2), generate_series(1, @)) f ! 1
+          SELECT (SELECT n FROM (SELECT @ AS n, id) s) FROM category ! 1
+          SELECT (SELECT n FROM (SELECT @ AS n, id + 1, bound) s) FROM category ! 1
+          SELECT (SELECT n FROM (SELECT @ AS n, id FROM generate_series(1,1)) s) FROM category ! 1
+          SELECT (SELECT n FROM (SELECT @ AS n, id LIMIT 1) s) FROM category ! 1
+          SELECT (SELECT @ FROM (SELECT id) s) FROM category ! 1
+          SELECT (SELECT @ FROM (SELECT id, 1 AS k) s WHERE k = 1) FROM category ! 1
+          SELECT (SELECT @ FROM (SELECT id OFFSET 0) s) FROM category ! 1
+          SELECT (SELECT n FROM (SELECT @ AS n, id UNION ALL SELECT 1, 2) s LIMIT 1) FROM category ! 3
+          SELECT (SELECT n FROM (SELECT DISTINCT @ AS n, id) s) FROM category ! 3
+          SELECT (SELECT n FROM (SELECT @ AS n, id + @) s) FROM category ! 6
+          SELECT (SELECT n FROM (SELECT @ AS n, id AS i) s WHERE i > 0) FROM category ! 3
+          SELECT (SELECT n FROM (SELECT @ AS n, id AS i ORDER BY i) s) FROM category ! 3
+          SELECT (WITH s AS (SELECT @ AS n, id) SELECT n FROM s) FROM category ! 3
+          SELECT ARRAY(SELECT n FROM (SELECT @ AS n, id) s) FROM category ! 1
+          SELECT id IN (SELECT n FROM (SELECT @ AS n, id) s) FROM category ! 1
+          SELECT EXISTS (SELECT @) ! 0
+          SELECT EXISTS (SELECT @ FROM category) ! 0
+          SELECT EXISTS (SELECT @ FROM category LIMIT 1) ! 0
+          SELECT EXISTS (SELECT @ FROM category OFFSET 1) ! 2
+          SELECT EXISTS (SELECT @ FROM category OFFSET 0) ! 1
+          SELECT EXISTS (SELECT @ FROM category GROUP BY id) ! 0
+          SELECT EXISTS (SELECT @ FROM category GROUP BY id HAVING id > 0) ! 1
+          SELECT EXISTS (SELECT @, count(*) FROM category) ! 1
+          SELECT EXISTS (SELECT @, generate_series(1, 2)) ! 1
+          SELECT EXISTS (SELECT @, rank() OVER () FROM category) ! 1
+          SELECT EXISTS (SELECT @ UNION ALL SELECT @) ! 1
+          SELECT EXISTS (SELECT @ UNION SELECT @) ! 2
+          SELECT EXISTS (VALUES (@)) ! 1
+          SELECT EXISTS (VALUES (@), (@)) ! 1
+          SELECT EXISTS (WITH w AS (SELECT 1) SELECT @ FROM w) ! 0
+          SELECT EXISTS (WITH w AS (SELECT @) SELECT * FROM w) ! 1
+          SELECT EXISTS (SELECT * FROM (SELECT @) s) ! 1
+          SELECT EXISTS (SELECT @ FROM category FOR UPDATE) ! 1
+          SELECT EXISTS (SELECT DISTINCT @ FROM category ORDER BY 1) ! 0
+          SELECT EXISTS (SELECT @ + c.id FROM category) FROM category c ! 0
+          SELECT EXISTS (SELECT @ + c.id FROM category OFFSET 0) FROM category c ! 3
+          SELECT EXISTS (SELECT c.id FROM category WHERE @ > 0) FROM category c ! 1
+          SELECT EXISTS (SELECT c.id FROM category WHERE @ > 0 OFFSET 0) FROM category c ! 3
+          SELECT EXISTS (SELECT @ FROM category OFFSET 0) FROM category c ! 1
+          SELECT EXISTS (SELECT @ FROM category LIMIT (SELECT 1)) ! 1
+          SELECT EXISTS (SELECT @, @, 1/(id-id), count(*) FROM category GROUP BY id, id LIMIT 0) ! 0
+          SELECT EXISTS (SELECT @, 'a', NULL, count(*) FROM category) ! 1
+          SELECT EXISTS (SELECT FROM category WHERE @ > 0 OFFSET 0) ! 1
+          SELECT count(*) FROM category c WHERE EXISTS (SELECT @, count(*) FROM category d WHERE d.id = c.id) ! 3
+          SELECT count(*) FROM category c WHERE NOT EXISTS (SELECT @ FROM category d WHERE d.id = c.id FOR UPDATE) ! 3
+          SELECT count(*) FROM category c WHERE EXISTS (SELECT * FROM category d WHERE d.id = c.id AND @ > 0 FOR UPDATE) ! 3
+          SELECT count(*) FROM category c WHERE EXISTS (SELECT @, d.* FROM category d WHERE d.id = c.id FOR UPDATE SKIP LOCKED) ! 3
+          SELECT (SELECT n FROM (SELECT @ AS n, c.id, bound FROM category ORDER BY bound) s LIMIT 1) FROM category c ! 1
+          SELECT (SELECT s FROM (SELECT @ AS n, id) s) FROM category ! 3
+          SELECT (SELECT (SELECT i + @) FROM (SELECT id AS i, bound) s) FROM category ! 3
+          SELECT (SELECT n FROM (SELECT @ AS n, id AS i) s WHERE EXISTS (SELECT WHERE i > 0)) FROM category ! 3
+          SELECT (SELECT (WITH w AS MATERIALIZED (SELECT i) SELECT * FROM w) + @ FROM (SELECT id AS i) s) FROM category ! 3
+          SELECT (id, 1) IN (SELECT i, n FROM (SELECT @ AS n, id AS i, bound) s) FROM category ! 3
+          SELECT (SELECT count(*) FROM (SELECT @ AS n, id) s) FROM category ! 1
           """)
   void volatileCallCountIsPostgresqls(String query, int expectedCount) {
     session.execute(
         "CREATE SEQUENCE counter; CREATE TABLE category AS SELECT id, id AS bound FROM generate_series(1, 3) id");
     session.execute(query.replace("@", "nextval('counter')"));
 
-    assertThat(session.query("SELECT currval('counter')")).containsExactly("" + expectedCount);
+    assertThat(session.query("SELECT nextval('counter') - 1")).containsExactly("" + expectedCount);
   }
 
   /**
@@ -205,7 +259,30 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail("The unused output makes the subquery run for each row")
+  @ExpectedToFail("A subquery is correlated before its constants are folded")
+  void foldedReferenceDoesNotCorrelateItsSubquery() {
+    volatileCallCountIsPostgresqls("SELECT (SELECT @ WHERE true OR id > 0) FROM category", 1);
+  }
+
+  @Test
+  @ExpectedToFail("EXISTS evaluates only volatile outputs, and an uncorrelated subquery is stable")
+  void existsWithAnOffsetEvaluatesASubqueryOfItsOutput() {
+    volatileCallCountIsPostgresqls("SELECT EXISTS (SELECT (SELECT @) FROM category OFFSET 0)", 1);
+  }
+
+  @Test
+  @ExpectedToFail("A function with outer arguments runs again whenever its neighbor does")
+  void functionOfRowsFromRunsOnlyForItsOwnOuterRows() {
+    volatileCallCountIsPostgresqls(
+        """
+        SELECT (SELECT count(*) FROM category d,
+          ROWS FROM (generate_series(d.id, 2), generate_series(c.id, c.id + 0 * @)) f)
+        FROM category c
+        """,
+        3);
+  }
+
+  @Test
   void unusedOutputDoesNotCorrelateItsSubquery() {
     session.execute("CREATE SEQUENCE counter");
 

@@ -1,6 +1,7 @@
 package dev.quorate.sql.binder;
 
 import dev.quorate.sql.expression.Scalar;
+import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.LogicalNode;
 import java.util.List;
 
@@ -15,5 +16,9 @@ record BoundQuery(LogicalNode node, List<BoundColumn> columns, Lockable lockable
 
   List<Scalar> getValues() {
     return BoundColumn.getValues(columns);
+  }
+
+  boolean hasSideEffects() {
+    return node.hasSideEffects() || getValues().stream().anyMatch(Scalars::isVolatile);
   }
 }

@@ -80,10 +80,20 @@ final class SelectBinder {
     SelectBinder binder = bindFrom(query, select, outer);
     BoundQuery bound = QueryBinder.resolveUnknownColumns(binder.bindClauses(select), outer);
     if (binder.existenceRows == null || !binder.keepsFirstRow()) {
-      return Subquery.createExists(bound.node(), false);
+      return Subquery.createExists(projectOutputs(bound, outer), false);
     }
     return Subquery.createExists(
         binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
+  }
+
+  /** The outputs that EXISTS keeps make their volatile calls, and can correlate it. */
+  private static LogicalNode projectOutputs(BoundQuery query, Scope scope) {
+    if (!query.hasSideEffects() || !usesPostgresqlCallCounts(scope)) {
+      return query.node();
+    }
+    List<Scalar> values = query.getValues();
+    return LogicalNode.createProject(
+        query.node(), values.stream().map(scope.statement.slots::allocateFor).toList(), values);
   }
 
   private static SelectBinder bindFrom(Query query, Query.Select select, Scope outer) {
@@ -200,14 +210,14 @@ final class SelectBinder {
   private void addSetCalls(UnaryOperator<Scalar> toGrouped, List<Scalar> values) {
     if (!scope.level.setCalls.isEmpty()) {
       plan.addSetCalls(toGrouped);
-      if (makesDiscardedCalls()) {
+      if (usesPostgresqlCallCounts(scope)) {
         plan.repeatVolatileValuesAtSetEnd(values);
       }
     }
   }
 
   /** A replay on a node of an earlier release must draw the same sequence values. */
-  private boolean makesDiscardedCalls() {
+  static boolean usesPostgresqlCallCounts(Scope scope) {
     return scope.statement.context.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5);
   }
 
@@ -437,7 +447,7 @@ final class SelectBinder {
     int explicitKeyCount = order.size();
     order.addAll(OrderKey.createAscending(List.copyOf(unsortedKeys)));
     materializeOrder();
-    if (explicitKeyCount == 0 && makesDiscardedCalls()) {
+    if (explicitKeyCount == 0 && usesPostgresqlCallCounts(scope)) {
       evaluateVolatileOutputs();
     }
     plan.addSort(order);

@@ -7,15 +7,25 @@ import dev.quorate.sql.executor.Subplan;
 import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.planner.Subquery;
+import dev.quorate.sql.planner.UnusedOutputs;
 import java.util.List;
 
 /** Binds the subqueries that appear in expressions. */
 final class Subqueries {
   private Subqueries() {}
 
+  /** As in PostgreSQL, an unused output of a derived table does not repeat a side effect. */
   static BoundQuery bindQuery(Query query, Scope scope) {
     requireSubqueriesAllowed(scope);
-    return QueryBinder.resolveUnknownColumns(QueryBinder.bindQuery(query, scope), scope);
+    BoundQuery bound =
+        QueryBinder.resolveUnknownColumns(QueryBinder.bindQuery(query, scope), scope);
+    if (!bound.hasSideEffects() || !SelectBinder.usesPostgresqlCallCounts(scope)) {
+      return bound;
+    }
+    return new BoundQuery(
+        UnusedOutputs.removeFrom(bound.node(), Scalars.getSlots(bound.getValues())),
+        bound.columns(),
+        bound.lockable());
   }
 
   private static void requireSubqueriesAllowed(Scope scope) {

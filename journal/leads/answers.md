@@ -1,11 +1,14 @@
-# Known wrong answers that remain
+# Leads on wrong answers
 
-"Read" means that only the code was checked.
-
-| Lead | Verdict |
-|---|---|
-| A changed policy does not apply to an open snapshot | No fix. Read. A reader is serialized before the change, so the snapshot's policy is its right one. [The new policy on old rows](../bugs/open-snapshot-keeps-policy.md) is not serializable, and 40001 would fail a reader for a conflict |
-| An unused output correlates its subquery | Open. Read. The planner removes unused outputs after it has decided on correlation. Deciding earlier needs every slot that each kind of node reads, and one omission would cache a correlated result |
-| Table statistics count reruns | Open. Read. Taking back an attempt's counts needs a record for each written table of every statement |
-| A prepared statement uses a later temporary table | Unchanged: [PostgreSQL's choice depends on timing](../bugs/prepared-statement-follows-temporary-table.md) |
-| Other time zone rules change generated values; a moved row reruns a READ COMMITTED statement; an earlier key from text to `regclass` | Not tried |
+| Lead | Verdict | Evidence |
+|---|---|---|
+| A READ COMMITTED statement runs again for a row in another partition (KW12) | Fixed | 40001, as in PostgreSQL. [Entry](../bugs/moved-row-reruns-read-committed.md) |
+| It runs again for a key that changed in a spilled commit, or beyond the history limit (KW12) | Fixed for the last 40,000 changes | The same |
+| A nested or correlated `NOT EXISTS` is tested again (KW4) | Fixed earlier | `KnownDifferencesTest.nestedNotExistsIsNotRecheckedAfterALockWait` and `LockWaitVariantsTest` pass. Above a barrier it is tested again by design |
+| A union of constants in `WITH`, `MERGE` or an outer join keeps its row | Fixed, except beside a relation | [Entry](../bugs/union-of-constants-keeps-its-row.md) |
+| The number of volatile calls (KW5) | Fixed for 57 of 62 forms | [Entry](../bugs/subquery-outputs-change-call-count.md) |
+| A definition keeps an operand's domain | Open; read, with no fifth attempt | The remaining design writes a cast to the base type into each new definition. That repeats two bugs of [the third attempt](../bugs/definition-keeps-operand-domain.md): a literal that `BETWEEN` shares, and a partition whose check no longer equals its parent's |
+| A prepared statement uses a later temporary table (KW9) | Open; no attempt | [PostgreSQL gives the same result](values.md) once autovacuum has run, with no other input |
+| Statistics count reruns (KW20) | Open; designed, not built | `CounterRowsTest` counts 1,129 for 1,001 rows. Counts for each attempt would add work to every short statement, and a statement that the coordinator executes again would still count on two nodes |
+| An earlier foreign key from text to `regclass` gets orphans (KW17) | Open; reproduced | `EarlierForeignKeyTest`. Refusing the rename would not close it, since the search path also decides what the text denotes |
+| Other time zone rules change generated values (KW8) | Open; reproduced | `TimeZoneDataTest.otherRulesKeepCommittedGeneratedValues`. Keeping the values admits duplicates, and rules that the cluster stores would be a new format |

@@ -7,8 +7,22 @@ import dev.quorate.sql.TestSession;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CounterRowsTest {
+  @Test
+  @ExpectedToFail("The attempt on an event loop is discarded, but its counts stay")
+  void discardedAttemptIsNotCounted(@TempDir Path directory) {
+    try (TestDatabase database = new TestDatabase(directory);
+        TestSession session = database.connect()) {
+      session.execute("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (0)");
+      session.execute("INSERT INTO item SELECT generate_series(1, 1000)");
+
+      assertThat(session.query("SELECT n_tup_ins FROM pg_stat_user_tables"))
+          .containsExactly("1001");
+    }
+  }
+
   @Test
   void eachKindOfAccessIsCounted(@TempDir Path directory) {
     try (TestDatabase database = new TestDatabase(directory);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A JDK with other rules is simulated by editing the catalog: the entries are computed for Tokyo,
@@ -148,6 +149,21 @@ class TimeZoneDataTest {
         .containsExactly("2024-01-01 03:30:00");
     assertThat(session.getSqlState(duplicate)).isEqualTo("23505");
     assertThat(Migration.listNotices(CatalogRecords.readCatalog(database))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Each coordinator computes with the rules of its own JDK")
+  void otherRulesKeepCommittedGeneratedValues() {
+    session.execute(
+        """
+        ALTER TABLE event
+        ADD local_time timestamp GENERATED ALWAYS AS (happened AT TIME ZONE 'Asia/Tokyo') STORED
+        """);
+    replaceTokyoWithTehran();
+    database.migrate();
+
+    assertThat(session.query("SELECT local_time FROM event WHERE id = 0"))
+        .containsExactly("2024-01-01 09:00:00");
   }
 
   @Test

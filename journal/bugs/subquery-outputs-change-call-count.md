@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** PostgreSQL removes a derived table's unused outputs before it finds the outer references. It drops the select list of `EXISTS` only without aggregates, windows, set-returning calls, `HAVING`, `OFFSET` and locks.
 
-**Fix.** From cluster version 5, `UnusedOutputs` removes them from a subquery with side effects, and such an `EXISTS` keeps its outputs. Of 62 forms that were compared with PostgreSQL 15 and 18, five still differ:
+**Fix.** From cluster version 5, `UnusedOutputs` removes them from a subquery with side effects, and such an `EXISTS` keeps its outputs. Of 63 forms that were compared with PostgreSQL 15 and 18, five still differ:
 
 | Forms | Why they stay |
 |---|---|
@@ -16,7 +16,7 @@ Status: open
 | An uncorrelated subquery in the outputs of `EXISTS` | It counts as stable, so nothing evaluates it |
 | Two of `ROWS FROM` | PostgreSQL calls a function again for each row of the relation that it reads, also an equal one. The cache of a call can compare only values, so it would omit calls |
 
-The removal stops at a join, where an unused lateral reference still repeats the calls in PostgreSQL. An `EXISTS` with `WITH` is bound on another path, and keeps no outputs.
+The removal stops at a join, where an unused lateral reference still repeats the calls in PostgreSQL.
 
 **Cost.** None for a subquery without side effects.
 

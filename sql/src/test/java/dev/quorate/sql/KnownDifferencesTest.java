@@ -107,6 +107,7 @@ class KnownDifferencesTest extends DatabaseTest {
           SELECT EXISTS (VALUES (@)) ! 1
           SELECT EXISTS (VALUES (@), (@)) ! 1
           SELECT EXISTS (WITH w AS (SELECT 1) SELECT @ FROM w) ! 0
+          SELECT EXISTS (WITH w AS (SELECT 1) SELECT @, count(*) FROM w) ! 1
           SELECT EXISTS (WITH w AS (SELECT @) SELECT * FROM w) ! 1
           SELECT EXISTS (SELECT * FROM (SELECT @) s) ! 1
           SELECT EXISTS (SELECT @ FROM category FOR UPDATE) ! 1

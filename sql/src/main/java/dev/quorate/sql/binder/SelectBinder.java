@@ -86,6 +86,15 @@ final class SelectBinder {
         binder.scope.level.addRunCounter(binder.existenceRows), select.where() != null);
   }
 
+  /** Is {@link #bindExists} for the body of a query with WITH, which is never a join. */
+  static BoundQuery bindExistsUnderWith(Query query, Query.Select select, Scope outer) {
+    SelectBinder binder = bindFrom(query, select, outer);
+    BoundQuery bound = QueryBinder.resolveUnknownColumns(binder.bindClauses(select), outer);
+    return binder.existenceRows != null && binder.keepsFirstRow()
+        ? bound
+        : new BoundQuery(projectOutputs(bound, outer), bound.columns(), bound.lockable());
+  }
+
   /** The outputs that EXISTS keeps make their volatile calls, and can correlate it. */
   private static LogicalNode projectOutputs(BoundQuery query, Scope scope) {
     if (!query.hasSideEffects() || !usesPostgresqlCallCounts(scope)) {

@@ -45,11 +45,21 @@ final class Subqueries {
 
   static Scalar bindExists(Query query, Scope scope) {
     requireSubqueriesAllowed(scope);
-    return limitRuns(
-        query.with() == null && query.body() instanceof Query.Select select
-            ? SelectBinder.bindExists(query, select, scope)
-            : Subquery.createExists(bindQuery(query, scope).node(), false),
-        scope);
+    return limitRuns(createExists(query, scope), scope);
+  }
+
+  private static Subquery createExists(Query query, Scope scope) {
+    if (!(query.body() instanceof Query.Select select)) {
+      return Subquery.createExists(bindQuery(query, scope).node(), false);
+    }
+    if (query.with() == null) {
+      return SelectBinder.bindExists(query, select, scope);
+    }
+    scope.statement.context.chargeWork(1);
+    BoundQuery bound =
+        CteBinding.bindUnderWith(
+            query.with(), scope, inner -> SelectBinder.bindExistsUnderWith(query, select, inner));
+    return Subquery.createExists(bound.node(), false);
   }
 
   static Scalar bindArray(Query query, Scope scope) {

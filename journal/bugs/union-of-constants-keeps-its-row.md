@@ -16,6 +16,8 @@ Of 51 more statements that were compared with PostgreSQL 15 and 18, two differ. 
 `INSERT` action, where PostgreSQL inserts a source row that still matches; with an equality it does not. A union of a table and constants also keeps its row, since the
 recheck does not know which branch gave it.
 
+Of 600 random statements with such joins, 17 differ from PostgreSQL 15, all in one way: its `UPDATE` stores the new constant, but `RETURNING` of the union's column gives the old one. That was not copied.
+
 **Cost.** At SERIALIZABLE, such a statement runs again after any change of a column that its conditions read.
 
 **Test.** `KnownDifferencesTest.joinWithAUnionOfConstantsMatchesAgainAfterALockWait`. `unionOfATableAndAConstantMatchesAgainAfterALockWait` and

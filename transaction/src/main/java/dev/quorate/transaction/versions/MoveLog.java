@@ -19,7 +19,7 @@ final class MoveLog {
   /** The limit of the log, and so of one transaction: about 40,000 moves with short keys. */
   private static final long MAX_BYTES = 4 << 20;
 
-  private static final int MOVE_OVERHEAD_BYTES = 80;
+  private static final long MOVE_OVERHEAD_BYTES = 80;
 
   /** The moves of one transaction, in write order. They have no sequence number yet. */
   static final class Moves {

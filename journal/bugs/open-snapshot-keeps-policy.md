@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Policies and views are part of the snapshot's catalog.
 
-**Fix.** The next statement gets 40001 if the change may hide rows from its role (`LaterRowFilters`): row security starts to apply, a permissive policy is gone, a restrictive one is new,
+**Fix.** The next statement gets 40001 if the change may hide rows from its role (`LaterRowFilters`): row security starts to apply, a permissive policy is gone, a restrictive one is new, a policy uses a replaced view or routine,
 or a view is replaced whose sources the role cannot read in full. Policies are compared by their conditions, so one that is dropped and created again fails no one.
 A plan from the snapshot's own catalog is not reused then. On the coordinator, a created or dropped policy now counts as a change of privileges.
 
@@ -19,7 +19,7 @@ A plan from the snapshot's own catalog is not reused then. On the coordinator, a
 - A wait for all open readers lets any follower's idle session block DDL.
 - The error itself was rejected at first, since it fails a reader. But a `REVOKE` does too, and an idle transaction could read hidden rows without bound.
 
-**What remains.** A replaced function that a policy or view calls keeps its snapshot's body, and an open cursor its plan.
+**What remains.** Any other replaced function keeps its snapshot's body, and an open cursor its plan. So does one that a policy reaches only by dynamic SQL.
 
 **Cost.** A reader that is subject to the changed policy or view gets 40001, where PostgreSQL's continues. Exempt roles and other tables are not affected.
 

@@ -12,29 +12,64 @@ import org.jspecify.annotations.Nullable;
  * would not be serializable, and the old one would show rows that are hidden now, so {@link
  * NameResolver} refuses a statement that such a change may restrict.
  *
- * @param changedOids the tables with other policies, and the views with another definition
+ * @param changedOids the views with another definition, the policies that use such a view or a
+ *     replaced routine, and the tables with those or with other policies
  */
 record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
   /** Returns null if no policy or view of {@code original} differs in {@code later}. */
   static @Nullable LaterRowFilters find(Catalog original, Catalog later) {
     Set<Integer> oids = new HashSet<>();
-    for (Table table : original.list(Table.class)) {
-      Table successor = later.find(Table.class, table.oid());
-      if (successor != null
-          && successor.acl().rowSecurity().contains(Acl.RowSecurity.ENABLED)
-          && !(table.acl().rowSecurity().equals(successor.acl().rowSecurity())
-              && Set.copyOf(original.getPolicies(table.oid()))
-                  .equals(Set.copyOf(later.getPolicies(table.oid()))))) {
-        oids.add(table.oid());
-      }
-    }
     for (ViewDefinition view : original.list(ViewDefinition.class)) {
       ViewDefinition successor = later.find(ViewDefinition.class, view.oid());
       if (successor != null && !view.isHidden() && !describe(view).equals(describe(successor))) {
         oids.add(view.oid());
       }
     }
+    oids.addAll(listAffectedPolicyOids(original, later, oids));
+    for (Table table : original.list(Table.class)) {
+      Table successor = later.find(Table.class, table.oid());
+      if (successor != null
+          && successor.acl().rowSecurity().contains(Acl.RowSecurity.ENABLED)
+          && !(table.acl().rowSecurity().equals(successor.acl().rowSecurity())
+              && Set.copyOf(original.getPolicies(table.oid()))
+                  .equals(Set.copyOf(later.getPolicies(table.oid())))
+              && original.getPolicies(table.oid()).stream().map(Policy::oid).noneMatch(oids::contains))) {
+        oids.add(table.oid());
+      }
+    }
     return oids.isEmpty() ? null : new LaterRowFilters(later, oids);
+  }
+
+  private static List<Integer> listAffectedPolicyOids(
+      Catalog original, Catalog later, Set<Integer> changedViewOids) {
+    Set<Integer> replacedOids = new HashSet<>(changedViewOids);
+    for (RoutineDefinition routine : original.list(RoutineDefinition.class)) {
+      RoutineDefinition successor = later.find(RoutineDefinition.class, routine.oid());
+      if (successor != null && !successor.body().source().equals(routine.body().source())) {
+        replacedOids.add(routine.oid());
+      }
+    }
+    return replacedOids.isEmpty()
+        ? List.of()
+        : original.list(Policy.class).stream()
+            .filter(policy ->
+                policy.listConditionOids().stream()
+                    .anyMatch(oid -> usesAny(original, oid, replacedOids, new HashSet<>())))
+            .map(Policy::oid)
+            .toList();
+  }
+
+  /** Returns whether {@code relationOid} is a view that is, reads or calls one of {@code oids}. */
+  private static boolean usesAny(
+      Catalog catalog, int relationOid, Set<Integer> oids, Set<Integer> visitedOids) {
+    ViewDefinition view = catalog.find(ViewDefinition.class, relationOid);
+    return view != null
+        && visitedOids.add(relationOid)
+        && (oids.contains(relationOid)
+            || RoutineCalls.findReachable(catalog, view.query()).stream()
+                .anyMatch(routine -> oids.contains(routine.oid()))
+            || view.references().stream()
+                .anyMatch(reference -> usesAny(catalog, reference.oid(), oids, visitedOids)));
   }
 
   boolean hasChanged(Relation relation) {
@@ -50,14 +85,16 @@ record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
 
   /**
    * Returns whether the later policies of {@code role} for {@code command} lack a permissive one of
-   * {@code original}, or have a further restrictive one.
+   * {@code original}, have a further restrictive one, or use a replaced view or routine.
    */
   boolean mayRestrict(Catalog original, Role role, Table table, Command command) {
     if (!appliesTo(role, table)) {
       return false;
     }
     Role successor = later.get(Role.class, role.oid());
-    return !describePolicies(later, successor, table, command, true)
+    return NameResolver.listPolicies(original, role, table, command).stream()
+            .anyMatch(policy -> changedOids.contains(policy.oid()))
+        || !describePolicies(later, successor, table, command, true)
             .containsAll(describePolicies(original, role, table, command, true))
         || !describePolicies(original, role, table, command, false)
             .containsAll(describePolicies(later, successor, table, command, false));

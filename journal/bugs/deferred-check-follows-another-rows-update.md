@@ -20,9 +20,10 @@ The final run is unchanged, so the order still decides only which transactions f
 | Partitioned | 29 | 1 |
 | `NOT VALID` foreign key | 55 | 1 |
 
-**Still open** is that one: during `SET CONSTRAINTS ... IMMEDIATE`, PostgreSQL checks a child at once when a trigger updates its other columns.
-Rows that are not tracked keep the earlier rule.
+In that one, a trigger updated a child's other columns during `SET CONSTRAINTS ... IMMEDIATE`, and PostgreSQL checked the child at once. With the same check, 2,000 transactions on each table had no difference.
+
+**Still open** for the rows that are not tracked, which keep the earlier rule. Tracking all would cost every user of deferred keys memory, and shrink the largest load.
 
 **Cost.** 160 bytes and the key for each deferred child, only in a database with a deferrable trigger, and only up to 5% of the transaction's memory limit.
 
-**Test.** `ScriptTest` with `deferred-order.sql`, and `RoutineKnownIssuesTest.deferredCheckPrecedesALaterTriggerDespiteAnotherRowsUpdate`. Its `triggersUpdateChecksItsRowDuringSetConstraints` is expected to fail.
+**Test.** `ScriptTest` with `deferred-order.sql`, and `RoutineKnownIssuesTest.deferredCheckPrecedesALaterTriggerDespiteAnotherRowsUpdate`. Its `triggersUpdateChecksItsRowDuringSetConstraints` has the second case, and `deferredCheckPrecedesATriggerThatIsCreatedLater` is expected to fail.

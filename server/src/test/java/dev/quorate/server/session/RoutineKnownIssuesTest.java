@@ -109,7 +109,6 @@ class RoutineKnownIssuesTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("An update that keeps the reference leaves no check of its own")
   void triggersUpdateChecksItsRowDuringSetConstraints() throws IOException {
     client.query(
         """
@@ -126,6 +125,28 @@ class RoutineKnownIssuesTest extends WireSessionTest {
                 """
                 INSERT INTO request VALUES ('UPDATE part SET note = NULL'), ('INSERT INTO item VALUES (2)');
                 INSERT INTO part VALUES ('', 2); SET CONSTRAINTS ALL IMMEDIATE
+                """))
+        .contains("E(23503)");
+  }
+
+  @Test
+  @ExpectedToFail("A child is tracked only if a deferrable trigger exists when it is written")
+  void deferredCheckPrecedesATriggerThatIsCreatedLater() throws IOException {
+    client.query(
+        """
+        CREATE TABLE part (id int, item_id int REFERENCES item DEFERRABLE INITIALLY DEFERRED);
+        CREATE FUNCTION add_item() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO item VALUES (2); RETURN NULL; END $$;
+        CREATE TABLE request (id int)
+        """);
+
+    assertThat(
+            client.query(
+                """
+                INSERT INTO part VALUES (1, NULL), (2, 2);
+                CREATE CONSTRAINT TRIGGER adds AFTER INSERT ON request DEFERRABLE INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION add_item();
+                INSERT INTO request VALUES (1); DELETE FROM part WHERE id = 1
                 """))
         .contains("E(23503)");
   }

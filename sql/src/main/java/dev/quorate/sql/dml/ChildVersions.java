@@ -49,6 +49,10 @@ final class ChildVersions {
         });
   }
 
+  boolean isTracked(byte[] rowKey) {
+    return !versionsByKey.isEmpty() && versionsByKey.containsKey(new Key(rowKey));
+  }
+
   /** Records that the row {@code oldKey} now has {@code newKey}, or is gone if that is null. */
   void recordReplacement(SessionState session, byte[] oldKey, byte @Nullable [] newKey) {
     Version version = versionsByKey.isEmpty() ? null : versionsByKey.get(new Key(oldKey));

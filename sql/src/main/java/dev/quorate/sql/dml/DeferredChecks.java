@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,6 +191,26 @@ public final class DeferredChecks implements SessionState.Resource {
           pending.staleCountsByList.put(checks, checks.size());
         }
       });
+    }
+  }
+
+  /**
+   * Follows the update of a tracked child during the triggers of SET CONSTRAINTS. As in PostgreSQL,
+   * a key that is now immediate is checked even if its columns are unchanged.
+   */
+  static void recheckUpdatedChild(
+      ExecutionContext context, Table table, byte[] key, Supplier<StoredRow> wholeRow) {
+    SessionState session = context.getSession();
+    DeferredChecks pending = session.findResource(DeferredChecks.class);
+    if (pending == null || !pending.childVersions.isTracked(key)) {
+      return;
+    }
+    for (Constraint.ForeignKey foreignKey : table.getConstraints(Constraint.ForeignKey.class)) {
+      if (pending.checksByConstraint.containsKey(new ConstraintId(table.oid(), foreignKey.oid()))
+          && !isDeferred(session, table, foreignKey)) {
+        new ForeignKeyEnforcer(context.getCatalog(), table, foreignKey)
+            .checkReferencingRow(context, wholeRow.get());
+      }
     }
   }
 

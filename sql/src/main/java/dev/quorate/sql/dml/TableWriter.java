@@ -465,6 +465,13 @@ public abstract sealed class TableWriter permits RowInserter, RowUpdater, RowDel
           foreignKey.checkUpdatedReferencingRow(context, before, after, isRewrite);
         }
       }
+      if (before != null && hasDeferrableForeignKey) {
+        DeferredChecks.recheckUpdatedChild(
+            context,
+            table,
+            after.key(),
+            () -> new StoredRow(after.key(), after.value(), codec.decode(after.value())));
+      }
     }
   }
 }

@@ -33,7 +33,9 @@ record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
           && !(table.acl().rowSecurity().equals(successor.acl().rowSecurity())
               && Set.copyOf(original.getPolicies(table.oid()))
                   .equals(Set.copyOf(later.getPolicies(table.oid())))
-              && original.getPolicies(table.oid()).stream().map(Policy::oid).noneMatch(oids::contains))) {
+              && original.getPolicies(table.oid()).stream()
+                  .map(Policy::oid)
+                  .noneMatch(oids::contains))) {
         oids.add(table.oid());
       }
     }

@@ -30,7 +30,7 @@ final class ReadAccessLosses {
         before.list(Role.class).stream()
             .filter(role ->
                 !(role.superuser()
-                    && after.find(Role.class, role.oid()) instanceof Role successor
+                    && after.find(CatalogObject.class, role.oid()) instanceof Role successor
                     && successor.superuser()))
             .toList();
     Set<Integer> memberOids =

@@ -1,5 +1,6 @@
 package dev.quorate.transaction;
 
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,14 @@ public interface SchemaOperations {
 
   default @Nullable Object findSchemaEdits() {
     return null;
+  }
+
+  /**
+   * Returns the table prefixes of the keys that have been put or deleted since the last call. The
+   * caller must log them next, since a rollback of that write also undoes the call.
+   */
+  default List<byte[]> takeWrittenPrefixes() {
+    return List.of();
   }
 
   /** Makes the commit give the schema a new version. It takes the lock for the commit. */

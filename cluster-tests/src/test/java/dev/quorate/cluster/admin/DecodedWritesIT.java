@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** A stream has the writes that take another path than a short transaction's. */
@@ -93,6 +95,60 @@ class DecodedWritesIT {
       IntStream.range(0, changes.size())
           .forEach(index -> assertThat(changes.get(index)).isEqualTo(expected.get(index)));
     }
+  }
+
+  /** Each character of {@code steps} is a statement; the result is an error or a row count. */
+  @ParameterizedTest
+  @CsvSource({
+    "DWSC, 42704",
+    "SDWC, 42704",
+    "D/SWC, 42704",
+    "DWRSC, 42704",
+    "SDW(C)C, 42704",
+    "WD(WS)SRCW, 2"
+  })
+  void spilledTransactionHidesNoWriteBetweenTwoPublications(String steps, String expected)
+      throws Exception {
+    String createPublication = "CREATE PUBLICATION everything FOR TABLE item";
+    runSql(cluster, 1, "CREATE TABLE item (id int); CREATE TABLE filler (label text)");
+    runSql(cluster, 1, createPublication);
+    runSql(cluster, 1, CREATE_SLOT);
+    int coordinatorId = cluster.waitForCoordinator();
+    List<Path> oldStores = listStores(coordinatorId);
+    try (Connection connection = cluster.connect(coordinatorId);
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; INSERT INTO filler VALUES ('prevents a bulk load')");
+      for (char step : steps.toCharArray()) {
+        statement.execute(
+            switch (step) {
+              case 'D' -> "DROP PUBLICATION everything";
+              case 'C' -> createPublication;
+              case 'W' -> "INSERT INTO item VALUES (1)";
+              case 'R' -> "ALTER TABLE item ALTER id TYPE bigint";
+              case 'S' -> "INSERT INTO filler SELECT lpad('', 50000) FROM generate_series(1, 1000)";
+              case '(' -> "SAVEPOINT attempt";
+              case ')' -> "ROLLBACK TO attempt";
+              case '/' -> "COMMIT; BEGIN";
+              default -> throw new IllegalArgumentException("unknown step " + step);
+            });
+      }
+      assertThat(listStores(coordinatorId)).anyMatch(store -> !oldStores.contains(store));
+      statement.execute("COMMIT");
+    }
+    String result;
+    try {
+      result =
+          runSql(
+              cluster,
+              1,
+              """
+              SELECT count(*) FROM pg_logical_slot_get_binary_changes('billing', NULL, NULL,
+                'proto_version', '1', 'publication_names', 'everything') WHERE get_byte(data, 0) = 73\
+              """);
+    } catch (SQLException e) {
+      result = e.getSQLState();
+    }
+    assertThat(result).isEqualTo(expected);
   }
 
   /** Lists the RocksDB instances of a node. A spilled transaction has its own. */

@@ -210,6 +210,8 @@ final class LogDecoder {
       switch (annotation.kind()) {
         case CATALOG_RECORD -> pendingRecords.put(annotation.number(), annotation.content());
         case CATALOG_NUMBER -> catalogNumber = annotation.number();
+        case WRITTEN_STORAGE ->
+            checkRowWrites(isSent ? UnpublishedWrites.decodeStorageIds(annotation) : null);
         default -> {
           if (isSent) {
             applyPendingRecords(true);

@@ -145,7 +145,7 @@ final class PgOutputEncoder {
           encodeMessage(position, annotation);
         }
       }
-      case CATALOG_RECORD, CATALOG_NUMBER ->
+      case CATALOG_RECORD, CATALOG_NUMBER, WRITTEN_STORAGE ->
           throw new IllegalArgumentException(annotation.kind() + " is no change to send");
     }
   }

@@ -3,6 +3,7 @@ package dev.quorate.server.logical;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Index;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.codec.Annotation;
 import dev.quorate.sql.codec.KeySpace;
 import dev.quorate.transaction.ReservedKeys;
 import dev.quorate.transaction.apply.Change;
@@ -42,6 +43,15 @@ final class UnpublishedWrites {
           }
         });
     return idsByIndex;
+  }
+
+  /** Returns the content of a {@link Annotation.Kind#WRITTEN_STORAGE}. */
+  static Set<Integer> decodeStorageIds(Annotation annotation) {
+    Set<Integer> storageIds = new HashSet<>();
+    for (ByteBuffer input = ByteBuffer.wrap(annotation.content()); input.hasRemaining(); ) {
+      storageIds.add(input.getInt());
+    }
+    return storageIds;
   }
 
   static List<Table> listWrittenTables(Catalog catalog, Set<Integer> storageIds) {

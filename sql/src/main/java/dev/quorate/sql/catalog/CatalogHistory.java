@@ -55,6 +55,9 @@ public final class CatalogHistory {
   /** Logs the new records of {@code changedOids}, ahead of the rows that are written under them. */
   static void annotate(Transaction transaction, Catalog after, Set<Integer> changedOids) {
     if (isEnabled(transaction, after)) {
+      if (after.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+        annotateWrittenStorage(transaction);
+      }
       for (int oid : changedOids) {
         Annotation.write(
             transaction,
@@ -63,6 +66,17 @@ public final class CatalogHistory {
             encodeRecord(StoredRecord.findObject(after, oid)));
       }
     }
+  }
+
+  /** A spilled transaction logs its rows last, which hides under which catalog it wrote them. */
+  private static void annotateWrittenStorage(Transaction transaction) {
+    List<byte[]> prefixes =
+        transaction.takeWrittenPrefixes().stream()
+            .filter(KeySpace.DATA::contains)
+            .toList();
+    ByteBuffer ids = ByteBuffer.allocate(prefixes.size() * Integer.BYTES);
+    prefixes.forEach(prefix -> ids.putInt(KeySpace.getId(prefix)));
+    Annotation.write(transaction, Annotation.Kind.WRITTEN_STORAGE, 0, ids.array());
   }
 
   private static boolean isEnabled(Transaction transaction, Catalog after) {

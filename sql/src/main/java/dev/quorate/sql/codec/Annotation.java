@@ -33,7 +33,12 @@ public record Annotation(Kind kind, int number, byte[] content) {
     /** The new record of the catalog object with that number; empty for a deletion. */
     CATALOG_RECORD,
     /** The history number that the transaction gives the catalog. */
-    CATALOG_NUMBER
+    CATALOG_NUMBER,
+    /**
+     * Precedes the records of a schema change. The content has the storage IDs that were written
+     * since the transaction's previous one. It needs cluster version 5.
+     */
+    WRITTEN_STORAGE
   }
 
   private static final int HEADER_BYTES = 1 + Integer.BYTES;

@@ -24,6 +24,7 @@ import dev.quorate.transaction.versions.RowEntry;
 import dev.quorate.transaction.versions.SkippingRead;
 import dev.quorate.transaction.versions.Snapshot;
 import dev.quorate.transaction.versions.WriteSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -357,6 +358,11 @@ abstract sealed class KeyAccessTransaction extends BaseTransaction
     }
     writes.write(
         coordinator.rows.acquire(locks, new Key(key), LockModes.UPDATE), changedMask, value);
+  }
+
+  @Override
+  public List<byte[]> takeWrittenPrefixes() {
+    return writes.takeWrittenPrefixes();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.quorate.transaction.versions;
 
 import dev.quorate.replication.EventStatus;
 import dev.quorate.transaction.ReservedKeys;
+import dev.quorate.transaction.SchemaOperations;
 import dev.quorate.transaction.TermLog;
 import dev.quorate.transaction.TransactionException;
 import dev.quorate.transaction.TransactionException.Reason;
@@ -66,6 +67,9 @@ public final class WriteSet {
 
   /** The deletion of a row that the next write stores under another key. */
   private @Nullable Version unfinishedMove;
+
+  /** Null until a spill or {@link #takeWrittenPrefixes}. */
+  private @Nullable WrittenTables writtenTables;
 
   /** How many of the logged changes came from disk, or -1 while the spilled ones are unlogged. */
   private int loggedSpilledCount;
@@ -153,6 +157,22 @@ public final class WriteSet {
     encodedBytes += Payload.getEncodedSize(change);
   }
 
+  /** See {@link SchemaOperations#takeWrittenPrefixes}. */
+  public List<byte[]> takeWrittenPrefixes() {
+    return updateWrittenTables().takePrefixes();
+  }
+
+  /** Each spill calls it, so the changes that it has yet to record are on the heap. */
+  private WrittenTables updateWrittenTables() {
+    if (writtenTables == null) {
+      writtenTables = new WrittenTables();
+    }
+    int startIndex = offsets.toListIndex(writtenTables.getEndPosition());
+    writtenTables.recordChanges(
+        changes.subList(startIndex, changes.size()));
+    return writtenTables;
+  }
+
   public void expose() {
     exposedCount = size();
   }
@@ -231,6 +251,9 @@ public final class WriteSet {
     if (spilled != null) {
       spilled.truncateChanges(keptCount);
       offsets = offsets.truncate(keptCount);
+    }
+    if (writtenTables != null) {
+      writtenTables.truncate(keptCount);
     }
     while (size() > keptCount) {
       release(changes.removeLast());
@@ -311,6 +334,7 @@ public final class WriteSet {
 
   /** Follows a complete spill. */
   public void removeSpilledChanges() {
+    updateWrittenTables();
     index = null;
     indexedCount = 0;
     for (Change change : changes.reversed()) {

@@ -27,6 +27,7 @@ final class CommitCuttingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicReference<Cut> nextCut = new AtomicReference<>();
   private final AtomicBoolean simulatesOverload = new AtomicBoolean();
+  private final AtomicBoolean cutsEffectNotice = new AtomicBoolean();
   private volatile boolean refusesConnections;
 
   CommitCuttingProxy(int nodePort) throws IOException {
@@ -60,6 +61,11 @@ final class CommitCuttingProxy implements AutoCloseable {
     nextCut.set(cut);
   }
 
+  /** Cuts the connection instead of passing the next notice of an immediate effect. */
+  void cutNextEffectNotice() {
+    cutsEffectNotice.set(true);
+  }
+
   boolean hasCut() {
     return nextCut.get() == null;
   }
@@ -88,6 +94,9 @@ final class CommitCuttingProxy implements AutoCloseable {
             && nextCut.compareAndSet(Cut.LATE_REQUEST, null)) {
           source.close();
           Thread.sleep(LATE_REQUEST_DELAY_MILLIS);
+        }
+        if (text.contains("immediate_effect_id") && cutsEffectNotice.compareAndSet(true, false)) {
+          return;
         }
         if (text.contains("C23514\0") && simulatesOverload.compareAndSet(true, false)) {
           text = text.replace("C23514\0", "C53000\0");

@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgStatement;
@@ -590,14 +591,26 @@ class JdbcWrapperIT {
         CREATE SEQUENCE hidden_counter;
         CREATE FUNCTION set_counter() RETURNS int LANGUAGE plpgsql
           AS $$BEGIN RETURN setval('hidden_counter', 5); END$$;
-        CREATE VIEW counter_view AS SELECT setval('hidden_counter', 5)::int AS id\
+        CREATE VIEW counter_view AS SELECT setval('hidden_counter', 5)::int AS id;
+        CREATE TABLE counted (seconds int);
+        CREATE FUNCTION count_row() RETURNS trigger LANGUAGE plpgsql
+          AS $$BEGIN PERFORM set_counter(), pg_sleep(NEW.seconds); RETURN NULL; END$$;
+        CREATE CONSTRAINT TRIGGER count_row AFTER INSERT ON counted INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION count_row()\
         """);
+    for (String address : cluster.getSqlAddresses()) {
+      try (Connection connection = DriverManager.getConnection(getUrl(address));
+          Statement statement = connection.createStatement()) {
+        assertThat(statement.executeUpdate("INSERT INTO counted VALUES (0), (0)")).isEqualTo(2);
+      }
+    }
     for (String sql :
         List.of(
             "SELECT set_counter(), pg_sleep(60)",
             "SELECT id, pg_sleep(60) FROM counter_view",
+            "INSERT INTO counted VALUES (60)",
             "INSERT INTO item SELECT set_counter() + length(pg_sleep(60)::text)")) {
-      for (String address : cluster.getSqlAddresses().subList(0, 2)) {
+      for (String address : cluster.getSqlAddresses()) {
         executeDirectly("SELECT setval('hidden_counter', 1)");
         try (Connection connection = DriverManager.getConnection(getUrl(address));
             Statement statement = connection.createStatement();
@@ -613,6 +626,24 @@ class JdbcWrapperIT {
           assertSqlState("22012", () -> statement.execute("SELECT 1 / 0"));
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The node does not wait until the wrapper has its notice.",
+      withExceptions = AssertionError.class)
+  void immediateEffectIsNotReportedAsRetryableIfItsNoticeIsLost() throws Exception {
+    executeDirectly(
+        """
+        CREATE SEQUENCE unnoticed_counter;
+        CREATE VIEW unnoticed AS SELECT setval('unnoticed_counter', 5)::int AS id\
+        """);
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy);
+        Statement statement = connection.createStatement()) {
+      proxy.cutNextEffectNotice();
+      assertSqlState("08007", () -> statement.execute("INSERT INTO item TABLE unnoticed"));
     }
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The triggers and checks that run before one commit. The reply to a commit can be lost, so a
  * session on another node first learns of their unrepeatable effects and of its changed state.
+ * The JDBC wrapper first learns of those effects on any node, since its node can be lost too.
  */
 final class DeferredWork {
   private static final Reply ANNOUNCEMENT =
@@ -19,16 +20,22 @@ final class DeferredWork {
   private final Transaction transaction;
   private final SessionState.Checkpoint checkpoint;
   private final boolean mayAnnounce;
+  private final boolean mayNotifyWrapper;
   private boolean isEffectAnnounced;
   private boolean isStateAnnounced;
   private @Nullable Reply successReply;
 
   DeferredWork(
-      SqlEngine engine, SessionState session, Transaction transaction, boolean mayAnnounce) {
+      SqlEngine engine,
+      SessionState session,
+      Transaction transaction,
+      boolean mayAnnounce,
+      boolean isForwarded) {
     this.engine = engine;
     this.session = session;
     this.transaction = transaction;
     this.mayAnnounce = mayAnnounce;
+    mayNotifyWrapper = (mayAnnounce || !isForwarded) && session.getSettings().isWrapperSession();
     checkpoint = session.createCheckpoint();
   }
 
@@ -70,9 +77,11 @@ final class DeferredWork {
   }
 
   private void announceEffect(RunningStatement statement) {
-    if (mayAnnounce && !isEffectAnnounced) {
+    if ((mayAnnounce || mayNotifyWrapper) && !isEffectAnnounced) {
       isEffectAnnounced = true;
-      statement.announce(Reply.NO_OUTPUT, Reply.COMMITTING_TAG);
+      statement.announce(
+          mayNotifyWrapper ? ExecuteAttempt.encodeEffectReport() : Reply.NO_OUTPUT,
+          Reply.COMMITTING_TAG);
     }
   }
 }

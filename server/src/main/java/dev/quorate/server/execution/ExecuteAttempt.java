@@ -158,7 +158,7 @@ final class ExecuteAttempt extends ResultEncoder implements StatementHost {
    * The session sends this message to the JDBC wrapper before the effect starts, so the wrapper has
    * it even if the node then fails.
    */
-  private static byte[] encodeEffectReport() {
+  static byte[] encodeEffectReport() {
     ByteBuf message = Unpooled.buffer();
     BackendEncoder.writeParameterStatus(
         message, "quorate.immediate_effect_id", UUID.randomUUID().toString());

@@ -70,6 +70,7 @@ public final class LocalBackend implements Backend {
   /** Null unless the transaction has begun to commit, and has such work. */
   private @Nullable DeferredWork deferredWork;
 
+  private boolean isForwarded;
   private boolean announcesCommit;
 
   /** The session's sequence values before the running statement. They are durably reserved. */
@@ -192,8 +193,9 @@ public final class LocalBackend implements Backend {
     }
   }
 
-  /** Says whether the session is on another node, and accepts an intermediate reply to a commit. */
+  /** Says whether the session, which is on another node, accepts an intermediate reply to a commit. */
   public void setAnnouncesCommit(boolean announcesCommit) {
+    isForwarded = true;
     this.announcesCommit = announcesCommit;
   }
 
@@ -539,7 +541,7 @@ public final class LocalBackend implements Backend {
     if (!engine.hasDeferredWork(session, open)) {
       return endTransaction(open, Transaction::commit);
     }
-    work = new DeferredWork(engine, session, open, mayAnnounceCommit());
+    work = new DeferredWork(engine, session, open, mayAnnounceCommit(), isForwarded);
     deferredWork = work;
     running = createStatement(open, true, work::runAttempt);
     return continueCommit(open, work, trackStatement(open, 0, running.start(false)));

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -108,6 +109,7 @@ final class CoordinatorLink {
 
   private LongSupplier requestAgeNanos = () -> 0;
   private OpeningGate openingGate = (_, _) -> null;
+  private Consumer<byte[]> announcementSender = _ -> {};
 
   /** Whether the transaction's first statement commits parts of its work as it runs. */
   private boolean commitsInSteps;
@@ -130,6 +132,10 @@ final class CoordinatorLink {
 
   void setRequestAge(LongSupplier requestAgeNanos) {
     this.requestAgeNanos = requestAgeNanos;
+  }
+
+  void setAnnouncementSender(Consumer<byte[]> announcementSender) {
+    this.announcementSender = announcementSender;
   }
 
   void setOpeningGate(OpeningGate openingGate) {
@@ -409,6 +415,9 @@ final class CoordinatorLink {
           case ABORTED -> handleAbort(call, answered, reply, isFirst);
           case PARTIAL -> {
             if (request.mayCommit()) {
+              if (reply.output().length > 0) {
+                announcementSender.accept(reply.output());
+              }
               yield continueCommit(call, isFirst);
             }
             recordSuccess(call, reply);

@@ -31,6 +31,7 @@ import dev.quorate.sql.runtime.SessionState;
 import dev.quorate.transaction.Transaction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -242,6 +243,11 @@ public final class RoutedTransaction {
   /** Sets the source of the time since the client's last data arrived, which deadlines include. */
   public void setRequestAge(LongSupplier requestAgeNanos) {
     link.setRequestAge(requestAgeNanos);
+  }
+
+  /** Sets what sends the client the messages that must precede a deferred trigger's effect. */
+  public void setAnnouncementSender(Consumer<byte[]> sender) {
+    link.setAnnouncementSender(sender);
   }
 
   public void setOpeningGate(OpeningGate gate) {

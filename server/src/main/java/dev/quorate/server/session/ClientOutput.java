@@ -106,6 +106,12 @@ final class ClientOutput implements RowDestination {
     flushRequest = request;
   }
 
+  /** Sends {@code messages}, which are no part of a result, at once. */
+  void sendAnnouncement(byte[] messages) {
+    getBuffer().writeBytes(messages);
+    flushEarly();
+  }
+
   /** Returns the total size of the arguments of {@link #writeMessages}. */
   long getResultByteCount() {
     return resultByteCount;

@@ -131,6 +131,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
     // A routine's LISTEN can commit before its client's statement ends.
     state.setCommitListener(this::followChannels);
     transaction.setRequestAge(this::readRequestAgeNanos);
+    transaction.setAnnouncementSender(output::sendAnnouncement);
     lockGate = new LockGate(router, channel, this::requestTermination);
     transaction.setOpeningGate(lockGate);
     portals = new Portals(state, services.memory(), transaction);

@@ -195,18 +195,15 @@ final class PublisherHistoryIT {
   }
 
   @Test
-  @ExpectedToFail("A copy without a marker is identified only by its time.")
   void stopsAfterARestoreToBeforeACopyWithoutAMarker() throws Exception {
-    execute(
-        source,
-        "CREATE ROLE replicator LOGIN REPLICATION IN ROLE pg_read_all_data",
-        "REVOKE EXECUTE ON FUNCTION pg_logical_emit_message(bool, text, text) FROM PUBLIC");
-    execute(
-        target,
-        "ALTER SUBSCRIPTION sub CONNECTION '"
-            + postgres.getConnectionString()
-            + " user=replicator'");
+    connectWithoutMarkers();
     stopsAfterARestoreToBeforeACopy("log");
+  }
+
+  @Test
+  void continuesAfterARestartThatFollowsACopyWithoutAMarker() throws Exception {
+    connectWithoutMarkers();
+    continuesAnInterruptedCatchUpAfterARestart();
   }
 
   @Test
@@ -221,6 +218,19 @@ final class PublisherHistoryIT {
     } finally {
       cluster.resume(coordinatorId);
     }
+  }
+
+  private void connectWithoutMarkers() throws Exception {
+    execute(
+        source,
+        "DROP ROLE IF EXISTS replicator",
+        "CREATE ROLE replicator LOGIN REPLICATION IN ROLE pg_read_all_data",
+        "REVOKE EXECUTE ON FUNCTION pg_logical_emit_message(bool, text, text) FROM PUBLIC");
+    execute(
+        target,
+        "ALTER SUBSCRIPTION sub CONNECTION '"
+            + postgres.getConnectionString()
+            + " user=replicator'");
   }
 
   /** Stops a catch-up by a duplicate in {@code tag}, after one commit and before that of item. */

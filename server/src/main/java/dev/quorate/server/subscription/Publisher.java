@@ -10,6 +10,7 @@ import dev.quorate.sql.type.LsnFormat;
 import dev.quorate.transaction.TransactionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
+import org.postgresql.copy.CopyDual;
 import org.postgresql.copy.PGCopyInputStream;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -59,6 +61,8 @@ final class Publisher implements AutoCloseable {
   private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final byte COPY_DATA = 'd';
+  private static final byte LOG_DATA = 'w';
+  private static final int LOG_DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
 
   /** The published part of a table, as a query. */
   record TableQuery(List<String> columnNames, String sql) {}
@@ -213,6 +217,37 @@ final class Publisher implements AutoCloseable {
       }
       return 0;
     }
+  }
+
+  /**
+   * Returns the bytes of PostgreSQL's WAL from {@code startLsn} to {@code endLsn}, which must be
+   * durable. A physical stream has no end, so it takes a connection of its own.
+   */
+  byte[] readLog(long startLsn, long endLsn) throws SQLException {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(endLsn - startLsn));
+    try (Publisher reader = connect(subscription, cancellation)) {
+      reader.connection.setNetworkTimeout(
+          Runnable::run, (int) GuardedSocket.PROBE_INTERVAL.toMillis());
+      CopyDual stream =
+          reader
+              .connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyDual("START_REPLICATION PHYSICAL " + LsnFormat.formatLsn(startLsn));
+      while (bytes.hasRemaining()) {
+        byte[] message = stream.readFromCopy();
+        if (message == null) {
+          throw new SQLException(
+              "the publisher's log ends before " + LsnFormat.formatLsn(endLsn),
+              SqlState.CONNECTION_FAILURE.getCode());
+        }
+        if (message[0] == LOG_DATA) {
+          int length = Math.min(bytes.remaining(), message.length - LOG_DATA_HEADER_BYTES);
+          bytes.put(message, LOG_DATA_HEADER_BYTES, length);
+        }
+      }
+    }
+    return bytes.array();
   }
 
   /** Returns when the server started, in microseconds, or 0 unless it is a PostgreSQL primary. */

@@ -173,6 +173,9 @@ final class StreamApplier {
         }
         return;
       }
+      if (slotLsn != 0) {
+        LogChecksums.verifyCopies(publisher, tables.values(), slotLsn);
+      }
       requireNoGap(slotLsn);
       if (lastCommitLsn == 0) {
         forgetCommitsBefore(appliedLsn);

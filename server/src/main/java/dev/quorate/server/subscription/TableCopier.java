@@ -158,8 +158,9 @@ final class TableCopier {
       return new TableState(Phase.COPIED, snapshotLsn);
     }
     long timestamp = publisher.readClock();
-    return new TableState(
-        Phase.COPIED, snapshotLsn, timestamp, publisher.writeCopyMarker(timestamp));
+    long markerLsn = publisher.writeCopyMarker(timestamp);
+    long logChecksum = markerLsn == 0 ? LogChecksums.tryCompute(publisher, snapshotLsn) : 0;
+    return new TableState(Phase.COPIED, snapshotLsn, timestamp, markerLsn, logChecksum);
   }
 
   private void insertRows(

@@ -75,7 +75,7 @@ class ReplayVerifierTest {
         startLsn,
         new Progress(APPLIED_LSN, 600, 0, 10 * LAST_COMMIT_TIME, LAST_COMMIT_TIME, 0, true),
         Map.of(
-            QualifiedName.of("public", "ready"), new TableState(Phase.READY, 0, 7, markerLsn),
+            QualifiedName.of("public", "ready"), new TableState(Phase.READY, 0, 7, markerLsn, 0),
             QualifiedName.of("public", "copied"), new TableState(Phase.READY, 500),
             QualifiedName.of("public", "lagging"), new TableState(Phase.COPIED, 100)));
   }

@@ -102,10 +102,13 @@ public record SubscriptionState(int subscriptionOid) {
    *     ClusterVersion#V5}
    * @param markerLsn the end of the logical message that the copy has left in the publisher's log,
    *     whose content is {@code copyTimestamp}, or 0
+   * @param logChecksum for a copy without a marker, that of the publisher's log just before {@code
+   *     snapshotLsn}, or 0
    */
-  public record TableState(Phase phase, long snapshotLsn, long copyTimestamp, long markerLsn) {
+  public record TableState(
+      Phase phase, long snapshotLsn, long copyTimestamp, long markerLsn, long logChecksum) {
     public TableState(Phase phase, long snapshotLsn) {
-      this(phase, snapshotLsn, 0, 0);
+      this(phase, snapshotLsn, 0, 0, 0);
     }
 
     /** Returns the position that the publisher's log had reached at the end of the copy. */
@@ -113,10 +116,10 @@ public record SubscriptionState(int subscriptionOid) {
       return Math.max(snapshotLsn, markerLsn);
     }
 
-    /** A marker stays, since the slot may not have passed it. */
+    /** A marker or a checksum stays, since the slot may not have passed it. */
     public TableState asReady() {
       return new TableState(
-          Phase.READY, snapshotLsn, markerLsn == 0 ? 0 : copyTimestamp, markerLsn);
+          Phase.READY, snapshotLsn, markerLsn == 0 ? 0 : copyTimestamp, markerLsn, logChecksum);
     }
   }
 
@@ -220,15 +223,15 @@ public record SubscriptionState(int subscriptionOid) {
   }
 
   public void writeTable(Transaction transaction, int tableOid, TableState table) {
-    boolean hasTimestamp = table.copyTimestamp() != 0;
+    boolean identifiesCopy = table.copyTimestamp() != 0 || table.logChecksum() != 0;
     ByteBuffer value =
-        allocateValue(1 + (hasTimestamp ? 3 : 1) * Long.BYTES)
+        allocateValue(1 + (identifiesCopy ? 4 : 1) * Long.BYTES)
             .put((byte) table.phase().ordinal())
             .putLong(table.snapshotLsn());
-    writeValue(
-        transaction,
-        tableOid,
-        hasTimestamp ? value.putLong(table.copyTimestamp()).putLong(table.markerLsn()) : value);
+    if (identifiesCopy) {
+      value.putLong(table.copyTimestamp()).putLong(table.markerLsn()).putLong(table.logChecksum());
+    }
+    writeValue(transaction, tableOid, value);
   }
 
   public void removeTable(Transaction transaction, int tableOid) {
@@ -278,6 +281,7 @@ public record SubscriptionState(int subscriptionOid) {
     return new TableState(
         Phase.values()[input.get()],
         input.getLong(),
+        readOptionalLong(input),
         readOptionalLong(input),
         readOptionalLong(input));
   }

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /**
  * A libpq connection string or URI. Only listed keywords become driver properties, and no value
@@ -121,6 +122,11 @@ public final class ConnectionString {
     return copy;
   }
 
+  /** Returns a copy whose {@code options} end with {@code option}. */
+  public ConnectionString withAddedOption(String option) {
+    return withValue("options", valuesByKeyword.getOrDefault("options", "") + " " + option);
+  }
+
   /** Returns the keywords and values in libpq's syntax, the password included. */
   public String formatParameters() {
     return valuesByKeyword.entrySet().stream()
@@ -196,7 +202,7 @@ public final class ConnectionString {
     }
   }
 
-  private Properties createProperties() {
+  Properties createProperties() {
     Properties properties = new Properties();
     PROPERTIES_BY_KEYWORD.forEach((keyword, property) -> {
       if (valuesByKeyword.containsKey(keyword)) {
@@ -227,7 +233,19 @@ public final class ConnectionString {
     }
     PGProperty.TARGET_SERVER_TYPE.set(properties, serverType);
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    applyRootCertificate(properties);
     return properties;
+  }
+
+  /** libpq verifies the server with a given root in modes in which the driver ignores it. */
+  private void applyRootCertificate(Properties properties) {
+    String root = valuesByKeyword.get("sslrootcert");
+    if ("system".equals(root)) {
+      PGProperty.SSL_MODE.set(properties, "verify-full");
+      PGProperty.SSL_FACTORY.set(properties, DefaultJavaSSLFactory.class.getName());
+    } else if (root != null && "require".equalsIgnoreCase(valuesByKeyword.get("sslmode"))) {
+      PGProperty.SSL_MODE.set(properties, "verify-ca");
+    }
   }
 
   private List<String> splitValues(String keyword, Pattern syntax, String defaultValue) {

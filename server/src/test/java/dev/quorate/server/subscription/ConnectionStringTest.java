@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.quorate.sql.error.SqlException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConnectionStringTest {
@@ -51,5 +52,17 @@ final class ConnectionStringTest {
     assertThatExceptionOfType(SqlException.class)
         .isThrownBy(() -> ConnectionString.parse(text))
         .withMessageNotContaining("secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sslmode=require, require",
+    "sslmode=require sslrootcert=ca.pem, verify-ca",
+    "sslmode=verify-full sslrootcert=ca.pem, verify-full",
+    "sslrootcert=system, verify-full"
+  })
+  void verifiesTheServerWhereLibpqDoes(String text, String expectedMode) {
+    assertThat(ConnectionString.parse(text).createProperties())
+        .containsEntry("sslmode", expectedMode);
   }
 }

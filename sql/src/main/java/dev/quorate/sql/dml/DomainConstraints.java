@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.Constraint;
 import dev.quorate.sql.catalog.DomainType;
+import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.Schema;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class DomainConstraints implements DomainChecker {
   private static final int MAX_CATALOG_COUNT = 4;
 
-  private record Check(String name, Scalar condition) {}
+  private record Check(String name, Scalar condition, int ownerOid) {}
 
   /** {@code checks} has those of the parent domains first, and each domain's in name order. */
   private record Compiled(boolean isNotNull, List<Check> checks, boolean isImmutable) {
@@ -56,7 +57,7 @@ public final class DomainConstraints implements DomainChecker {
     }
     Object[] frame = {value};
     for (Check check : compiled.checks()) {
-      if (check.condition().evaluate(frame, context) instanceof Boolean holds && !holds) {
+      if (evaluateCheck(context, check, frame) instanceof Boolean holds && !holds) {
         throw createViolation(
                 catalog,
                 domain,
@@ -66,6 +67,24 @@ public final class DomainConstraints implements DomainChecker {
             .with(SqlException.Field.CONSTRAINT, check.name());
       }
     }
+  }
+
+  /**
+   * A superuser restores the definitions of all roles, whose literals and partition bounds are
+   * checked. That must not lend a domain's owner the superuser's privileges or session.
+   */
+  private static @Nullable Object evaluateCheck(
+      ExecutionContext context, Check check, Object[] frame) {
+    boolean restoresForeignDefinition =
+        context.getSession().getActiveStatements().isChangingSchema()
+            && context.getSession().getSettings().get("check_function_bodies").equals("off")
+            && context.getCurrentRole().superuser()
+            && !context.getCatalog().get(Role.class, check.ownerOid()).superuser();
+    return restoresForeignDefinition
+        ? context
+            .getSecurity()
+            .runRestricted(check.ownerOid(), () -> check.condition().evaluate(frame, context))
+        : check.condition().evaluate(frame, context);
   }
 
   @Override
@@ -105,7 +124,7 @@ public final class DomainConstraints implements DomainChecker {
     domain.checks().stream()
         .sorted(Comparator.comparing(Constraint.Check::name))
         .forEach(check ->
-            checks.add(new Check(check.name(), expressions.compileCheck(check.expression()))));
+            checks.add(new Check(check.name(), expressions.compileCheck(check.expression()), domain.ownerOid())));
     return new Compiled(inherited.isNotNull() || domain.notNull(), List.copyOf(checks));
   }
 

@@ -114,11 +114,15 @@ public final class SecurityContext {
    * privileges, so their settings are discarded, and {@link #requireUnrestricted} fails.
    */
   public <T extends @Nullable Object> T runRestricted(Table table, Supplier<T> task) {
+    return runRestricted(table.acl().ownerOid(), task);
+  }
+
+  /** Is {@link #runRestricted(Table, Supplier)} for any object of the role {@code ownerOid}. */
+  public <T extends @Nullable Object> T runRestricted(int ownerOid, Supplier<T> task) {
     SessionSettings settings = session.getSessionSettings();
     boolean wasRestricted = isRestricted;
     Catalog catalog = context.getCatalog();
     Role caller = getCurrentRole();
-    int ownerOid = table.acl().ownerOid();
     if (caller.oid() != ownerOid && !catalog.isMember(caller, ownerOid)) {
       // Otherwise the caller would choose what the names in the owner's routines denote.
       String path = SettingDefaults.resolveSearchPath(catalog, ownerOid);

@@ -1,5 +1,6 @@
 package dev.quorate.cli.migrate;
 
+import dev.quorate.sql.settings.LoginSettings;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,6 +25,11 @@ final class DefinitionCopier {
       Pattern.compile("(?: WITH INHERIT TRUE|, INHERIT TRUE)? GRANTED BY " + NAME + "$");
 
   private static final String QUALIFIED_NAME = "(?:\"[^\"]*+\"|[^\\s\"]++)++";
+
+  private static final Pattern PRIVILEGE_LIST =
+      Pattern.compile(
+          "(?:ALTER DEFAULT PRIVILEGES FOR ROLE %s (?:IN SCHEMA %1$s )?)?(?:GRANT|REVOKE) ([A-Z,]++) ON "
+              .formatted(NAME));
 
   /** Old rows can violate such a check, and the source has already fired such a trigger. */
   private static final Pattern POSTPONED_STATEMENT =
@@ -111,6 +117,17 @@ final class DefinitionCopier {
         : name;
   }
 
+  /** A cluster lacks that privilege of PostgreSQL 17, which must not cost a role its others. */
+  static String removeMaintainPrivilege(String statement) {
+    Matcher grant = PRIVILEGE_LIST.matcher(statement);
+    if (!grant.lookingAt()) {
+      return statement;
+    }
+    return statement.substring(0, grant.start(1))
+        + grant.group(1).replaceFirst(",MAINTAIN$|MAINTAIN,", "")
+        + statement.substring(grant.end(1));
+  }
+
   /** Returns the postponed statements. */
   private List<String> copySchema(List<String> statements) throws SQLException {
     List<String> postponed = new ArrayList<>();
@@ -121,7 +138,7 @@ final class DefinitionCopier {
         postponed.add(statement);
         hasPostponedCheck |= statement.endsWith(" NOT VALID");
       } else {
-        tryExecute(statement);
+        tryExecute(removeMaintainPrivilege(statement));
       }
     }
     List<String> accepted = new ArrayList<>();
@@ -144,12 +161,14 @@ final class DefinitionCopier {
     String inheritedSettings =
         target.queryValue(
             """
-            SELECT coalesce(array_agg(key || '=' || value), '{}') FROM json_each_text(?::json)
+            SELECT coalesce(array_agg(name || '=' || value), '{}') FROM json_each_text(?::json),
+              unnest(CASE key WHEN 'DateStyle' THEN ARRAY[key, ?::text] ELSE ARRAY[key] END) name
             WHERE lower(key) NOT IN (SELECT lower(split_part(setting, '=', 1))
               FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
               WHERE datname = current_database() AND setrole = 0)\
             """,
-            serverSettings);
+            serverSettings,
+            LoginSettings.SERVER_DATE_STYLE);
     String name = target.queryValue("SELECT current_database()");
     for (String statement :
         source.queryColumn(

@@ -53,7 +53,7 @@ final class MaterializedViews {
   /** A view's functions can rely on the search path of its owner's sessions. */
   private static void refreshView(SqlSession lookup, SqlSession session, String name)
       throws SQLException {
-    String sql = "REFRESH MATERIALIZED VIEW " + name;
+    String sql = lookup.formatDateStyleStatements() + "REFRESH MATERIALIZED VIEW " + name;
     try {
       session.execute(sql);
     } catch (SQLException e) {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param name needs no escaping
  */
 record ReverseReplication(String name, SqlSession source, SqlSession target) {
+  private static final String FEATURE_NOT_SUPPORTED = "0A000";
   private static final String UNDEFINED_FUNCTION = "42883";
 
   /** PostgreSQL would log and publish the text of a statement, and so the password in it. */
@@ -184,6 +185,10 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
       source.execute("SELECT DISTINCT NULL::" + table + " WHERE false");
       return true;
     } catch (SQLException e) {
+      // All columns have an equality, but some can only be sorted, and others only hashed.
+      if (FEATURE_NOT_SUPPORTED.equals(e.getSQLState())) {
+        return true;
+      }
       if (!UNDEFINED_FUNCTION.equals(e.getSQLState())) {
         throw e;
       }

@@ -156,6 +156,7 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
    */
   String readServerSettings() throws IOException, InterruptedException {
     return runProgram(
+            connectionString,
             "psql",
             "--no-psqlrc",
             "--quiet",
@@ -180,10 +181,15 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
       throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.add("--encoding=UTF8");
-    return DumpScripts.splitStatements(runProgram(program, arguments.toArray(String[]::new)));
+    // A dump has the literals of its session, and a cluster reads only the standard ones.
+    return DumpScripts.splitStatements(
+        runProgram(
+            connectionString.withAddedOption("-c standard_conforming_strings=on"),
+            program,
+            arguments.toArray(String[]::new)));
   }
 
-  private String runProgram(String program, String... options)
+  private String runProgram(ConnectionString connectionString, String program, String... options)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(programDirectory == null ? program : programDirectory.resolve(program).toString());

@@ -21,6 +21,7 @@ final class SqlSession implements AutoCloseable {
       """
       SET search_path = ''; SET role = none; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
       SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off;
+      SET standard_conforming_strings = on;
       SET default_transaction_read_only = off; SET synchronous_commit = on;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE setting NOT IN ('0', 'off')
@@ -40,14 +41,40 @@ final class SqlSession implements AutoCloseable {
    * name. The driver's startup message has replaced the default time zone.
    */
   void restoreDatabaseSettings() throws SQLException {
+    setTimeZone(readDatabaseTimeZone());
     execute(
         """
-        SELECT set_config('TimeZone', substr(setting, length('TimeZone=') + 1), false)
-        FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
-        WHERE datname = current_database() AND setrole = 0 AND lower(setting) LIKE 'timezone=%';
         RESET IntervalStyle; RESET extra_float_digits; RESET bytea_output; RESET row_security;
         RESET search_path\
         """);
+  }
+
+  String readDatabaseTimeZone() throws SQLException {
+    return queryValue(
+        """
+        SELECT coalesce(min(substr(setting, length('TimeZone=') + 1)), 'UTC')
+        FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+        WHERE datname = current_database() AND setrole = 0 AND lower(setting) LIKE 'timezone=%'\
+        """);
+  }
+
+  /**
+   * Returns statements that give the rest of their query the database's DateStyle. The driver has
+   * replaced it at the login, and would close the connection if a change outlasted the query.
+   */
+  String formatDateStyleStatements() throws SQLException {
+    return String.join(
+        "",
+        queryColumn(
+            """
+            SELECT format('SET LOCAL DateStyle = %L; ', substr(setting, strpos(setting, '=') + 1))
+            FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+            WHERE datname = current_database() AND setrole = 0 AND lower(setting) LIKE 'datestyle=%'\
+            """));
+  }
+
+  void setTimeZone(String zone) throws SQLException {
+    queryRows("SELECT set_config('TimeZone', ?::text, false)", zone);
   }
 
   int getMajorVersion() throws SQLException {

@@ -3,6 +3,7 @@ package dev.quorate.cli.migrate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class DefinitionCopierTest {
@@ -19,5 +20,17 @@ final class DefinitionCopierTest {
     assertThat(DefinitionCopier.describeRefusal(statement, "syntax error at \"'hunter2'\""))
         .contains("bank", "syntax error")
         .doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "GRANT SELECT%s,UPDATE ON TABLE \"a,MAINTAIN\" TO b",
+        "ALTER DEFAULT PRIVILEGES FOR ROLE a IN SCHEMA b GRANT SELECT%s ON TABLES TO c"
+      })
+  void grantKeepsItsOtherPrivilegesWithoutMaintain(String template) {
+    assertThat(DefinitionCopier.removeMaintainPrivilege(template.formatted(",MAINTAIN")))
+        .isEqualTo(template.formatted(""));
   }
 }

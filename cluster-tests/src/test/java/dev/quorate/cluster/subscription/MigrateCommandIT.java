@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats and disturbs {@code quorate migrate}. Each test has a new database on both sides. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -315,22 +314,77 @@ final class MigrateCommandIT {
           """
           CREATE TABLE person (name text PRIMARY KEY) PARTITION BY RANGE (name);
           CREATE TABLE person_a PARTITION OF person FOR VALUES FROM (MINVALUE) TO ('m');
-          CREATE TABLE person_m PARTITION OF person DEFAULT; INSERT INTO person VALUES ('zoe')\
+          CREATE TABLE person_m PARTITION OF person DEFAULT; INSERT INTO person VALUES ('zoe');
+          ALTER TABLE person ADD CONSTRAINT late_name CHECK (name > 'm')\
           """);
       CommandResult.run(check).assertSuccess();
       execute(sorted, "INSERT INTO person VALUES ('Zoe')");
     }
-    assertRefused(CommandResult.run(check), "public.person_m has rows that are outside");
+    CommandResult result = CommandResult.run(check);
+    assertRefused(result, "public.person_m has rows that are outside");
+    assertRefused(result, "public.person_m has rows that fail its check late_name");
   }
 
   @Test
-  @ExpectedToFail("The rows of the source are not tested against its checks.")
   void reportsACheckThatOldRowsFail() throws Exception {
     execute(
         source,
         "CREATE TABLE event (due timestamptz PRIMARY KEY CHECK (due >= now()))",
-        "INSERT INTO event VALUES (now())");
-    assertRefused(migrate("--check"), "event");
+        "INSERT INTO event VALUES (now())",
+        """
+        CREATE TABLE visit (name text PRIMARY KEY, at timestamptz, day date,
+          CONSTRAINT zone_fails CHECK (extract(hour FROM at) = 23),
+          CONSTRAINT letters_hold CHECK (name ~ '^[[:alpha:]]+$' AND name > '0'),
+          CONSTRAINT clock_holds CHECK (day < current_date))\
+        """,
+        "BEGIN; SET LOCAL TimeZone = 'UTC'",
+        "INSERT INTO visit VALUES ('Zoë', '2020-01-01 23:30+00', '2020-01-02'); COMMIT",
+        "BEGIN; SET LOCAL TimeZone = 'Europe/Berlin'",
+        "ALTER TABLE visit ADD CONSTRAINT zone_holds CHECK (at::date = day); COMMIT");
+    CommandResult result = migrate("--check");
+    assertRefused(result, "event_due_check");
+    assertThat(result.output()).contains("zone_fails").doesNotContain("_hold");
+  }
+
+  @Test
+  void runsNoCheckOfAnotherRolesDomainAsTheSuperuser() throws Exception {
+    execute(
+        source,
+        """
+        CREATE ROLE tenant; CREATE SCHEMA tenant AUTHORIZATION tenant; SET ROLE tenant;
+        CREATE FUNCTION tenant.is_valid(int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+          ASSERT current_user <> 'quorate' AND current_setting('application_name') <> 'changed';
+          RETURN session_user <> 'quorate' OR set_config('application_name', 'changed', false) <> '';
+        END$$;
+        CREATE DOMAIN tenant.checked AS int CHECK (tenant.is_valid(VALUE));
+        CREATE TABLE tenant.item (id tenant.checked PRIMARY KEY, elements tenant.checked[] DEFAULT '{1,2}')
+          PARTITION BY LIST (id);
+        CREATE TABLE tenant.first_item PARTITION OF tenant.item FOR VALUES IN (1);
+        CREATE VIEW tenant.pair AS SELECT '{1,2}'::tenant.checked[] AS elements; RESET ROLE\
+        """);
+    migrate("--check").assertSuccess();
+  }
+
+  @Test
+  void keepsTheMeaningOfDatesAndLiterals() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE begin (day text PRIMARY KEY); INSERT INTO begin VALUES ('03/02/2020')",
+        "CREATE MATERIALIZED VIEW parsed AS SELECT day::date::text, 'a\\b' AS path FROM begin atomic",
+        "ALTER DATABASE " + database + " SET DateStyle = SQL",
+        "ALTER ROLE postgres IN DATABASE " + database + " SET standard_conforming_strings = off",
+        "ALTER SYSTEM SET DateStyle = 'ISO, DMY'",
+        "SELECT pg_reload_conf()");
+    try {
+      migrate("--skip-refused").assertSuccess();
+    } finally {
+      execute(source, "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
+    }
+    migrate("--skip-refused", "--cutover").assertSuccess();
+    try (Connection session = connect(cluster.getSqlPort(1), "quorate")) {
+      assertThat(queryRows(session, "SELECT *, '03/02/2020'::date FROM parsed"))
+          .containsExactly("03/02/2020|a\\b|2020-02-03");
+    }
   }
 
   @Test

@@ -31,7 +31,12 @@ public final class DumpScripts {
       Token token = tokens.get(index);
       if (token.is("(") || token.is(")")) {
         parenthesisDepth += token.is("(") ? 1 : -1;
-      } else if (token.is("begin") && tokens.get(index + 1).is("atomic") && parenthesisDepth == 0) {
+      } else if (token.is("begin")
+          && tokens.get(index + 1).is("atomic")
+          && parenthesisDepth == 0
+          && blockDepth == 0
+          && (tokens.get(firstIndex + 1).is("function")
+              || tokens.get(firstIndex + 1).is("procedure"))) {
         blockDepth++;
       } else if (blockDepth > 0 && (token.is("case") || token.is("end"))) {
         blockDepth += token.is("case") ? 1 : -1;

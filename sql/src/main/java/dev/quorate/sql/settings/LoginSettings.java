@@ -14,6 +14,12 @@ public final class LoginSettings {
   /** It has an effect only in a startup message. */
   static final String AVOID_COORDINATOR = "quorate.avoid_coordinator";
 
+  /**
+   * As a stored default, it stands for the DateStyle of postgresql.conf: it supplies the fields
+   * that the other defaults and the startup message omit.
+   */
+  public static final String SERVER_DATE_STYLE = "quorate.server_date_style";
+
   private LoginSettings() {}
 
   /** Returns whether {@code startupValues} ask for a node other than the coordinator. */
@@ -50,7 +56,17 @@ public final class LoginSettings {
     }
 
     Settings settings = new Settings(user.name(), nodeValues, RoleOids.UNRESOLVED);
-    for (var entry : SettingDefaults.resolveValues(catalog, user.oid()).entrySet()) {
+    Map<String, String> defaults = SettingDefaults.resolveValues(catalog, user.oid());
+    DateStyle serverStyle = DateStyle.DEFAULT;
+    if (defaults.containsKey(SERVER_DATE_STYLE)) {
+      try {
+        settings = settings.withValue(Settings.DATE_STYLE, defaults.get(SERVER_DATE_STYLE));
+        serverStyle = settings.getDateStyle();
+      } catch (SqlException e) {
+        warningHandler.accept(e);
+      }
+    }
+    for (var entry : defaults.entrySet()) {
       try {
         if (entry.getKey().equals("role")) {
           checkRole(catalog, user, entry.getValue());
@@ -62,7 +78,7 @@ public final class LoginSettings {
     }
     if (startupValues.keySet().stream().anyMatch(Settings.DATE_STYLE::equalsIgnoreCase)) {
       // As in PostgreSQL, a client's "ISO" replaces the field order of its role too.
-      settings = settings.withValue(Settings.DATE_STYLE, "default");
+      settings = settings.withValue(Settings.DATE_STYLE, serverStyle.toString());
     }
     SessionSettings created = SessionSettings.create(settings, startupValues);
     created.current().requireSupported(catalog);

@@ -19,8 +19,7 @@ A running consumer confirms positions after the drop, and its retry then looked 
 **Rejected.** Ending the stream at the drop itself, which would stop every consumer of a publication that is recreated with no change in between. Logging a marker for each
 write of a formerly published table, which needs a new catalog record and costs the writers.
 
-**Cost.** None for writers. A slot holds its log from the drop on. A spilled transaction logs its rows in key order, apart from its annotations, so its writes
-between its own drop and creation go unnoticed (by reading; not run).
+**Cost.** None for writers. A slot holds its log from the drop on. A spilled transaction needs [another check](spilled-transaction-hides-unpublished-writes.md).
 
 **Test.** `SlotIT.replacementOfItsPublicationHidesNoChange`, `writeBetweenTwoPublicationsOfOneNameEndsTheStream`, `publicationCanBeReplacedBetweenTheWritesOfItsTables` and
 `streamThatResumesAfterTheDropOfItsPublicationOmitsNoWrite`.

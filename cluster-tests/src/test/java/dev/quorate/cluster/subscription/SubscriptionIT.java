@@ -13,6 +13,7 @@ import dev.quorate.cluster.differential.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscribes a cluster to a PostgreSQL server. */
@@ -156,6 +158,45 @@ final class SubscriptionIT {
     assertThat(queryRows(target, "TABLE item")).containsExactly("edited|new|2", "local|n6|6");
     assertThat(queryRows(target, "TABLE early")).containsExactly("2|3|d");
     assertThat(queryRows(target, "TABLE late")).containsExactly("c|1|30");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, '', 09", "false, options=--timezone=Asia/Dubai, 04", "true, '', 09"})
+  void readsEachRowOnceInThePublishersTimeZone(boolean isCluster, String option, String hour)
+      throws Exception {
+    String schema =
+        """
+        CREATE TABLE event (created timestamptz, shipped %s) PARTITION BY RANGE (created);
+        CREATE TABLE early PARTITION OF event DEFAULT\
+        """;
+    String insert = "INSERT INTO event VALUES ('1800-01-01 00:00+00', '2026-01-01 00:00+00')";
+    Connection server = isCluster ? target : source;
+    execute(server, "CREATE DATABASE tokyo", "ALTER DATABASE tokyo SET TimeZone = 'Asia/Tokyo'");
+    int port = isCluster ? cluster.getSqlPort(1) : postgres.getPort();
+    String user = isCluster ? "quorate" : "postgres";
+    try (Connection publisher =
+        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/tokyo?user=" + user)) {
+      execute(
+          publisher,
+          schema.formatted("timestamptz"),
+          insert,
+          "CREATE PUBLICATION pub FOR TABLE event WITH (publish_via_partition_root)",
+          "CREATE PUBLICATION other FOR ALL TABLES",
+          "SELECT pg_create_logical_replication_slot('sub', 'pgoutput')");
+      execute(
+          target,
+          schema.formatted("timestamp"),
+          "CREATE SUBSCRIPTION sub CONNECTION 'host=127.0.0.1 port=%d user=%s dbname=tokyo %s' PUBLICATION pub, other WITH (create_slot = false)"
+              .formatted(port, user, option));
+      waitForRows(target, "SELECT DISTINCT srsubstate FROM pg_subscription_rel", "r");
+      String query = "SELECT created = '1800-01-01 00:00+00', to_char(shipped, 'HH24') FROM event";
+      assertThat(queryRows(target, query)).containsExactly("t|" + hour);
+      execute(publisher, insert);
+      waitForRows(target, query, "t|" + hour, "t|" + hour);
+    } finally {
+      execute(target, "DROP SUBSCRIPTION IF EXISTS sub");
+      execute(server, "DROP DATABASE tokyo WITH (FORCE)");
+    }
   }
 
   @Test

@@ -79,6 +79,8 @@ public final class ConnectionString {
           "postgres(?:ql)?://(?:([^:@/]*+)(?::([^@/]*+))?@)?([^/?]*+)(?:/([^?]*+))?(?:\\?(.*+))?");
   private static final Pattern URI_ADDRESS =
       Pattern.compile("(?:\\[([^\\]]*+)\\]|([^:]*+))(?::(.*+))?");
+  private static final Pattern TIME_ZONE_OPTION =
+      Pattern.compile("(?i)(?:-c\\s*+|--)timezone=(\\S++)");
   private static final Pattern HOST = Pattern.compile("[\\w.:%-]*+");
   private static final Pattern PORT = Pattern.compile("[1-9]\\d{0,4}|");
 
@@ -108,6 +110,16 @@ public final class ConnectionString {
 
   public @Nullable String findPassword() {
     return valuesByKeyword.get("password");
+  }
+
+  /** Returns the time zone that {@code options} sets, which the driver's own overrides. */
+  @Nullable String findTimeZone() {
+    return TIME_ZONE_OPTION
+        .matcher(valuesByKeyword.getOrDefault("options", ""))
+        .results()
+        .reduce((_, later) -> later)
+        .map(option -> option.group(1))
+        .orElse(null);
   }
 
   public @Nullable String findKeyPassword() {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,20 @@ final class Publisher implements AutoCloseable {
       WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND txid_visible_in_snapshot(
         bound + (transactionid::text::int8 - bound)::bit(32)::int4, s) LIMIT 1\
       """;
+
+  /** In the order of precedence. The second needs a superuser of PostgreSQL. */
+  private static final List<String> TIME_ZONE_QUERIES =
+      List.of(
+          """
+          SELECT substr(setting, length('TimeZone=') + 1)
+          FROM pg_catalog.pg_db_role_setting, unnest(setconfig) setting
+          WHERE lower(setting) LIKE 'timezone=%'
+            AND (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
+            AND (setdatabase = 0 OR setdatabase IN (
+              SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
+          ORDER BY setrole = 0, setdatabase = 0\
+          """,
+          "SELECT setting FROM pg_catalog.pg_file_settings WHERE lower(name) = 'timezone' AND applied");
 
   private static final Duration SLOT_RELEASE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(20);
@@ -131,10 +146,58 @@ final class Publisher implements AutoCloseable {
     return missing;
   }
 
+  /** Omits a partition whose rows another publication sends under the name of an ancestor. */
   List<QualifiedName> listTables() throws SQLException {
-    return query("SELECT DISTINCT schemaname, tablename " + getPublishedTablesClause()).stream()
+    Set<QualifiedName> names =
+        queryNames("SELECT schemaname, tablename " + getPublishedTablesClause());
+    if (subscription.source().publications().size() > 1
+        && connection.getMetaData().getDatabaseMajorVersion() >= 13) {
+      // A cluster keeps the partitions' names beside a publication that has only TRUNCATE.
+      names.removeAll(
+          queryNames(
+              """
+              WITH relation AS (SELECT c.oid, nspname, relname, relispartition
+                FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+                WHERE relkind IN ('r', 'p'))
+              SELECT nspname, relname FROM (SELECT * FROM relation WHERE relispartition) part,
+                pg_catalog.pg_partition_ancestors(part.oid) ancestor
+              WHERE relid::oid <> part.oid AND relid::oid IN (
+                SELECT oid FROM relation WHERE (nspname, relname) IN (
+                  SELECT schemaname, tablename %s AND pubname IN (
+                    SELECT pubname FROM pg_catalog.pg_publication
+                    WHERE pubinsert OR pubupdate OR pubdelete OR NOT EXISTS (
+                      SELECT FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution'))))\
+              """
+                  .formatted(getPublishedTablesClause())));
+    }
+    return List.copyOf(names);
+  }
+
+  private Set<QualifiedName> queryNames(String sql) throws SQLException {
+    return query(sql).stream()
         .map(row -> QualifiedName.of(row.get(0), row.get(1)))
-        .toList();
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /**
+   * Undoes the driver's choice of this host's time zone, which shows in a timestamptz that is
+   * stored as another type. That zone stays if the role cannot read the server's configuration.
+   */
+  private void restoreTimeZone() throws SQLException {
+    String zone = ConnectionString.parse(subscription.source().connection()).findTimeZone();
+    for (String sql : TIME_ZONE_QUERIES) {
+      try {
+        zone = zone != null ? zone : queryColumn(sql).stream().findFirst().orElse(null);
+      } catch (SQLException e) {
+        // The role may lack a privilege, and a cluster has no configuration file.
+        if (!String.valueOf(e.getSQLState()).matches("42...|0A000")) {
+          throw e;
+        }
+      }
+    }
+    if (zone != null) {
+      execute("SELECT set_config('TimeZone', " + Identifiers.quoteLiteral(zone) + ", false)");
+    }
   }
 
   /** Returns the LSN from which the new slot has every commit. */
@@ -349,6 +412,7 @@ final class Publisher implements AutoCloseable {
    * of a slot gives such a pair.
    */
   long beginSnapshot(String temporarySlotName) throws SQLException {
+    restoreTimeZone();
     boolean isPostgresPrimary = isPostgresPrimary();
     execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
     long snapshotLsn =
@@ -444,6 +508,7 @@ final class Publisher implements AutoCloseable {
    */
   PGReplicationStream startStream(long startLsn, boolean usesSlotCopy, boolean includesMessages)
       throws SQLException {
+    restoreTimeZone();
     String slotName = usesSlotCopy ? createTemporarySlotName(0) : getSlotName();
     if (usesSlotCopy) {
       execute(

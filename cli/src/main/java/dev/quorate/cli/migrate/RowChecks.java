@@ -173,7 +173,8 @@ final class RowChecks {
             tableNames)) {
       String violation = "NOT (" + row.get(2) + ")";
       String violatingRows =
-          "(SELECT %s FROM ONLY %s) AS checked WHERE %s".formatted(row.get(5), row.get(0), violation);
+          "(SELECT %s FROM ONLY %s) AS checked WHERE %s"
+              .formatted(row.get(5), row.get(0), violation);
       if (hasSampleRow(readSample(row.get(3), violatingRows), row.get(4), violation)) {
         findings.add(
             "table %s has rows that fail its check %s under the cluster's clock, time zone or order of text: make the check NOT VALID"
@@ -184,7 +185,9 @@ final class RowChecks {
     target.setTimeZone("UTC");
   }
 
-  /** Returns a JSON array with the {@code fields} of the first rows of the source's {@code from}. */
+  /**
+   * Returns a JSON array with the {@code fields} of the first rows of the source's {@code from}.
+   */
   private String readSample(String fields, String from) throws SQLException {
     return source.queryValue(
         """

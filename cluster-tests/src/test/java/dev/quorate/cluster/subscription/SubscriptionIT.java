@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -175,7 +176,8 @@ final class SubscriptionIT {
     int port = isCluster ? cluster.getSqlPort(1) : postgres.getPort();
     String user = isCluster ? "quorate" : "postgres";
     try (Connection publisher =
-        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/tokyo?user=" + user)) {
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + port + "/tokyo?user=" + user)) {
       execute(
           publisher,
           schema.formatted("timestamptz"),
@@ -197,6 +199,25 @@ final class SubscriptionIT {
       execute(target, "DROP SUBSCRIPTION IF EXISTS sub");
       execute(server, "DROP DATABASE tokyo WITH (FORCE)");
     }
+  }
+
+  @Test
+  void findsARowThatIsEqualToItsFullIdentity() throws Exception {
+    execute(target, "CREATE TABLE charge (amount numeric, state text, document json)");
+    execute(
+        source,
+        "CREATE TABLE charge (amount numeric(8, 1), state text, document json)",
+        "ALTER TABLE charge REPLICA IDENTITY FULL",
+        "INSERT INTO charge VALUES (1.5, NULL, '[]'), (1.5, 'open', '{}'), (1.5, 'open', '[]')");
+    subscribe("FOR TABLE charge", "");
+    waitUntilCaughtUp();
+    execute(
+        source,
+        "ALTER TABLE charge ALTER amount TYPE numeric(10, 2)",
+        "DELETE FROM charge WHERE state = 'open' AND document::text = '[]'",
+        "UPDATE charge SET state = concat(state, document)");
+    waitUntilCaughtUp();
+    assertEqualTables("charge");
   }
 
   @Test
@@ -757,7 +778,20 @@ final class SubscriptionIT {
   private void assertEqualTables(String... names) throws SQLException {
     for (String name : names) {
       String sql = "SELECT t::text FROM " + name + " t";
-      assertThat(queryRows(target, sql)).as(name).isEqualTo(queryRows(source, sql));
+      List<String> actual = queryRows(target, sql);
+      List<String> expected = queryRows(source, sql);
+      assertThat(actual.equals(expected))
+          .withFailMessage(() ->
+              "table %s lacks %s, and has the extra rows %s"
+                  .formatted(name, subtractRows(expected, actual), subtractRows(actual, expected)))
+          .isTrue();
     }
+  }
+
+  /** A report of all rows would be truncated. */
+  private static List<String> subtractRows(List<String> rows, List<String> removedRows) {
+    List<String> difference = new ArrayList<>(rows);
+    removedRows.forEach(difference::remove);
+    return difference;
   }
 }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The triggers and checks that run before one commit. The reply to a commit can be lost, so a
- * session on another node first learns of their unrepeatable effects and of its changed state.
- * The JDBC wrapper first learns of those effects on any node, since its node can be lost too.
+ * session on another node first learns of their unrepeatable effects and of its changed state. The
+ * JDBC wrapper first learns of those effects on any node, since its node can be lost too.
  */
 final class DeferredWork {
   private static final Reply ANNOUNCEMENT =

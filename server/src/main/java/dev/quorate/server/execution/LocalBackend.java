@@ -193,7 +193,9 @@ public final class LocalBackend implements Backend {
     }
   }
 
-  /** Says whether the session, which is on another node, accepts an intermediate reply to a commit. */
+  /**
+   * Says whether the session, which is on another node, accepts an intermediate reply to a commit.
+   */
   public void setAnnouncesCommit(boolean announcesCommit) {
     isForwarded = true;
     this.announcesCommit = announcesCommit;

@@ -71,9 +71,7 @@ public final class CatalogHistory {
   /** A spilled transaction logs its rows last, which hides under which catalog it wrote them. */
   private static void annotateWrittenStorage(Transaction transaction) {
     List<byte[]> prefixes =
-        transaction.takeWrittenPrefixes().stream()
-            .filter(KeySpace.DATA::contains)
-            .toList();
+        transaction.takeWrittenPrefixes().stream().filter(KeySpace.DATA::contains).toList();
     ByteBuffer ids = ByteBuffer.allocate(prefixes.size() * Integer.BYTES);
     prefixes.forEach(prefix -> ids.putInt(KeySpace.getId(prefix)));
     Annotation.write(transaction, Annotation.Kind.WRITTEN_STORAGE, 0, ids.array());

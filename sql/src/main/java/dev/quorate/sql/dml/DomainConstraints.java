@@ -124,7 +124,11 @@ public final class DomainConstraints implements DomainChecker {
     domain.checks().stream()
         .sorted(Comparator.comparing(Constraint.Check::name))
         .forEach(check ->
-            checks.add(new Check(check.name(), expressions.compileCheck(check.expression()), domain.ownerOid())));
+            checks.add(
+                new Check(
+                    check.name(),
+                    expressions.compileCheck(check.expression()),
+                    domain.ownerOid())));
     return new Compiled(inherited.isNotNull() || domain.notNull(), List.copyOf(checks));
   }
 

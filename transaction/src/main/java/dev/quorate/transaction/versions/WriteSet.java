@@ -168,8 +168,7 @@ public final class WriteSet {
       writtenTables = new WrittenTables();
     }
     int startIndex = offsets.toListIndex(writtenTables.getEndPosition());
-    writtenTables.recordChanges(
-        changes.subList(startIndex, changes.size()));
+    writtenTables.recordChanges(changes.subList(startIndex, changes.size()));
     return writtenTables;
   }
 

@@ -22,8 +22,9 @@ public final class LockWaitDeadline {
   private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
-   * In an overload, a check refuses a waiter behind this many. They keep the row busy, and more
-   * would only hold their other rows and their share of the {@link AdmissionGate}.
+   * In a {@link OverloadDetector#detectCongestion congestion}, a check refuses a waiter behind this
+   * many. They keep the row busy, and more would only hold their other rows and their share of the
+   * {@link AdmissionGate}.
    */
   static final int MAX_OVERLOAD_QUEUE_LENGTH = 8;
 
@@ -43,6 +44,7 @@ public final class LockWaitDeadline {
   private long overloadTimeoutNanos;
 
   private long lastCheckNanos = System.nanoTime();
+  private boolean isCountedAsRowWaiter;
   private boolean followsFailover;
   private long failoverDeadlineNanos;
 
@@ -108,7 +110,15 @@ public final class LockWaitDeadline {
     return services.failoverBacklog().isLarge() ? failoverDeadlineNanos : extendedDeadlineNanos;
   }
 
+  private void setCountedAsRowWaiter(boolean isCounted) {
+    if (isCounted != isCountedAsRowWaiter) {
+      isCountedAsRowWaiter = isCounted;
+      services.overloadDetector().addRowWaiters(isCounted ? 1 : -1);
+    }
+  }
+
   private void cancelCheck() {
+    setCountedAsRowWaiter(false);
     if (nextCheck != null) {
       nextCheck.cancel(false);
     }
@@ -120,7 +130,9 @@ public final class LockWaitDeadline {
     boolean awaitsRow = key != null && LockTargets.Type.of(key) == LockTargets.Type.TUPLE;
     waitedNanos += awaitsRow ? nowNanos - lastCheckNanos : 0;
     lastCheckNanos = nowNanos;
-    if (!statement.isRefusable()) {
+    boolean isRefusable = statement.isRefusable();
+    setCountedAsRowWaiter(awaitsRow && isRefusable);
+    if (!isRefusable) {
       return;
     }
     // A transaction that only reads must not fail. It can wait in a queue, but never for a row.
@@ -128,15 +140,18 @@ public final class LockWaitDeadline {
     // A statement that computes goes on, and so does one that waits for DDL or an advisory lock.
     if (followsFailover && isOverdueInFailover(awaitsRow, isQueuedWriter)) {
       statement.interrupt(FailoverBacklog.createRefusal(nowNanos - requestStartNanos));
-    } else if (awaitsRow
-        && !hasLockTimeout
-        && services.overloadDetector().isOverloaded(nowNanos)
-        && (waitedNanos >= overloadTimeoutNanos
-            || lockGroup.isQueuedBehind(MAX_OVERLOAD_QUEUE_LENGTH))) {
+    } else if (awaitsRow && !hasLockTimeout && isOverdueInOverload(nowNanos)) {
       statement.interrupt(createOverloadRefusal(waitedNanos));
     } else {
       scheduleCheck(false);
     }
+  }
+
+  private boolean isOverdueInOverload(long nowNanos) {
+    OverloadDetector detector = services.overloadDetector();
+    return (detector.detectCongestion(nowNanos)
+            && lockGroup.isQueuedBehind(MAX_OVERLOAD_QUEUE_LENGTH))
+        || (waitedNanos >= overloadTimeoutNanos && detector.isOverloaded(nowNanos));
   }
 
   /** After a small failover, only the waits for several holders in turn have the deadline. */

@@ -19,10 +19,17 @@ public final class OverloadDetector {
   /** How long the evidence lasts. Refusals remove it, although their clients will retry. */
   static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * This many statements that wait for rows make an overload a congestion. Think time looks like an
+   * overload too, but causes no such number.
+   */
+  static final int MIN_ROW_WAITER_COUNT = MIN_OPEN_COUNT / 2;
+
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int DRAINING_PERCENT = 95;
 
   private final AtomicInteger openCount = new AtomicInteger();
+  private final AtomicInteger rowWaiterCount = new AtomicInteger();
 
   // The present series of slow transactions. Guarded by this monitor.
   private int seriesOpenCount;
@@ -30,6 +37,8 @@ public final class OverloadDetector {
   private long seriesEndNanos;
   private boolean wasOverloaded;
   private long overloadEndNanos;
+  private boolean wasCongested;
+  private long congestionEndNanos;
 
   void recordStart() {
     openCount.incrementAndGet();
@@ -54,6 +63,25 @@ public final class OverloadDetector {
       wasOverloaded = true;
       overloadEndNanos = nowNanos + DURATION_NANOS;
     }
+  }
+
+  void addRowWaiters(int delta) {
+    rowWaiterCount.addAndGet(delta);
+  }
+
+  /**
+   * Returns whether this is an overload in which a call has found {@link #MIN_ROW_WAITER_COUNT}
+   * waiters within {@link #DURATION_NANOS}.
+   */
+  synchronized boolean detectCongestion(long nowNanos) {
+    if (!isOverloaded(nowNanos)) {
+      return false;
+    }
+    if (rowWaiterCount.get() >= MIN_ROW_WAITER_COUNT) {
+      wasCongested = true;
+      congestionEndNanos = nowNanos + DURATION_NANOS;
+    }
+    return wasCongested && nowNanos - congestionEndNanos < 0;
   }
 
   synchronized boolean isOverloaded(long nowNanos) {

@@ -2,6 +2,7 @@ package dev.quorate.server.execution;
 
 import static dev.quorate.server.execution.OverloadDetector.DURATION_NANOS;
 import static dev.quorate.server.execution.OverloadDetector.MIN_OPEN_COUNT;
+import static dev.quorate.server.execution.OverloadDetector.MIN_ROW_WAITER_COUNT;
 import static dev.quorate.server.execution.OverloadDetector.ONSET_NANOS;
 import static dev.quorate.server.execution.OverloadDetector.SLOW_TRANSACTION_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +33,34 @@ class OverloadDetectorTest {
     long nowNanos = replaceTransactions(SLOW_TRANSACTION_NANOS);
     assertThat(detector.isOverloaded(nowNanos + DURATION_NANOS - 1)).isTrue();
     assertThat(detector.isOverloaded(nowNanos + DURATION_NANOS)).isFalse();
+  }
+
+  @Test
+  void congestionNeedsAnOverloadAndManyRowWaiters() {
+    detector.addRowWaiters(MIN_ROW_WAITER_COUNT);
+    assertThat(detector.detectCongestion(0)).isFalse();
+
+    detector.addRowWaiters(-1);
+    startTransactions(MIN_OPEN_COUNT);
+    long nowNanos = replaceTransactions(SLOW_TRANSACTION_NANOS);
+    assertThat(detector.detectCongestion(nowNanos)).isFalse();
+
+    detector.addRowWaiters(1);
+    assertThat(detector.detectCongestion(nowNanos)).isTrue();
+  }
+
+  @Test
+  void congestionOutlastsItsWaitersByItsDuration() {
+    startTransactions(MIN_OPEN_COUNT);
+    long nowNanos = replaceTransactions(SLOW_TRANSACTION_NANOS);
+    detector.addRowWaiters(MIN_ROW_WAITER_COUNT);
+    assertThat(detector.detectCongestion(nowNanos)).isTrue();
+    detector.addRowWaiters(-MIN_ROW_WAITER_COUNT);
+    detector.recordEnd(SLOW_TRANSACTION_NANOS, nowNanos + ONSET_NANOS);
+
+    assertThat(detector.detectCongestion(nowNanos + DURATION_NANOS - 1)).isTrue();
+    assertThat(detector.detectCongestion(nowNanos + DURATION_NANOS)).isFalse();
+    assertThat(detector.isOverloaded(nowNanos + DURATION_NANOS)).isTrue();
   }
 
   @Test

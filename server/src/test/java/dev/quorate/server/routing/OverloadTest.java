@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hundreds of clients write one row. */
 @Timeout(60)
@@ -126,7 +125,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("A client's think time counts as a slow transaction")
   void thinkTimeIsNoOverload() throws Exception {
     sendToAll("SET quorate.local_execution = off; BEGIN; SELECT FROM t");
     readReplies();

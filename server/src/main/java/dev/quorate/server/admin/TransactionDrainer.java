@@ -2,7 +2,7 @@ package dev.quorate.server.admin;
 
 import dev.quorate.transaction.engine.Coordinator;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +17,31 @@ import java.util.function.BooleanSupplier;
 class TransactionDrainer {
   private static final long MIN_TIMEOUT_MILLIS = 40;
   private static final long MIN_RETRY_DELAY_MILLIS = 200;
-  private static final long MAX_MEASUREMENT_MILLIS = 6_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** This many slow transactions are taken for the backlog of an overload. */
+  static final int MIN_BACKLOG_COUNT = 100;
+
+  /** Times the transactions that are open at its creation. */
+  private final class Measurement {
+    private final Set<Long> openIds = new HashSet<>(coordinator.listOpenTransactionIds());
+    private final long startNanos = System.nanoTime();
+    long totalMillis;
+
+    /** For how long {@link #MIN_BACKLOG_COUNT} of them stayed open. */
+    long backlogMillis;
+
+    /** Returns whether all have ended. */
+    boolean pollEnd() {
+      openIds.retainAll(coordinator.listOpenTransactionIds());
+      totalMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      if (openIds.size() >= MIN_BACKLOG_COUNT) {
+        backlogMillis = totalMillis;
+      }
+      return openIds.isEmpty();
+    }
+  }
 
   private final Coordinator coordinator;
   private final BooleanSupplier isAborted;
@@ -30,43 +53,63 @@ class TransactionDrainer {
   }
 
   /**
-   * Delays new transactions by at most {@code maxDelay} at a time. If it returns true, no
-   * transaction is open, and new ones wait until {@link Coordinator#resume}.
+   * Delays new transactions by at most {@code maxDelay} at a time, and gives up within {@link
+   * #TIMEOUT}. If it returns true, no transaction is open, and new ones wait until {@link
+   * Coordinator#resume}.
    */
   boolean tryDrain(Duration maxDelay) {
+    return tryDrain(maxDelay, TIMEOUT);
+  }
+
+  boolean tryDrain(Duration maxDelay, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     long maxTimeoutMillis = maxDelay.toMillis();
     long timeoutMillis = 0;
     long previousMillis = 0;
     while (true) {
-      Set<Long> openIds = coordinator.listOpenTransactionIds();
-      long startNanos = System.nanoTime();
-      // After two long measurements the attempt would last maxDelay. Holding new transactions
-      // speeds up the open ones in an overload, but is not expected to gain more than half.
+      Measurement measurement = new Measurement();
+      // Two measurements beyond maxDelay show overlapping transactions that no attempt outlasts.
       long measurementTimeoutMillis =
-          previousMillis > maxTimeoutMillis
-              ? Math.min(2 * maxTimeoutMillis, MAX_MEASUREMENT_MILLIS)
-              : MAX_MEASUREMENT_MILLIS;
+          previousMillis > maxTimeoutMillis ? maxTimeoutMillis : Long.MAX_VALUE;
       if (!waitUntil(
-          () -> Collections.disjoint(openIds, coordinator.listOpenTransactionIds()),
-          measurementTimeoutMillis)) {
+          measurement::pollEnd,
+          Math.min(measurementTimeoutMillis, getRemainingMillis(deadlineNanos)))) {
         return false;
       }
-      long measuredMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      // One long measurement may be a batch job, whose end is the best moment for a short attempt.
-      long expectedMillis = Math.min(previousMillis, measuredMillis);
-      previousMillis = measuredMillis;
+      long expectedMillis;
+      if (2 * measurement.backlogMillis > maxTimeoutMillis) {
+        // Holding new transactions speeds up the open ones in an overload.
+        expectedMillis = Math.min(measurement.totalMillis, maxTimeoutMillis);
+      } else if (measurement.totalMillis > maxTimeoutMillis) {
+        // It may be a batch job, whose end is the best moment for a short attempt.
+        expectedMillis = 0;
+        timeoutMillis = 0;
+      } else {
+        expectedMillis = Math.min(previousMillis, measurement.totalMillis);
+      }
+      previousMillis = measurement.totalMillis;
       timeoutMillis =
           Math.clamp(
               2 * Math.max(expectedMillis, timeoutMillis), MIN_TIMEOUT_MILLIS, maxTimeoutMillis);
-      if (attemptDrain(timeoutMillis)) {
-        return true;
-      }
-      if (timeoutMillis == maxTimeoutMillis) {
+      long remainingMillis = Math.max(MIN_TIMEOUT_MILLIS, getRemainingMillis(deadlineNanos));
+      if (expectedMillis > remainingMillis) {
         return false;
       }
+      if (attemptDrain(Math.min(timeoutMillis, remainingMillis))) {
+        return true;
+      }
       // The delayed transactions would otherwise add to the next attempt's backlog.
-      waitUntil(() -> false, Math.max(MIN_RETRY_DELAY_MILLIS, 2 * timeoutMillis));
+      long retryDelayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, 2 * timeoutMillis);
+      if (timeoutMillis == maxTimeoutMillis
+          || retryDelayMillis >= getRemainingMillis(deadlineNanos)) {
+        return false;
+      }
+      waitUntil(() -> false, retryDelayMillis);
     }
+  }
+
+  private static long getRemainingMillis(long deadlineNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
   }
 
   /** Makes new transactions wait, and releases them unless the open ones end in time. */

@@ -142,6 +142,67 @@ class TransactionDrainerTest {
     assertGivesUpBesideSecondTransaction(Duration.ofMillis(150), Duration.ofMillis(100));
   }
 
+  @Test
+  void attemptsShareOneDeadline() {
+    List<Long> timeoutsMillis = new ArrayList<>();
+    TransactionDrainer drainer = createFailingDrainer(() -> false, timeoutsMillis);
+
+    assertThat(drainer.tryDrain(Duration.ofMillis(320), Duration.ofMillis(300))).isFalse();
+
+    // Two pauses of 200 ms would precede the third.
+    assertThat(timeoutsMillis).hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void fewOverlappingTransactionsBeyondTheMaxDelayCauseNoLongAttempt() {
+    assertThat(listAttemptsBesideOverlappingTransactions(1)).containsOnly(40L);
+  }
+
+  @Test
+  void backlogBeyondTheMaxDelayCausesOneLongAttempt() {
+    assertThat(listAttemptsBesideOverlappingTransactions(TransactionDrainer.MIN_BACKLOG_COUNT))
+        .containsExactly(100L);
+  }
+
+  /** Every second poll replaces all transactions, and each poll exceeds the max delay. */
+  private List<Long> listAttemptsBesideOverlappingTransactions(int transactionCount) {
+    List<Transaction> open = new ArrayList<>();
+    Runnable replaceTransactions =
+        () -> {
+          open.forEach(transaction -> transaction.rollback().join());
+          open.clear();
+          while (open.size() < transactionCount) {
+            open.add(beginWrite(open.size()));
+          }
+        };
+    replaceTransactions.run();
+    AtomicInteger pollCount = new AtomicInteger();
+    BooleanSupplier isAborted =
+        () -> {
+          sleep(Duration.ofMillis(110));
+          if (pollCount.incrementAndGet() % 2 == 0) {
+            replaceTransactions.run();
+          }
+          return false;
+        };
+    List<Long> timeoutsMillis = new ArrayList<>();
+    assertThat(createFailingDrainer(isAborted, timeoutsMillis).tryDrain(Duration.ofMillis(100)))
+        .isFalse();
+    open.forEach(transaction -> transaction.rollback().join());
+    return timeoutsMillis;
+  }
+
+  private TransactionDrainer createFailingDrainer(
+      BooleanSupplier isAborted, List<Long> timeoutsMillis) {
+    return new TransactionDrainer(database.getCoordinator(), isAborted) {
+      @Override
+      boolean attemptDrain(long timeoutMillis) {
+        timeoutsMillis.add(timeoutMillis);
+        return false;
+      }
+    };
+  }
+
   /** The second begins in the first measurement, and ends only if the drainer goes on polling. */
   private void assertGivesUpBesideSecondTransaction(Duration firstDuration, Duration maxDelay) {
     Transaction first = beginWrite(1);

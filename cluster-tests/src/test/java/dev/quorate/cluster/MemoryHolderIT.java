@@ -1,12 +1,14 @@
 package dev.quorate.cluster;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.cli.local.LocalCluster;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,14 +28,14 @@ class MemoryHolderIT {
 
   /** The holder must keep neither the ports nor the lock of the data directory. */
   @Test
-  void nodeRestartsWhileItsPreviousHolderIsPaused() throws Exception {
+  void nodeRestartsWhileItsPreviousHolderRemains() throws Exception {
     try (LocalCluster cluster = LocalCluster.builder(directory).nodeCount(1).start()) {
       ProcessHandle holder = cluster.getProcess(1).children().findFirst().orElseThrow();
-      try {
+      // A second writer of its pipe keeps the holder from exiting.
+      try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + holder.pid() + "/fd"));
+          OutputStream _ = Files.newOutputStream(descriptors.findFirst().orElseThrow(), WRITE)) {
         assertThat(Files.readString(Path.of("/proc/" + holder.pid() + "/comm")))
             .isEqualTo("memory-holder\n");
-        List<String> command = List.of("sh", "-c", "kill -STOP " + holder.pid());
-        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
 
         cluster.kill(1);
         cluster.start(1);
@@ -42,6 +44,7 @@ class MemoryHolderIT {
         try (Connection connection = cluster.connect(1)) {
           assertThat(connection.isValid(0)).isTrue();
         }
+        assertThat(Files.readString(Path.of("/proc/" + holder.pid() + "/status"))).contains("VmRSS");
       } finally {
         holder.destroyForcibly();
       }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Linux frees an address space before it closes the descriptors, which takes about 100 ms for
  * each gigabyte, and clients and peers wait meanwhile. So a child process shares the address space,
- * and frees it afterwards. The child runs no Java code, only system calls: some ignore signals, two
+ * and frees it afterwards. The child runs no Java code, only system calls: some set up signals, two
  * close its copies of the descriptors, one reads from a pipe whose other end closes with the
  * sockets, and one exits. It takes no memory, although {@code ps} shows the parent's. See
  * journal/killed-node-sockets.md.
@@ -36,6 +36,8 @@ public final class AddressSpaceHolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(AddressSpaceHolder.class);
   private static final int CLONE_VM = 0x100;
   private static final int O_CLOEXEC = 0x80000;
+  private static final int PR_SET_PDEATHSIG = 1;
+  private static final int SIGCONT = 18;
   private static final int SIG_BLOCK = 0;
   private static final long SIG_IGN = 1;
   private static final long SIGNAL_SET_BYTES = 128;
@@ -103,6 +105,8 @@ public final class AddressSpaceHolder {
     for (int signal : SYNCHRONOUS_SIGNALS) {
       calls = prependCall(calls, "signal", signal, SIG_IGN, 0);
     }
+    // A child that was stopped with its parent would otherwise keep the memory after a kill.
+    calls = prependCall(calls, "prctl", PR_SET_PDEATHSIG, SIGCONT, 0);
     MemorySegment stackTop = allocateMemory(STACK_BYTES).asSlice(STACK_BYTES);
     callChecked("clone", Libc.getAddress("setcontext"), stackTop, CLONE_VM, calls);
   }

@@ -2,9 +2,11 @@ package dev.quorate.server.os;
 
 import static dev.quorate.server.os.TestProcesses.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -66,13 +68,22 @@ class AddressSpaceHolderTest {
 
   @Test
   void closesSocketsOfKilledProcessBeforeItsMemoryIsFreed() throws Exception {
-    runCommand("kill -STOP " + holder.pid());
+    // A second writer of its pipe keeps the holder from exiting.
+    try (OutputStream _ = Files.newOutputStream(listHolderDescriptors().getFirst(), WRITE)) {
+      parent.destroyForcibly();
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      parent.waitFor();
+      assertThat(holderHasAddressSpace()).isTrue();
+    }
+    waitUntilHolderExits();
+  }
+
+  @Test
+  void stoppedHolderExitsAfterItsParentIsKilled() throws Exception {
+    runCommand("kill -STOP %d %d".formatted(parent.pid(), holder.pid()));
     parent.destroyForcibly();
 
-    assertThat(socket.getInputStream().read()).isEqualTo(-1);
-    assertThat(holderHasAddressSpace()).isTrue();
-
-    runCommand("kill -CONT " + holder.pid());
     waitUntilHolderExits();
   }
 

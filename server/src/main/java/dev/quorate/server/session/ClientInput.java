@@ -115,6 +115,11 @@ final class ClientInput {
     return decoded.get(headIndex + index);
   }
 
+  /** Returns whether Sync is next. Unlike {@link #peek()}, it decodes and reserves nothing. */
+  boolean hasPeekedSync() {
+    return headIndex < decoded.size() && decoded.get(headIndex) == FrontendMessage.Signal.SYNC;
+  }
+
   /** Returns whether the first message of a statement has begun to arrive. */
   boolean hasStatementStarted() {
     for (int index = 0; ; index++) {

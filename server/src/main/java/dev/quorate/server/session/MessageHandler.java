@@ -86,6 +86,21 @@ final class MessageHandler {
   }
 
   /**
+   * Precedes a FATAL between two steps. If the cycle lacks only its ReadyForQuery, this writes it,
+   * since drivers would report the error as that of a statement that may have committed.
+   */
+  void endCycleIfComplete() {
+    boolean isComplete =
+        state == State.EXTENDED_QUERY
+            ? input.hasPeekedSync()
+            : state.isReadyDue() && (simpleQuery == null || !simpleQuery.hasNextStatement());
+    if (isComplete && isCycleOpen() && !session.block.isImplicit()) {
+      state = State.IDLE;
+      BackendEncoder.writeReadyForQuery(output.getBuffer(), session.block.getStatus());
+    }
+  }
+
+  /**
    * SAVEPOINT reports no cancel, and pgjdbc sends it as a query of its own ahead of a statement. So
    * the cancel goes to that statement, if it has begun to arrive.
    */

@@ -82,6 +82,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
   /** When {@link #isBusy} was last set. */
   private long busyStartNanos;
 
+  /** Whether {@link #runSteps} waits for the output to drain, with no step under way. */
+  private boolean isBetweenSteps;
+
   private boolean isClosed;
 
   /** Null until the first LISTEN. */
@@ -421,6 +424,7 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
       }
       output.flushIfFull();
       boolean yields = !isStreaming() && (stepCount == MAX_STEPS_PER_TASK || output.needsDrain());
+      isBetweenSteps = yields;
       CompletableFuture<?> step = yields ? output.drain() : startStep();
       if (step == null) {
         isBusy = false;
@@ -564,6 +568,9 @@ final class Session extends ChannelInboundHandlerAdapter implements SessionTimer
 
   void terminate(SqlException reason) {
     if (!isClosed) {
+      if (isBetweenSteps) {
+        messages.endCycleIfComplete();
+      }
       Errors.writeError(output.getBuffer(), "FATAL", reason);
       output.flush();
       if (isResourceError(reason) && channel.isOpen()) {

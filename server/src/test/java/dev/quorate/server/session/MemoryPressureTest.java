@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("own-jvm")
@@ -346,6 +347,38 @@ class MemoryPressureTest {
       });
     }
     assertThat(client.readUntil('E')).isEqualTo("E(53200)");
+  }
+
+  /** A cycle that has yet to commit gets no ReadyForQuery. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, '', T D(x) C(INSERT 0 1) Z(I) E(53200) EOF, 1",
+    "false, '', 1 2 D(x) C(INSERT 0 1) Z(I) E(53200) EOF, 1",
+    "true, ; SELECT 1, T D(x) C(INSERT 0 1) E(53200) EOF, 0",
+    "false, SELECT 1, 1 2 D(x) C(INSERT 0 1) E(53200) EOF, 0"
+  })
+  void errorOfAShedReaderFollowsTheEndOfACommittedCycle(
+      boolean isSimple, String nextSql, String expectedTranscript, int expectedRowCount)
+      throws Exception {
+    String insert = "INSERT INTO t VALUES (1) RETURNING repeat('x', 7500000 + id)";
+    if (isSimple) {
+      client.add('Q', insert + nextSql).flush();
+    } else if (nextSql.isEmpty()) {
+      client.run(insert).add('S').flush();
+    } else {
+      client.run(insert).run(nextSql).add('S').flush();
+    }
+    waitUntil(() -> BUDGET.getUsedBytes(MemoryUse.NETWORK) > 2 << 20);
+    try (MemoryReservation connections = BUDGET.createReservation(MemoryUse.NETWORK, null)) {
+      connections.forceResize(BUDGET.getCapacityBytes() / 4 - (1 << 20));
+      waitUntil(() -> {
+        BUDGET.relievePressure();
+        return sumUsedBytes() < BUDGET.getCapacityBytes() / 4;
+      });
+    }
+
+    assertThat(client.readUntil('\0').replaceAll("x+", "x")).isEqualTo(expectedTranscript);
+    assertThat(other.query("SELECT count(*) FROM t")).contains("D(" + expectedRowCount + ")");
   }
 
   @Test

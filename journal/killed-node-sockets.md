@@ -58,4 +58,4 @@ The holder now starts with every node, so each test on real processes runs it. `
 
 - A coordinator with 9,000 sessions is replaced 0.2 s later, and an older version's in a rolling upgrade up to 0.5 s later, since no new node accepts its signal.
 - `ps` shows two processes for each node. Where process 1 reaps no orphans, each exit leaves a zombie.
-- A holder that is paused when its node dies keeps the memory until it is resumed or killed. It keeps no port and no lock.
+- A holder that was paused when its node died kept the memory, until [the node's death resumed it](bugs/stopped-holder-outlives-node.md).

@@ -79,6 +79,25 @@ The cost is a longer burst: 187 of the final build's 3,000 logins timed out once
 | Moving sessions to a node that has returned | It would cause the logins that this avoids. That node fills as pools renew their connections |
 | TLS 1.2 for clients whose hello is the JDK's | It works, and saves a second, but it lowers a security default |
 
+## A limit on the wrapper's logins
+
+A fair semaphore for each cluster admitted four logins for each core of the JVM, and at least 16. A login that had waited for half of `failoverTimeout` went on without a permit.
+
+Five nodes and 3,000 wrapper connections shared four cores, with 200 writes a second, timeouts of 1 s and only the first compiler in the nodes. The host's load average was 84 to 113.
+Each run was `freight.sh pause-follower kill-follower`, and the same build took turns with 16 permits and with no limit. No transaction failed, and there was no election.
+
+| Fault | Figure, s | No limit | 16 permits |
+|---|---|---|---|
+| A follower's pause of 5 s; about 200 logins | Longest wait of its clients | 6.1; 4.5; 3.1 | 6.4; 6.4; 6.0 |
+| | Of the other clients | 2.3; 1.9; 1.8 | 3.2; 2.6; 2.1 |
+| | p99 of the writes | 3.5; 3.4; 2.6 | 5.3; 6.1; 5.4 |
+| A follower's kill; about 500 logins | Longest wait of its clients | 2.0; 1.1; 1.2 | 0.9; 0.9; 1.3 |
+| | Of the other clients | 1.8; 1.0; 1.1 | 0.6; 0.7; 1.0 |
+| | p99 of the writes | 1.7; 1.0; 1.0 | 0.6; 0.7; 1.0 |
+
+**Not adopted.** It gains a few tenths of a second after a kill, but it was worse in every pause, which is the case that it was written for. The cause was not traced.
+The presumed one is that a permit covers a login's tries on every node, so the logins that meet the paused node keep the others waiting.
+
 ## What stands in the way
 
 1. **Stock pgjdbc leaves a silent node after 2,013 ms over TLS 1.3, and 1,012 ms over TLS 1.2.** Only the former's close reads again. That leaves a second for the login and the transaction. The wrapper and `-Djdk.tls.client.protocols=TLSv1.2` avoid it.
@@ -89,6 +108,6 @@ The cost is a longer burst: 187 of the final build's 3,000 logins timed out once
    With the node above limited to 12,000 packets a second, of which its sessions took 6,700, a burst of 800 logins took 1.0 s and harmed no session. **A burst of 2,000 caused 2,235 timeouts of sessions**, and had not ended after 11 s.
    For its cores, that is 2.5 times a survivor's burst at full size. The shrinking of the window was not measured by itself.
 5. **The wrapper** waited 5.8 s in a pause, and its clients of healthy nodes 3.9 s. It starts a thread for each login, and hundreds of them starved the load generator's own.
-   A limit of four concurrent logins for each core of the JVM was written, and left out because it could not be measured in time.
+   A limit of four concurrent logins for each core of the JVM was written, and [left out](#a-limit-on-the-wrappers-logins).
 6. **With 34,000 connections on one host**, a follower's kill still delays clients for 11.9 to 12.3 s, as their logins saturate it. The earlier 10.5 s is from a faster host.
 7. A killed node's lost resets, and the loss of a zone under 100,000 connections, were not tried again.

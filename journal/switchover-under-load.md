@@ -44,6 +44,8 @@ the simulator shows it: `AvoidingSessionsTest.occasionalLongRoundTripDoesNotPrev
 On separate machines at 12,000 writes a second, `quorate switchover` to a node with 8,500 sessions and back had longest waits of 0.5 and 0.9 s, and no logins. The switchover back took 0.5 s.
 The old code had completed that one too in three later runs, in 1.1 s, so its failure needs a node as saturated as in the first.
 
+The attempts have since got [a common deadline](bugs/switchover-holds-writes-in-vain.md), and the attempt at the limit follows long measurements only if many transactions were slow.
+
 ## What stands in the way
 
 Transactions of over 2 s that always overlap, and session-level advisory locks, still make a switchover give up. It could then only fail them, or delay all others for longer.

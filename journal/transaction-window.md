@@ -50,7 +50,7 @@ A discrete-event simulation, now `TransactionWindowTest`, found the first two. T
 ## Hot rows at READ COMMITTED
 
 The busiest row gets 1.2% of the writes, and is held across a client round trip. Whatever it cannot serve is retried for 30 s, so the retries accumulate. With the window alone, five machines fell to 8,600-11,000 writes a second:
-3,000 waiters held their other rows and the coordinator's 4,096 permits for 1.7 s each. In an overload, a waiter behind eight others is now refused after 0.25 s.
+3,000 waiters held their other rows and the coordinator's 4,096 permits for 1.7 s each. In an overload, a waiter behind eight others is now refused after 0.25 s, [once 250 wait in all](bugs/think-time-refuses-row-waits.md).
 That alone makes the retries faster. Letting them yield to other blocks was not enough: after a burst, 520 refusals a second kept the cores busy and the row slow. They now have a window of four for each loop.
 
 ## Results

@@ -44,7 +44,8 @@ class MemoryHolderIT {
         try (Connection connection = cluster.connect(1)) {
           assertThat(connection.isValid(0)).isTrue();
         }
-        assertThat(Files.readString(Path.of("/proc/" + holder.pid() + "/status"))).contains("VmRSS");
+        assertThat(Files.readString(Path.of("/proc/" + holder.pid() + "/status")))
+            .contains("VmRSS");
       } finally {
         holder.destroyForcibly();
       }

@@ -106,7 +106,9 @@ final class Archiver implements Closeable {
         if (lastLsn == 0
             && getReportedNextLsn(connection.fetchBackupStatus()) < status.firstLsn()) {
           trimmedHost = host;
-        } else if (lastLsn == 0 || status.firstLsn() <= lastLsn) {
+        } else if (lastLsn == 0
+            || status.firstLsn() <= lastLsn
+            || hasCopiedEvent(connection, lastLsn)) {
           if (!StatusClient.isCoordinator(status)) {
             return host;
           }
@@ -135,6 +137,19 @@ final class Archiver implements Closeable {
                 failedHosts.isEmpty()
                     ? ""
                     : ", unless one of the unreachable hosts " + failedHosts + " has it"));
+  }
+
+  /** A rebuilt node copies the events before its own log from its peers. */
+  private static boolean hasCopiedEvent(AdminConnection connection, long lsn)
+      throws IOException, SQLException {
+    try {
+      return !connection.readEvents(lsn).isEmpty();
+    } catch (SQLException e) {
+      if (!"55000".equals(e.getSQLState())) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Checks that the node's cluster is the archive's, and has no other archive. */

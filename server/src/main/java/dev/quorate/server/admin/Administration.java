@@ -15,6 +15,7 @@ import dev.quorate.server.peer.PeerDirectory;
 import dev.quorate.server.replica.DamagedRowsException;
 import dev.quorate.server.replica.DataDirectory;
 import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.sql.catalog.ClusterVersion;
 import dev.quorate.sql.runtime.Extension;
 import dev.quorate.transaction.engine.Coordinator;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -51,7 +52,12 @@ public final class Administration implements AutoCloseable {
     router = new AdminRouter(nodeId, replica, this::handleRequest);
     diagnostics = new DiagnosticRouter(replica, router);
     logicalReplication =
-        new LogicalReplication(nodeId, replica, new SlotRouter(router, diagnostics), registry);
+        new LogicalReplication(
+            nodeId,
+            replica,
+            new SlotRouter(router, diagnostics),
+            backupRegistry::refreshState,
+            registry);
     switchover = new Switchover(nodeId, replica, registry);
     replica.setSwitchoverHandler(switchover::startAutomaticSwitchover);
     checksums = new RowChecksums(nodeId, directory, replica, CHECKSUM_STALL_TIMEOUT);
@@ -67,7 +73,7 @@ public final class Administration implements AutoCloseable {
         replica,
         router,
         verifier,
-        new BackupFunctions(replica, router, backups, backupRegistry),
+        new BackupFunctions(replica, router, backups, backupRegistry, logicalReplication),
         logDirectory);
   }
 
@@ -159,8 +165,26 @@ public final class Administration implements AutoCloseable {
 
   private boolean changeMembership(MembershipChange change) {
     awaitLocalCoordinator();
+    if (change instanceof MembershipChange.Promote(int learnerId)) {
+      requireCopiedLog(learnerId);
+    }
     awaitResult(replica.changeMembership(change), TIMEOUT, "the change to commit; it still may");
     return true;
+  }
+
+  /** A promotion precedes the removal of a voter, which may have the last copy of that log. */
+  private void requireCopiedLog(int learnerId) {
+    if (replica.getLogHold().isHeld()
+        && replica.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        && awaitResult(replica.requestNodeStatus(), TIMEOUT, "the status").members().stream()
+            .anyMatch(
+                member -> member.nodeId() == learnerId && member.connected() && !member.voter())
+        && !logicalReplication.hasCopiedLog(learnerId)) {
+      throw new AdminException(
+          "node "
+              + learnerId
+              + " has not yet copied the log for replication slots and the archive");
+    }
   }
 
   private Coordinator awaitLocalCoordinator() {

@@ -7,6 +7,7 @@ import dev.quorate.replication.LogEvent;
 import dev.quorate.server.Json;
 import dev.quorate.server.admin.BackupStatus.ArchivePosition;
 import dev.quorate.server.admin.BackupStatus.LastBackup;
+import dev.quorate.server.logical.LogicalReplication;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.function.FunctionRegistry;
 import dev.quorate.sql.runtime.ExecutionContext;
@@ -25,9 +26,15 @@ final class BackupFunctions {
   private final AdminRouter router;
   private final BackupStreams streams;
   private final BackupRegistry registry;
+  private final LogicalReplication logs;
 
   BackupFunctions(
-      LocalReplica replica, AdminRouter router, BackupStreams streams, BackupRegistry registry) {
+      LocalReplica replica,
+      AdminRouter router,
+      BackupStreams streams,
+      BackupRegistry registry,
+      LogicalReplication logs) {
+    this.logs = logs;
     this.replica = replica;
     this.router = router;
     this.streams = streams;
@@ -91,7 +98,7 @@ final class BackupFunctions {
     ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     long remainingOffset = offset;
     try {
-      for (LogEvent event : replica.getLogHold().readEvents(fromLsn, LOG_CHUNK_BYTES)) {
+      for (LogEvent event : logs.readEvents(fromLsn, LOG_CHUNK_BYTES)) {
         int start = (int) Math.min(remainingOffset, event.getEncodedSize());
         remainingOffset -= start;
         chunk.write(

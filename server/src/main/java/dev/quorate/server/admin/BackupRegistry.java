@@ -71,7 +71,7 @@ final class BackupRegistry implements AutoCloseable {
     }
   }
 
-  private void refreshState() {
+  synchronized void refreshState() {
     ArchivePosition archive = readArchivePosition();
     if (archive == null) {
       replica.getLogHold().release();

@@ -7,12 +7,8 @@ import dev.quorate.transaction.MemoryBudget;
 import dev.quorate.transaction.MemoryUse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +27,12 @@ final class LogReader {
 
   private final SlotRegistry registry;
   private final Slot slot;
-  private int sourceId;
+  private final PeerLogs peers;
 
   LogReader(SlotRegistry registry, Slot slot) {
     this.registry = registry;
     this.slot = slot;
+    peers = new PeerLogs(registry.transport);
   }
 
   /** Answers a peer's {@link SlotRequest.ReadLog}. */
@@ -81,22 +78,11 @@ final class LogReader {
 
   /** Returns at least one event from a peer, and invalidates the slot if no node has it. */
   List<LogEvent> fetchEvents(long fromLsn) {
-    List<Integer> nodeIds = new ArrayList<>(registry.transport.listNodeIds());
-    nodeIds.sort(Comparator.comparing(nodeId -> nodeId != sourceId));
-    boolean isTrimmedEverywhere = true;
-    for (int nodeId : nodeIds) {
-      SlotRequest.Events answer = requestEvents(nodeId, fromLsn);
-      if (answer != null && answer.encoded().length > 0) {
-        sourceId = nodeId;
-        List<LogEvent> events = new ArrayList<>();
-        for (ByteBuffer input = ByteBuffer.wrap(answer.encoded()); input.hasRemaining(); ) {
-          events.add(LogEvent.readFrom(input));
-        }
-        return events;
-      }
-      isTrimmedEverywhere &= answer != null && answer.trimmed();
+    PeerLogs.Result result = peers.fetchEvents(fromLsn);
+    if (!result.events().isEmpty()) {
+      return result.events();
     }
-    if (isTrimmedEverywhere) {
+    if (result.isTrimmedEverywhere()) {
       // The peers also trim the events that another node's consumer has confirmed meanwhile.
       registry.updateIfPresent(
           slot,
@@ -107,15 +93,5 @@ final class LogReader {
         SqlState.CANNOT_CONNECT_NOW,
         "no reachable node has the log from LSN %d, which replication slot \"%s\" needs"
             .formatted(fromLsn, slot.name()));
-  }
-
-  private SlotRequest.@Nullable Events requestEvents(int nodeId, long fromLsn) {
-    try {
-      return registry.transport.sendToNode(
-          nodeId, new SlotRequest.ReadLog(fromLsn), SlotRequest.Events.class);
-    } catch (RuntimeException e) {
-      LOGGER.debug("node {} did not send the log from LSN {}", nodeId, fromLsn, e);
-      return null;
-    }
   }
 }

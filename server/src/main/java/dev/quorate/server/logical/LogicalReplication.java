@@ -1,7 +1,9 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.pgwire.PgOutput;
+import dev.quorate.replication.LogEvent;
 import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.server.replica.LogHold;
 import dev.quorate.sql.SqlEngine;
 import dev.quorate.sql.catalog.Catalog;
 import dev.quorate.sql.catalog.CatalogHistory;
@@ -21,6 +23,7 @@ import dev.quorate.transaction.engine.Coordinator;
 import dev.quorate.transaction.engine.Database;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -45,17 +48,35 @@ public final class LogicalReplication implements AutoCloseable {
   private final SlotWriter writer;
   private final WriterBarrier writerBarrier = new WriterBarrier();
   private final ExportedSnapshots snapshots;
+  private final List<LogCopier> copiers;
   private volatile @Nullable SqlEngine engine;
 
-  /** Call this before {@code replica} starts. */
+  /**
+   * Call this before {@code replica} starts. {@code archivePositionLoader} sets the archive's hold
+   * on the log from the rows.
+   */
   public LogicalReplication(
-      int nodeId, LocalReplica replica, SlotTransport transport, MeterRegistry meters) {
+      int nodeId,
+      LocalReplica replica,
+      SlotTransport transport,
+      Runnable archivePositionLoader,
+      MeterRegistry meters) {
     database = replica.getDatabase();
     registry = new SlotRegistry(nodeId, replica, transport);
     writer = new SlotWriter(database);
     snapshots = new ExportedSnapshots(database);
     database.setSnapshotListener(snapshots);
     monitor = new SlotMonitor(registry, writer, snapshots, meters);
+    LogHold hold = replica.getLogHold();
+    copiers =
+        List.of(
+            new LogCopier(monitor.getLogConsumer(), hold, registry.log, monitor::getLimitBytes),
+            // The copies share the log's limit, and the slots go first.
+            new LogCopier(
+                new ArchiveLogConsumer(registry, archivePositionLoader),
+                hold,
+                registry.archiveLog,
+                () -> monitor.getLimitBytes() - registry.log.getCopySizeBytes()));
   }
 
   /** Returns the SQL functions and views of slots. */
@@ -65,7 +86,28 @@ public final class LogicalReplication implements AutoCloseable {
 
   public void start(SqlEngine sqlEngine) {
     engine = sqlEngine;
+    copiers.forEach(LogCopier::start);
+    registry.replica.setSlotLogProgress(this::describeCopyProgress);
     monitor.start();
+  }
+
+  private @Nullable String describeCopyProgress() {
+    return copiers.stream()
+        .map(LogCopier::describeProgress)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether the node {@code nodeId} confirms that it copies no log. It needs version 5. */
+  public boolean hasCopiedLog(int nodeId) {
+    return Boolean.FALSE.equals(
+        registry.probeNode(nodeId, new SlotRequest.IsCopyingLog(), Boolean.class));
+  }
+
+  /** Is {@link LogHold#readEvents}, with the events that this node has copied after a rebuild. */
+  public List<LogEvent> readEvents(long fromLsn, int maxBytes) throws IOException {
+    return registry.selectLog(fromLsn).readEvents(fromLsn, maxBytes, _ -> {});
   }
 
   private SqlEngine getEngine() {
@@ -81,7 +123,9 @@ public final class LogicalReplication implements AutoCloseable {
       case SlotRequest.AwaitWriters(int number) ->
           coordinator != null && writerBarrier.tryAwaitWriters(coordinator, getEngine(), number);
       case SlotRequest.ListClaims() -> registry.listLocalClaims();
-      case SlotRequest.ReadLog(long fromLsn) -> LogReader.serveEvents(registry.log, fromLsn);
+      case SlotRequest.ReadLog(long fromLsn) ->
+          LogReader.serveEvents(registry.selectLog(fromLsn), fromLsn);
+      case SlotRequest.IsCopyingLog() -> describeCopyProgress() != null;
     };
   }
 
@@ -338,6 +382,7 @@ public final class LogicalReplication implements AutoCloseable {
 
   @Override
   public void close() {
+    copiers.forEach(LogCopier::close);
     monitor.close();
   }
 }

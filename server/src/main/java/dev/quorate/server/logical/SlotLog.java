@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The events that this node has for slots: its log, and a copy of the earlier events that a rebuild
- * has skipped. One thread changes the copy, and any thread reads.
+ * The events that this node has for slots, or for the archive: its log, and a copy of the earlier
+ * events that a rebuild has skipped. One thread changes the copy, and any thread reads.
  *
  * <p>The copy is a second log, in a directory that is named after its first LSN.
  */
@@ -30,9 +30,9 @@ final class SlotLog {
   /** Until an earlier process's copy is open, this node must not report its events as trimmed. */
   private volatile boolean isRecovered;
 
-  SlotLog(LogHold log) {
+  SlotLog(LogHold log, Path directory) {
     this.log = log;
-    directory = log.getSlotLogDirectory();
+    this.directory = directory;
   }
 
   /** Opens the copy that an earlier process has left, unless that has been done. */
@@ -61,7 +61,7 @@ final class SlotLog {
             firstLsn - 1,
             /* baseTerm= */ 0,
             /* defersNeededSegments= */ false,
-            damage -> LOGGER.warn("the slots' log is damaged, and is copied again: {}", damage));
+            damage -> LOGGER.warn("{} is damaged, and is copied again: {}", directory, damage));
     copy = opened;
     return opened;
   }
@@ -87,6 +87,11 @@ final class SlotLog {
   long getSizeBytesFrom(long lsn) {
     SegmentedLog current = findCopyWith(lsn);
     return log.getSizeBytesFrom(lsn) + (current == null ? 0 : current.getSizeBytesFrom(lsn));
+  }
+
+  long getCopySizeBytes() {
+    SegmentedLog current = copy;
+    return current == null ? 0 : current.getSizeBytesFrom(current.getFirstLsn());
   }
 
   /** Is {@link LogHold#readEvents} for both logs. */

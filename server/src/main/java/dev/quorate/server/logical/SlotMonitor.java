@@ -32,7 +32,7 @@ final class SlotMonitor implements AutoCloseable {
   private final SlotWriter writer;
   private final ExportedSnapshots snapshots;
   private final LogHold log;
-  private final SlotLogCopier copier;
+  private final SlotLogConsumer consumer;
   private final MultiGauge retainedGauge;
   private final MultiGauge lostGauge;
   private final ScheduledExecutorService executor =
@@ -48,7 +48,7 @@ final class SlotMonitor implements AutoCloseable {
     this.writer = writer;
     this.snapshots = snapshots;
     log = registry.replica.getLogHold();
-    copier = new SlotLogCopier(registry, this::getLimitBytes);
+    consumer = new SlotLogConsumer(registry);
     retainedGauge =
         MultiGauge.builder("quorate.slot.retained")
             .description("The log that this node holds for a replication slot")
@@ -66,7 +66,6 @@ final class SlotMonitor implements AutoCloseable {
   }
 
   void start() {
-    copier.start();
     schedule(this::refreshState, REFRESH_INTERVAL);
     schedule(this::cleanUpSlots, CLEANUP_INTERVAL);
   }
@@ -86,6 +85,10 @@ final class SlotMonitor implements AutoCloseable {
             guarded, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  SlotLogConsumer getLogConsumer() {
+    return consumer;
+  }
+
   long getLimitBytes() {
     return limitBytes;
   }
@@ -95,7 +98,7 @@ final class SlotMonitor implements AutoCloseable {
   }
 
   private void holdLog(SlotTable table) {
-    copier.setSlots(table);
+    consumer.setSlots(table);
     log.holdForSlots(
         table
             .streamNeededCheckpoints()
@@ -169,7 +172,6 @@ final class SlotMonitor implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
-    copier.close();
     snapshots.close();
   }
 }

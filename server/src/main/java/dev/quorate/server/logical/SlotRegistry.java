@@ -1,6 +1,7 @@
 package dev.quorate.server.logical;
 
 import dev.quorate.server.replica.LocalReplica;
+import dev.quorate.server.replica.LogHold;
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
 import dev.quorate.transaction.engine.Database;
@@ -36,6 +37,7 @@ final class SlotRegistry {
   final Database database;
   final SlotTransport transport;
   final SlotLog log;
+  final SlotLog archiveLog;
   private final Map<Long, Supplier<SlotRequest.ClaimStatus>> statusesByToken =
       new ConcurrentHashMap<>();
 
@@ -44,7 +46,14 @@ final class SlotRegistry {
     this.replica = replica;
     this.transport = transport;
     database = replica.getDatabase();
-    log = new SlotLog(replica.getLogHold());
+    LogHold hold = replica.getLogHold();
+    log = new SlotLog(hold, hold.getSlotLogDirectory());
+    archiveLog = new SlotLog(hold, hold.getArchiveLogDirectory());
+  }
+
+  /** Returns a log that has {@code lsn}, if either has. */
+  SlotLog selectLog(long lsn) {
+    return log.isTrimmed(lsn) ? archiveLog : log;
   }
 
   /** Waits until this node has applied every acknowledged commit. */
@@ -129,16 +138,20 @@ final class SlotRegistry {
 
   /** Returns the claims of the node {@code ownerId} by token, or null if it does not answer. */
   @Nullable Map<Long, SlotRequest.ClaimStatus> fetchClaims(int ownerId) {
-    CompletableFuture<SlotRequest.Claims> answer =
+    SlotRequest.Claims answer =
+        probeNode(ownerId, new SlotRequest.ListClaims(), SlotRequest.Claims.class);
+    return answer == null
+        ? null
+        : answer.claims().stream()
+            .collect(Collectors.toMap(SlotRequest.ClaimStatus::token, status -> status));
+  }
+
+  /** Returns null if the node {@code targetId} does not answer at once. */
+  <T> @Nullable T probeNode(int targetId, SlotRequest request, Class<T> resultType) {
+    CompletableFuture<T> answer =
         CompletableFuture.supplyAsync(
-            () ->
-                transport.sendToNode(
-                    ownerId, new SlotRequest.ListClaims(), SlotRequest.Claims.class),
-            LogicalReplication.EXECUTOR);
-    return Waits.tryAwait(answer, PROBE_TIMEOUT)
-        ? answer.join().claims().stream()
-            .collect(Collectors.toMap(SlotRequest.ClaimStatus::token, status -> status))
-        : null;
+            () -> transport.sendToNode(targetId, request, resultType), LogicalReplication.EXECUTOR);
+    return Waits.tryAwait(answer, PROBE_TIMEOUT) ? answer.join() : null;
   }
 
   Liveness probeClaim(Slot.Claim claim) {

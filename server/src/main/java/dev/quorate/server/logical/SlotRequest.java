@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(SlotRequest.ReplaceSlot.class),
   @JsonSubTypes.Type(SlotRequest.AwaitWriters.class),
   @JsonSubTypes.Type(SlotRequest.ListClaims.class),
-  @JsonSubTypes.Type(SlotRequest.ReadLog.class)
+  @JsonSubTypes.Type(SlotRequest.ReadLog.class),
+  @JsonSubTypes.Type(SlotRequest.IsCopyingLog.class)
 })
 public sealed interface SlotRequest {
   /** Asks the coordinator for a compare-and-set, in which null is an absent slot. */
@@ -24,6 +25,9 @@ public sealed interface SlotRequest {
   record ListClaims() implements SlotRequest {}
 
   record ReadLog(long fromLsn) implements SlotRequest {}
+
+  /** From cluster version 5. */
+  record IsCopyingLog() implements SlotRequest {}
 
   /** The answer to {@link ListClaims}. */
   record Claims(List<ClaimStatus> claims) {}

@@ -35,6 +35,7 @@ public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String QUARANTINED_ROWS_PREFIX = "rows-";
   private static final String SLOT_LOG_DIRECTORY = "slot-log";
+  private static final String ARCHIVE_LOG_DIRECTORY = "archive-log";
   private static final String RECOVERY_FILE = "recovery-incomplete";
   private static final Set<String> ENTRY_NAMES =
       Set.of(
@@ -42,6 +43,7 @@ public final class DataDirectory implements Closeable {
           NODE_FILE,
           TrustMark.FILE_NAME,
           SLOT_LOG_DIRECTORY,
+          ARCHIVE_LOG_DIRECTORY,
           RECOVERY_FILE,
           "log",
           "rows",
@@ -177,6 +179,10 @@ public final class DataDirectory implements Closeable {
 
   Path getSlotLogDirectory() {
     return root.resolve(SLOT_LOG_DIRECTORY);
+  }
+
+  Path getArchiveLogDirectory() {
+    return root.resolve(ARCHIVE_LOG_DIRECTORY);
   }
 
   public Path getRowsDirectory() {

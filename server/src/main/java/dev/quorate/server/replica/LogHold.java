@@ -39,6 +39,20 @@ public final class LogHold {
     return Math.min(firstLsn, slotLsn);
   }
 
+  /** Returns the argument of {@link #holdFrom}, or the maximum after {@link #release}. */
+  public long getArchiveLsn() {
+    return firstLsn;
+  }
+
+  public boolean isHeld() {
+    return getFirstLsn() != Long.MAX_VALUE;
+  }
+
+  /** Is {@link #getSlotLogDirectory} for the archive. */
+  public Path getArchiveLogDirectory() {
+    return storage.directory().getArchiveLogDirectory();
+  }
+
   /** Returns where the events that slots need, and that precede this log, are copied to. */
   public Path getSlotLogDirectory() {
     return storage.directory().getSlotLogDirectory();

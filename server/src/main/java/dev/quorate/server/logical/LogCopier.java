@@ -1,8 +1,10 @@
 package dev.quorate.server.logical;
 
+import dev.quorate.replication.LogEvent;
+import dev.quorate.server.replica.LogHold;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +12,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies from the peers the events that slots need and that precede this node's snapshot. Each
- * rebuild would otherwise remove one replica of them. The node is not ready until the copy is
+ * Copies from the peers the events that a consumer needs and that precede this node's snapshot.
+ * Each rebuild would otherwise remove one replica of them. The node is not ready until the copy is
  * complete or has stalled, so an operator who replaces disks in turn waits for it.
  */
-final class SlotLogCopier implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SlotLogCopier.class);
+final class LogCopier implements AutoCloseable {
+  /** What needs the log: the slots, or the archive. Only the copier's thread calls it. */
+  interface Consumer {
+    String getName();
+
+    /** Reads the position from the rows, which a snapshot has replaced. */
+    void reloadPosition();
+
+    /** Returns the first LSN that is needed, or the maximum if none is. */
+    long findRestartLsn();
+
+    /**
+     * Returns the events from {@code fromLsn} on, or none if there is no reason to wait for them.
+     */
+    List<LogEvent> fetchEvents(long fromLsn);
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogCopier.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -24,65 +42,56 @@ final class SlotLogCopier implements AutoCloseable {
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final SlotRegistry registry;
+  private final Consumer consumer;
+  private final LogHold hold;
   private final SlotLog log;
   private final LongSupplier limitBytes;
   private final Thread thread =
-      Thread.ofPlatform().name("slot-copier").daemon().unstarted(this::run);
-  private volatile @Nullable Slot oldestSlot;
+      Thread.ofPlatform().name("log-copier").daemon().unstarted(this::run);
   private volatile boolean closed;
 
   /** The log's reset count at the start of the last pass that left nothing to copy. */
   private volatile int completedResetCount = -1;
 
   /** When the copy last advanced, or was last complete. */
-  private volatile long progressNanos;
+  private volatile long progressNanos = System.nanoTime();
 
   /** No copy starts before this LSN, because one has exceeded the log's limit there. */
   private long abandonedLsn;
 
-  SlotLogCopier(SlotRegistry registry, LongSupplier limitBytes) {
-    this.registry = registry;
+  LogCopier(Consumer consumer, LogHold hold, SlotLog log, LongSupplier limitBytes) {
+    this.consumer = consumer;
+    this.hold = hold;
+    this.log = log;
     this.limitBytes = limitBytes;
-    log = registry.log;
-  }
-
-  /** Call this before {@link #start}, which would otherwise delete an earlier process's copy. */
-  void setSlots(SlotTable table) {
-    oldestSlot =
-        table.slots().stream()
-            .filter(slot -> !slot.lost())
-            .min(Comparator.comparingLong(slot -> slot.checkpoint().restartLsn()))
-            .orElse(null);
   }
 
   void start() {
     progressNanos = System.nanoTime();
-    registry.replica.setSlotLogProgress(this::describeProgress);
     thread.start();
   }
 
-  private @Nullable String describeProgress() {
-    return completedResetCount == registry.replica.getLogHold().getResetCount()
+  /** Returns null once the copy is complete or has stalled. */
+  @Nullable String describeProgress() {
+    return completedResetCount == hold.getResetCount()
             || System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()
         ? null
-        : "copying the log that replication slots need from the peers";
+        : "copying the log for " + consumer.getName() + " from the peers";
   }
 
   private void run() {
     while (!closed) {
       Duration delay = POLL_INTERVAL;
       try {
-        int resetCount = registry.replica.getLogHold().getResetCount();
+        int resetCount = hold.getResetCount();
         if (resetCount != completedResetCount) {
-          // The monitor may not have seen the slots of the new snapshot yet.
-          setSlots(SlotTable.readApplied(registry.database));
+          consumer.reloadPosition();
         }
         copyMissingEvents();
         progressNanos = System.nanoTime();
         completedResetCount = resetCount;
       } catch (IOException | RuntimeException e) {
-        LOGGER.warn("cannot copy the log for replication slots: {}", e.toString());
+        LOGGER.warn("cannot copy the log for {}: {}", consumer.getName(), e.toString());
         delay = RETRY_DELAY;
       }
       LockSupport.parkNanos(delay.toNanos());
@@ -90,16 +99,14 @@ final class SlotLogCopier implements AutoCloseable {
     try {
       log.closeCopy();
     } catch (IOException e) {
-      LOGGER.debug("cannot close the slots' log", e);
+      LOGGER.debug("cannot close the log for {}", consumer.getName(), e);
     }
   }
 
   private void copyMissingEvents() throws IOException {
     log.recoverCopy();
-    LogReader reader = null;
     while (!closed) {
-      Slot slot = oldestSlot;
-      long restartLsn = slot == null ? Long.MAX_VALUE : slot.checkpoint().restartLsn();
+      long restartLsn = consumer.findRestartLsn();
       log.releaseCopyBefore(restartLsn);
       long nextLsn = log.findCopyEnd(restartLsn);
       long sizeBytes = log.getSizeBytesFrom(restartLsn);
@@ -107,16 +114,16 @@ final class SlotLogCopier implements AutoCloseable {
         abandonedLsn = nextLsn;
         log.deleteCopy();
       }
-      if (slot == null
-          || restartLsn < abandonedLsn
+      if (restartLsn < abandonedLsn
           || !log.isTrimmed(nextLsn)
           || SlotMonitor.isNearLimit(sizeBytes, limitBytes.getAsLong())) {
         return;
       }
-      if (reader == null || !reader.isFor(slot)) {
-        reader = new LogReader(registry, slot);
+      List<LogEvent> events = consumer.fetchEvents(nextLsn);
+      if (events.isEmpty()) {
+        return;
       }
-      log.appendToCopy(reader.fetchEvents(nextLsn));
+      log.appendToCopy(events);
       progressNanos = System.nanoTime();
     }
   }

@@ -1,5 +1,7 @@
 package dev.quorate.pgwire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -12,8 +14,8 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,11 +25,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /** The certificate and key with which the server accepts TLS 1.2 and 1.3 connections. */
 public final class ServerTls implements AutoCloseable {
   private static final Duration SELF_SIGNED_VALIDITY = Duration.ofDays(3650);
+  private static final Pattern PRIVATE_KEY_PATTERN =
+      Pattern.compile("(?s)-----BEGIN ([A-Z ]*PRIVATE KEY)-----.*?-----END \\1-----");
 
   private final SslContext context;
   private final byte[] bindingData;
@@ -43,13 +48,10 @@ public final class ServerTls implements AutoCloseable {
 
   /** Loads a PEM certificate chain and its unencrypted key. */
   public static ServerTls load(Path certificateFile, Path keyFile) {
-    try (InputStream input = Files.newInputStream(certificateFile)) {
+    try {
+      List<X509Certificate> chain = readChain(certificateFile);
       // Netty reports a missing or unreadable file as an invalid key.
       Files.newInputStream(keyFile).close();
-      List<X509Certificate> chain =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
       ServerTls tls =
           new ServerTls(
               SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()), chain);
@@ -60,6 +62,17 @@ public final class ServerTls implements AutoCloseable {
           "cannot load TLS certificate " + certificateFile + " with key " + keyFile + ": " + error,
           error);
     }
+  }
+
+  /** The file may also hold the key, which the JDK would parse as a certificate. */
+  private static List<X509Certificate> readChain(Path file)
+      throws IOException, GeneralSecurityException {
+    String text = PRIVATE_KEY_PATTERN.matcher(Files.readString(file, ISO_8859_1)).replaceAll("");
+    return CertificateFactory.getInstance("X.509")
+        .generateCertificates(new ByteArrayInputStream(text.getBytes(ISO_8859_1)))
+        .stream()
+        .map(X509Certificate.class::cast)
+        .toList();
   }
 
   /** Generates a P-256 key, which signs handshakes much faster than RSA, and keeps it in memory. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,20 @@ class ServerTlsTest {
       assertThat(tls.getBindingData())
           .isEqualTo(
               MessageDigest.getInstance("SHA-256").digest(bundle.getCertificate().getEncoded()));
+    }
+  }
+
+  @Test
+  void loadsOneFileWithTheCertificateAndTheKey() throws Exception {
+    X509Bundle bundle = createBundle();
+    String certificate = bundle.getCertificatePEM();
+    String key = bundle.getPrivateKeyPEM();
+
+    for (String content : List.of(certificate + key, key + certificate)) {
+      Path file = Files.writeString(directory.resolve("combined"), content);
+      try (ServerTls tls = ServerTls.load(file, file)) {
+        assertThat(tls.getExpiry()).isEqualTo(bundle.getCertificate().getNotAfter().toInstant());
+      }
     }
   }
 

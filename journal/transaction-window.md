@@ -90,7 +90,7 @@ normal after about 4 s. In three pauses of a follower, healthy nodes' clients wa
 - **READ COMMITTED.** A refused transaction of a hot row is still there after the burst, and its row serves it no faster. Thousands of such sessions also get a refusal every 2 s, which cost a fifth of the throughput on five machines.
 - **Slow clients fill the window.** While clients log in after a follower's pause, the healthy nodes held blocks for 1.0 to 1.8 s with idle cores, and their clients waited 2.0 to 2.2 s instead of 1.2 to 1.6. Blocks with [idle clients](bugs/window-throttles-think-time.md) have
   left the window since.
-- Loops that become busy 100 ms apart converge slowly. The test of sharing failed with that interval after d960e542, which changed it to 10 ms. The old case is back, as expected to fail.
+- Loops that become busy 100 ms apart converge slowly. The test of sharing failed with that interval after d960e542, which changed it to 10 ms. The old case is back, as expected to fail, and [five rules did not fix it](bugs/window-probe-misreads-rising-load.md).
 - With 400 ms of latency before a full bottleneck, the probes leave 80% of the capacity in the simulation.
 - With under four loops that serve clients, fewer than 500 transactions reach the coordinator, so waits for rows have no deadline. One took 3.1 s.
 - The figures for 34,000 connections on one host were not repeated with the final window. A prototype with a minimum of 40 committed 18,500 at the default level, and 13,800 against 10,600 without it at READ COMMITTED.

@@ -8,13 +8,25 @@ Status: fixed
 
 **Cause.** Two measurements of 5 s gave a timeout of 10 s, which was cut to the limit of 2 s and attempted.
 
-**Fix.** After a measurement beyond the limit, the next one gives up at twice the limit. The longest write in the same case took 0.05 s, and the command gave up after 9.7 s, in one run.
+**First fix.** After a measurement beyond the limit, the next one gave up at twice the limit. The longest write in the same case took 0.05 s, and the command gave up after 9.7 s.
+Transactions of 2 to 4 s still caused the attempt of 2 s, and each measurement had its own 6 s, so giving up could take 30 s.
 
-Giving up as soon as both measurements exceed the limit was proposed. That had been [tried before](../switchover-under-load.md#options): in an overload, open transactions end much sooner once new ones are held.
-The factor of two is a compromise and was not measured in an overload. The earlier drain had the same bound of 4 s.
+**Fix.** All waits share a deadline of 6 s, and an attempt that the measurements do not fit into it is not made. Two measurements beyond the limit end the switchover.
 
-**Still open.** Overlapping transactions of 2 to 4 s cause the attempt of 2 s. The attempts have no common deadline, which would also end those that succeed late in an overload, so giving up can take much longer than 6 s.
+That alone had been [tried before](../switchover-under-load.md#options): in an overload, open transactions end much sooner once new ones are held. So a measurement also times how long 100 of its transactions stay open.
+If that is over half of the limit, the attempt at the limit follows at once. Extrapolating from an attempt's first second was rejected on paper: transactions that share a processor end late in it, as do those that sleep.
 
-**Cost.** A switchover gives up if a transaction of over 2 s is followed by one of over 4 s, where the bound was 6 s. The automatic one for avoiding sessions has half of each.
+Four sessions ran overlapping transactions on three nodes, once for each build. The command's time includes the start of its JVM on a busy host.
 
-**Test.** `TransactionDrainerTest.overlappingTransactionsFarBeyondTheMaxDelayCauseNoLongAttempt` fails without the fix. `attemptOfTheMaxDelayIsTheLast` and `longMeasurementsCauseOneShortAndOneLongAttempt` cover the limit and the number of attempts, which no test did.
+| Transactions, s | 7ff2df00: the command, s | Its longest write, s | With the fix | Its longest write |
+|---|---|---|---|---|
+| 1.8 | Succeeds after 7.6 | 1.83 | Succeeds after 6.3 | 1.41 |
+| 3 | Gives up after 12.6 | 2.02 | Gives up after 6.7 | 0.07 |
+| 3.8 | Gives up after 16.6 | 2.01 | Gives up after 10.7 beside a build; then 6.9 and 7.0 | 0.13; 0.04; 0.03 |
+
+With 3,000 connections that offered three times the capacity of four cores, `quorate_switchover()` gave up on all three tries with either build: after 6.4 to 9.3 s before, and 4.6 to 5.5 s now.
+
+**Cost.** A switchover that would have succeeded after more than 6 s gives up. If 100 or more sessions think for over 2 s, one attempt still holds writes for 2 s, since they look like an overload.
+So can transactions of just over 2 s, whose measurements fall below the limit.
+
+**Test.** In `TransactionDrainerTest`, `attemptsShareOneDeadline`, `fewOverlappingTransactionsBeyondTheMaxDelayCauseNoLongAttempt` and `backlogBeyondTheMaxDelayCausesOneLongAttempt` fail without the fix.

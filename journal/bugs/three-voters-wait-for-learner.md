@@ -35,4 +35,7 @@ The simulator's 23,000 seeds had missed that, since its command lines never retu
 
 **What another attempt needs.** The proof must be in the log: no promotion of a learner whose intent three voters have not synced. A cluster that has shrunk to two would then need a new node ID for its learner.
 
+**Reviewed again, with no new code.** That rule would leave a cluster that has lost one of three voters unable to promote its learner, which is an ordinary fault, in order to shorten a wait that needs a power loss
+and a dead learner, and that `quorate recover --trust-disk` ends. The simulator could not vouch for it either, until its command lines can return to earlier values.
+
 **Test.** `GrownClusterTest.threeVotersResumeAfterPowerLossWithoutTheirLearner` is expected to fail. `GrowthRulesTest.twoOldDisksDoNotElectTheRemovedVoterWhileThePromotedLearnerIsDown` has the loss.

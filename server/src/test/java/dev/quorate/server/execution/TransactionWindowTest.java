@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ class TransactionWindowTest {
   private long serviceNanos;
   private long latencyNanos = 2 * MILLIS;
   private long bottleneckFreeNanos;
+
+  private DoubleSupplier latencyFactor = () -> random.nextDouble(0.8, 1.2);
 
   /** Unless null, the latency of each block, during which its client is idle. */
   private @Nullable LongSupplier thinkTime;
@@ -93,7 +96,7 @@ class TransactionWindowTest {
       slot.startClientWait(_ -> thinkTime != null);
       long ownNanos =
           thinkTime == null
-              ? (long) (latencyNanos * random.nextDouble(0.8, 1.2))
+              ? (long) (latencyNanos * latencyFactor.getAsDouble())
               : thinkTime.getAsLong();
       schedule(
           bottleneckFreeNanos - nowNanos + ownNanos,
@@ -213,6 +216,26 @@ class TransactionWindowTest {
     run(10_000, loop);
     assertThat(loop.commitCount).isGreaterThan(14_000);
     assertThat(loop.longestWaitNanos).isLessThan(10 * MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail("A probe takes a chance difference between its rounds for a queue")
+  void varyingLatencyWithoutAQueueIsNotRefused() {
+    for (int seed = 1; seed <= 12; seed++) {
+      new TransactionWindowTest().assertVaryingLatencyIsNotRefused(seed);
+    }
+  }
+
+  private void assertVaryingLatencyIsNotRefused(int seed) {
+    random.setSeed(seed);
+    latencyFactor = () -> Math.exp(0.6 * random.nextGaussian());
+    Loop loop = new Loop(8);
+    loop.offerRate(1_500);
+    run(3_000, loop);
+    latencyNanos = 600 * MILLIS;
+    run(20_000, loop);
+
+    assertThat(loop.refusalCount).isZero();
   }
 
   @ParameterizedTest

@@ -98,17 +98,43 @@ public final class CatalogEditor {
     return Collections.unmodifiableSet(editedOids);
   }
 
-  /** Returns the names, old and new, of the objects that were renamed, moved or dropped. */
+  /**
+   * Returns the names, old and new, of the objects that were renamed, moved or dropped. Stored text
+   * omits the schema of {@link Catalog#STORED_SEARCH_PATH}, so its rename counts for its members.
+   */
   public List<String> listChangedNames() {
     Set<String> names = new TreeSet<>();
     for (int oid : editedOids) {
       addChangedNames(original.find(CatalogObject.class, oid), names);
+      if (renamesImplicitSchema(oid)) {
+        addMemberNames(oid, names);
+      }
       Table table = original.find(Table.class, oid);
       if (table != null) {
         table.indexes().forEach(index -> addChangedNames(index, names));
       }
     }
     return List.copyOf(names);
+  }
+
+  private boolean renamesImplicitSchema(int oid) {
+    Schema old = original.find(Schema.class, oid);
+    Schema schema = catalog.find(Schema.class, oid);
+    return old != null
+        && schema != null
+        && Catalog.STORED_SEARCH_PATH.contains(old.name())
+            != Catalog.STORED_SEARCH_PATH.contains(schema.name());
+  }
+
+  private void addMemberNames(int schemaOid, Set<String> names) {
+    for (CatalogObject object : original.list(CatalogObject.class)) {
+      if (object instanceof SchemaObject member && member.schemaOid() == schemaOid) {
+        names.add(member.name());
+        if (member instanceof Table table) {
+          table.indexes().forEach(index -> names.add(index.name()));
+        }
+      }
+    }
   }
 
   private void addChangedNames(@Nullable CatalogObject old, Set<String> names) {

@@ -396,7 +396,11 @@ final class ChangeFootprint {
                       catalog.findTypeDefinition(schemaOid, name.replaceFirst("^_", ""))),
                   catalog.findRoutines(schemaOid, name).stream())
               .filter(Objects::nonNull)
-              .forEach(found -> oids.add(found.oid()));
+              .forEach(found -> {
+                oids.add(found.oid());
+                // A rename of the schema must rewrite even a text that does not name it.
+                oids.add(schemaOid);
+              });
         }
       }
       return oids;

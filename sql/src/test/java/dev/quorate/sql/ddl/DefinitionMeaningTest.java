@@ -103,6 +103,73 @@ class DefinitionMeaningTest extends DatabaseTest {
               "(get_size()).width",
               List.of("ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE width int")));
 
+  static Stream<Holder> listHoldersOutsideBodies() {
+    return HOLDERS.stream().filter(holder -> !holder.definition().contains("compute() RETURNS"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHoldersOutsideBodies")
+  void definitionKeepsItsObjectsWhenPublicIsReplaced(Holder holder) {
+    session.execute(
+        """
+        CREATE DOMAIN price AS numeric(4, 1);
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        """
+            + holder.definition().formatted("((1.96::price - 2) * 100 + 2)::int"));
+    session.execute(
+        """
+        ALTER SCHEMA public RENAME TO retired;
+        CREATE SCHEMA public;
+        CREATE DOMAIN public.price AS numeric(4, 2);
+        SET search_path = retired
+        """);
+
+    assertThat(session.query(holder.query())).containsExactly("2");
+    session.execute("DROP SCHEMA public CASCADE; ALTER SCHEMA retired RENAME TO public");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE SEQUENCE target | target | regclass
+          CREATE TABLE item (id int CONSTRAINT target UNIQUE) | target | regclass
+          CREATE TYPE target AS ENUM () | target[] | regtype
+          CREATE FUNCTION target() RETURNS int RETURN 1 | target | regproc
+          CREATE FUNCTION target(int) RETURNS int RETURN 1 | target(int) | regprocedure
+          """)
+  void literalKeepsItsObjectWhenPublicIsReplaced(String creation, String name, String type) {
+    session.execute(creation);
+    session.execute("CREATE VIEW shown AS SELECT '%s'::%s::oid AS id".formatted(name, type));
+    List<String> expectedOids = session.query("TABLE shown");
+    session.execute("ALTER SCHEMA public RENAME TO retired; CREATE SCHEMA public; " + creation);
+
+    assertThat(session.query("TABLE retired.shown")).isEqualTo(expectedOids);
+  }
+
+  @Test
+  void renameOfPublicWaitsForANewDefinitionInAnotherSchema() {
+    session.execute("CREATE SEQUENCE counter; CREATE SCHEMA app");
+    session.execute("BEGIN; CREATE TABLE app.item (id int DEFAULT nextval('counter'))");
+    var state = startBlocked("ALTER SCHEMA public RENAME TO retired");
+    session.execute("COMMIT");
+
+    assertThat(state.join()).isEqualTo("00000");
+    assertThat(session.query("INSERT INTO app.item DEFAULT VALUES RETURNING id"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void renameOfPublicKeepsTheDefaultsOfTemporaryTables() {
+    session.execute(
+        "CREATE SEQUENCE counter; CREATE TEMP TABLE item (id int DEFAULT nextval('counter'))");
+    assertThat(other.getSqlState("ALTER SCHEMA public RENAME TO retired")).isEqualTo("55006");
+    session.execute("ALTER SCHEMA public RENAME TO retired");
+
+    assertThat(session.query("INSERT INTO item DEFAULT VALUES RETURNING id")).containsExactly("1");
+  }
+
   static Stream<Arguments> listChanges() {
     return CHANGES.stream().map(change -> Arguments.of(change.expression(), change.changes()));
   }

@@ -26,6 +26,11 @@ final class DefinitionCopier {
 
   private static final String QUALIFIED_NAME = "(?:\"[^\"]*+\"|[^\\s\"]++)++";
 
+  private static final Pattern OWNER_CHANGE =
+      Pattern.compile("ALTER (?!SCHEMA ).* OWNER TO (" + NAME + ")", Pattern.DOTALL);
+  private static final Pattern RESTRICTIVE_POLICY =
+      Pattern.compile("CREATE POLICY %s ON %s AS RESTRICTIVE ".formatted(NAME, QUALIFIED_NAME));
+
   private static final Pattern PRIVILEGE_LIST =
       Pattern.compile(
           "(?:ALTER DEFAULT PRIVILEGES FOR ROLE %s (?:IN SCHEMA %1$s )?)?(?:GRANT|REVOKE) ([A-Z,]++) ON "
@@ -129,7 +134,7 @@ final class DefinitionCopier {
   }
 
   /** Returns the postponed statements. */
-  private List<String> copySchema(List<String> statements) throws SQLException {
+  private List<String> copySchema(List<String> statements) throws SQLException, MigrationException {
     List<String> postponed = new ArrayList<>();
     boolean hasPostponedCheck = false;
     for (String statement : statements) {
@@ -137,8 +142,8 @@ final class DefinitionCopier {
           || (hasPostponedCheck && statement.startsWith("COMMENT ON CONSTRAINT "))) {
         postponed.add(statement);
         hasPostponedCheck |= statement.endsWith(" NOT VALID");
-      } else {
-        tryExecute(removeMaintainPrivilege(statement));
+      } else if (!tryExecute(removeMaintainPrivilege(statement))) {
+        preventAddedAccess(statement);
       }
     }
     List<String> accepted = new ArrayList<>();
@@ -150,6 +155,32 @@ final class DefinitionCopier {
     }
     target.execute("ROLLBACK TO postponed; RELEASE postponed");
     return accepted;
+  }
+
+  /** Keeps the omission of the refused {@code statement} from giving a role more access. */
+  private void preventAddedAccess(String statement) throws SQLException, MigrationException {
+    Matcher owner = OWNER_CHANGE.matcher(statement);
+    if (owner.matches()
+        && !target.hasRows(
+            "SELECT 1 FROM pg_roles WHERE rolname = ?", unquoteName(owner.group(1)))) {
+      // No later statement may run, since it could evaluate the object as the superuser.
+      refusals.forEach(System.out::println);
+      throw new MigrationException(
+          "nothing was changed; the last object above would belong to a superuser, since the cluster lacks the role %s: give it another owner in the source"
+              .formatted(owner.group(1)));
+    }
+    Matcher policy = RESTRICTIVE_POLICY.matcher(statement);
+    int refusalCount = refusals.size();
+    if (policy.lookingAt()) {
+      if (tryExecute(policy.group() + "USING (false)")) {
+        refusals.set(
+            refusalCount - 1,
+            refusals.getLast() + "; --skip-refused replaces it by a policy that admits no row");
+      } else {
+        // The table has been refused too.
+        refusals.removeLast();
+      }
+    }
   }
 
   /**

@@ -366,6 +366,22 @@ final class MigrateCommandIT {
   }
 
   @Test
+  void skippedStatementAddsNoAccess() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE document (body text PRIMARY KEY); ALTER TABLE document ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY no_secrets ON document AS RESTRICTIVE USING (NOT to_tsvector('simple', body) @@ 'a');
+        CREATE VIEW report AS TABLE document; ALTER VIEW report OWNER TO pg_database_owner\
+        """);
+    assertRefused(migrate("--skip-refused"), "lacks the role pg_database_owner");
+    execute(source, "DROP VIEW report");
+    assertThat(migrate("--skip-refused").assertSuccess()).contains("admits no row");
+    assertThat(queryRows(target, "SELECT permissive, qual FROM pg_policies"))
+        .containsExactly("RESTRICTIVE|false");
+  }
+
+  @Test
   void keepsTheMeaningOfDatesAndLiterals() throws Exception {
     execute(
         source,

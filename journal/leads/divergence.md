@@ -10,3 +10,4 @@
 | A copy or a group is in doubt, or a deposed worker commits | Refuted by reading: the rows and the position commit together, an unknown outcome ends the term, and a worker uses one term |
 | A prefetch or a bulk load leaves a stale row in a cache, so that an update is skipped | Not found. Read |
 | The comparison precedes the catch-up | Refuted for `MigrationIT` by reading: the cutover finds no open writer and no unapplied change after it takes its snapshots |
+| The stream's socket loses bytes | [Reproduced and fixed](../bugs/socket-timeout-discards-stream-bytes.md). It fits both runs |

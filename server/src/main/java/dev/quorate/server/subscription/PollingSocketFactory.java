@@ -29,7 +29,7 @@ public final class PollingSocketFactory extends SocketFactory {
     @Override
     public synchronized InputStream getInputStream() throws IOException {
       if (input == null) {
-        input = new BufferedInputStream(openPollingStream(), BUFFER_BYTES);
+        input = addBuffer(openPollingStream());
       }
       return input;
     }
@@ -45,6 +45,23 @@ public final class PollingSocketFactory extends SocketFactory {
         }
       };
     }
+  }
+
+  /**
+   * Returns a stream that reads {@code source} at most once in each call, and so can be read again
+   * after a timeout. A socket reports one even if bytes are available, when its thread has been
+   * descheduled for that long.
+   */
+  static InputStream addBuffer(InputStream source) {
+    return new BufferedInputStream(
+        new FilterInputStream(source) {
+          /** Otherwise the buffer reads on, and a failure discards the bytes that it has copied. */
+          @Override
+          public int available() {
+            return 0;
+          }
+        },
+        BUFFER_BYTES);
   }
 
   /** The driver uses only this method, and connects the socket itself. */

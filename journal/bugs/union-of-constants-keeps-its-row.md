@@ -9,7 +9,7 @@ Status: open
 **Cause.** PostgreSQL's recheck keeps no row of such a union, so it tries all of them. `FullRecheck` kept the joined one.
 
 **Fix.** `FullRecheck` loads each constant row in turn and takes the first that passes. The first fix covered derived tables in inner joins. The second made the recheck a list of stages with
-backtracking, so that the nullable side of an outer join gets nulls only if no constant satisfies `ON`. It also looks through filters and an inlined `WITH`. A `MERGE` matches
+backtracking, so that the nullable side of an outer join gets nulls only if no constant satisfies `ON`. It also looks through filters, which an independent tester (a model) reported too, with `filtered_union_recheck_skips_row.py`, and an inlined `WITH`. A `MERGE` matches
 any constant, but writes the values of the one that it had joined, as PostgreSQL does. The backtracking also restores the nulls that a failed try gave another relation.
 
 Of 51 more statements that were compared with PostgreSQL 15 and 18, two differ. In one, the nullable side joins the union with another relation. The other is a `MERGE` with an inequality and an

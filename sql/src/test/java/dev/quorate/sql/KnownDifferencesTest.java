@@ -293,6 +293,39 @@ class KnownDifferencesTest extends DatabaseTest {
         .containsExactly("1", "1");
   }
 
+  /** The lock is taken inside the view, so the enclosing query sees the newest version. */
+  @ParameterizedTest
+  @CsvSource({
+    "visible JOIN label USING (code) FOR UPDATE OF visible",
+    "visible WHERE EXISTS (SELECT FROM label WHERE label.code = visible.code) FOR UPDATE",
+    "(TABLE visible) v JOIN label USING (code) FOR SHARE OF v"
+  })
+  void barrierViewIsLockedBeforeItIsJoined(String fromClause) {
+    session.execute(
+        """
+        CREATE TABLE item AS SELECT 1 AS code;
+        CREATE TABLE label AS SELECT generate_series(1, 2) AS code;
+        CREATE TABLE result (code int);
+        CREATE VIEW visible WITH (security_barrier) AS SELECT code FROM item WHERE code > 0
+        """);
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET code = 2");
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO result SELECT code FROM %s; COMMIT"
+                .formatted(fromClause));
+    session.execute("COMMIT");
+
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("TABLE result")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedToFail("The value is its escaped text, and index keys have that order")
+  void highByteOfCharFollowsTheAsciiCharacters() {
+    assertThat(session.query("SELECT ('a'::\"char\" < '\\200'::\"char\")::int"))
+        .containsExactly("1");
+  }
+
   @Test
   void setReturningFunctionCausesAnExtraVolatileCall() {
     session.execute("CREATE SEQUENCE counter");

@@ -271,6 +271,9 @@ final class FromBinder {
         Scope.createRoot(statement, statement.createViewResolver(scope.resolver, view));
     viewScope.level.tree = definition;
     inheritLocking(definition, locking);
+    if (view.isSecurityBarrier()) {
+      statement.barrierQueries.add(definition);
+    }
     BoundQuery query =
         statement.bindStoredQuery(() -> QueryBinder.bindQuery(definition, viewScope));
     List<BoundColumn> columns = new ArrayList<>();

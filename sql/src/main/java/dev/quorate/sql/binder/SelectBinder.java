@@ -517,6 +517,7 @@ final class SelectBinder {
    */
   private boolean isFlattened() {
     return query.with() == null
+        && !scope.statement.barrierQueries.contains(query)
         && query.orderBy().isEmpty()
         && query.limit() == null
         && query.offset() == null

@@ -59,6 +59,9 @@ final class StatementState {
   /** The subqueries and views in FROM whose tables an enclosing query locks. */
   final IdentityHashMap<Query, List<Query.Locking>> inheritedLocking = new IdentityHashMap<>(1);
 
+  /** The queries of security barrier views, which PostgreSQL does not flatten. */
+  final Set<Query> barrierQueries = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
   /** The tables that a derived table has locked for all of its {@link #inheritedLocking}. */
   final Set<BoundTable> tablesLockedByInheritance =
       Collections.newSetFromMap(new IdentityHashMap<>(1));

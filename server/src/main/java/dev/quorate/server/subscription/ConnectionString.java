@@ -134,7 +134,7 @@ public final class ConnectionString {
     return copy;
   }
 
-  /** Returns a copy whose {@code options} end with {@code option}. */
+  /** Returns a copy whose server options end with {@code option}. */
   public ConnectionString withAddedOption(String option) {
     return withValue("options", valuesByKeyword.getOrDefault("options", "") + " " + option);
   }

@@ -131,7 +131,7 @@ final class IdentityLookup {
     return Arrays.stream(comparedPositions)
         .allMatch(position -> {
           DataType type = columns.get(position).type();
-          return row[position] != null && identity[position] != null && type.isComparable()
+          return (row[position] != null && identity[position] != null && type.isComparable())
               ? type.compare(row[position], identity[position]) == 0
               : layout.getRowCodec().hasIdenticalColumns(row, identity, new int[] {position});
         });

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A copy takes its snapshot while a commit is in PostgreSQL's WAL, but not in its commit log. */
+/** A copy gets the rows of its snapshot, whatever commits on PostgreSQL at about that time. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class CopySnapshotIT {
   private static final String TABLE = "CREATE TABLE item (id int PRIMARY KEY, content text)";
@@ -119,6 +119,43 @@ final class CopySnapshotIT {
             .formatted(postgres.getConnectionString()));
 
     waitForRows(target, "TABLE item", "1|old");
+  }
+
+  @Test
+  void copyRestartsIfItsStorageIsReplacedAfterTheSnapshot() throws Exception {
+    execute(source, "CREATE PUBLICATION pub WITH (publish_via_partition_root)");
+    execute(
+        target,
+        TABLE,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub WITH (disable_on_error)"
+            .formatted(postgres.getConnectionString()));
+    String rewrite = "ALTER TABLE item ALTER id TYPE bigint";
+
+    assertCopyAfterChange(TABLE, rewrite);
+    assertCopyAfterChange(
+        "CREATE TABLE item (id int, content text) PARTITION BY RANGE (content); CREATE TABLE part PARTITION OF item DEFAULT",
+        rewrite);
+    assertCopyAfterChange(
+        TABLE,
+        """
+        CREATE TABLE successor AS TABLE item; DROP TABLE item; ALTER TABLE successor RENAME TO item;
+        ALTER PUBLICATION pub ADD TABLE item
+        """);
+  }
+
+  private void assertCopyAfterChange(String definition, String change) throws Exception {
+    execute(source, definition, "INSERT INTO item VALUES (1, 'old')");
+    Session lastAwaited = startCopyThatAwaitsOneTransaction();
+    Session writer = openSession();
+    execute(writer.connection(), "BEGIN", change);
+    execute(lastAwaited.connection(), "COMMIT");
+    waitForRows(source, "SELECT locktype FROM pg_locks WHERE NOT granted", "relation");
+    execute(writer.connection(), "COMMIT");
+
+    waitForRows(target, "SELECT srsubstate FROM pg_subscription_rel", "r");
+    assertThat(queryRows(target, "TABLE item")).as("%s; %s", definition, change).containsExactly("1|old");
+    execute(source, "DROP TABLE item");
+    execute(target, "ALTER SUBSCRIPTION sub REFRESH PUBLICATION", "DELETE FROM item");
   }
 
   /** A new slot waits twice for the open transactions. It waits for none that begins later. */

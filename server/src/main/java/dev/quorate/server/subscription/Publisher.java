@@ -485,6 +485,42 @@ final class Publisher implements AutoCloseable {
         connection.unwrap(PGConnection.class), "COPY (" + query.sql() + ") TO STDOUT");
   }
 
+  /**
+   * Throws 40001 if the table {@code name} or a partition was rewritten or replaced after the
+   * snapshot. PostgreSQL's COPY then reads the new storage, whose rows the snapshot does not see and
+   * the stream does not send. It must follow the COPY, whose locks prevent a later rewrite.
+   */
+  void requireUnchangedStorage(QualifiedName name) throws SQLException {
+    // A cluster's snapshot keeps the old storage.
+    if (!query("SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution'")
+        .isEmpty()) {
+      return;
+    }
+    String schema = Objects.requireNonNull(name.schema());
+    String currentOid =
+        Identifiers.quoteLiteral(quoteName(schema) + "." + quoteName(name.name())) + "::regclass";
+    // The scan of pg_class has the snapshot, and the cast and the functions the newest catalog.
+    String sql =
+        """
+        SELECT 1 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        WHERE nspname = %s AND relname = %s AND c.oid <> %s
+        UNION ALL SELECT 1 FROM pg_catalog.pg_class
+        WHERE oid IN (SELECT %3$s::oid %s) AND relfilenode <> pg_relation_filenode(oid)\
+        """
+            .formatted(
+                Identifiers.quoteLiteral(schema),
+                Identifiers.quoteLiteral(name.name()),
+                currentOid,
+                connection.getMetaData().getDatabaseMajorVersion() >= 12
+                    ? "UNION SELECT relid::oid FROM pg_partition_tree(" + currentOid + ")"
+                    : "");
+    if (!query(sql).isEmpty()) {
+      throw new SQLException(
+          "the publisher has rewritten, truncated or replaced the table since the copy's snapshot",
+          SqlState.SERIALIZATION_FAILURE.getCode());
+    }
+  }
+
   /** Returns whether the last message was large, so that it holds {@link #getMessageMemory}. */
   boolean takeLargeMessage() {
     boolean result = hasLargeMessage;

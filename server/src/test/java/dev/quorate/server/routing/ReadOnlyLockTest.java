@@ -40,6 +40,28 @@ class ReadOnlyLockTest extends ScriptedClusterTest {
     cluster.assertIdle();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN READ ONLY, quorate_idempotency_status(%s) = 'committed'",
+    "BEGIN READ ONLY, quorate_idempotency_xact_id(%s) IS NOT NULL",
+    "BEGIN, quorate_idempotency_status(%s) = 'committed'",
+    "BEGIN, quorate_idempotency_xact_id(%s) IS NOT NULL"
+  })
+  void idempotencyKeyIsCommittedOnlyWithItsRows(String beginSql, String conditionFormat) {
+    String query = "SELECT " + conditionFormat;
+    queryInOtherSession("SELECT quorate_set_idempotency_key('earlier')");
+    session.query("SET quorate.local_execution = always");
+    session.query(beginSql + "; TABLE item");
+    queryInOtherSession("SELECT quorate_set_idempotency_key('later'); UPDATE item SET id = 2");
+
+    assertThat(session.query(query.formatted("'earlier'"))).startsWith("D(t)");
+    assertThat(session.query(query.formatted("'absent'"))).startsWith("D(f)");
+    assertThat(session.query(query.formatted("'later'"))).isEqualTo("E(40001)");
+    session.query("ROLLBACK");
+    assertThat(session.query(beginSql + "; TABLE item; " + query.formatted("'later'")))
+        .startsWith("D(t)");
+  }
+
   @Test
   void rollbackToASavepointReleasesOnlyLaterLocks() {
     session.query(BEGIN + "; SAVEPOINT a; " + LOCK + "; SAVEPOINT b; ROLLBACK TO b");

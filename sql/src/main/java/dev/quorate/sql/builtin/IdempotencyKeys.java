@@ -35,6 +35,8 @@ public final class IdempotencyKeys implements Extension {
 
   private static final int MAX_KEY_BYTES = 255;
 
+  private static final String COMMITTED = "committed";
+
   /** No UTF-8 text starts with this byte, so a role's key never equals a shared one. */
   private static final byte ROLE_MARKER = (byte) 0xFF;
 
@@ -56,6 +58,11 @@ public final class IdempotencyKeys implements Extension {
         .define("quorate_idempotency_status(text) text")
         .markVolatile()
         .addEffects(Effect.TAKES_TRANSACTION_LOCK)
+        .withCoordinatorResultCheck((context, arguments, status) -> {
+          if (COMMITTED.equals(status)) {
+            requireKeyInSnapshot(ExecutionContext.from(context), (String) arguments[0]);
+          }
+        })
         .asUnary((context, key) ->
             getStatus(
                 ExecutionContext.from(context).getTransaction(),
@@ -64,6 +71,11 @@ public final class IdempotencyKeys implements Extension {
         .define("quorate_idempotency_xact_id(text) xid8")
         .markVolatile()
         .addEffects(Effect.TAKES_TRANSACTION_LOCK)
+        .withCoordinatorResultCheck((context, arguments, ownerId) -> {
+          if (ownerId != null) {
+            requireKeyInSnapshot(ExecutionContext.from(context), (String) arguments[0]);
+          }
+        })
         .asUnary((context, key) ->
             waitForOwner(
                 ExecutionContext.from(context).getTransaction(),
@@ -101,7 +113,24 @@ public final class IdempotencyKeys implements Extension {
     }
     return transaction.hasEffects() && ownerId == transaction.revealId()
         ? "in progress"
-        : "committed";
+        : COMMITTED;
+  }
+
+  /**
+   * A serializable transaction that is told of a commit must see its rows. On the coordinator, the
+   * locked read of the key advances the snapshot or fails. A replica's snapshot cannot advance.
+   */
+  private static void requireKeyInSnapshot(ExecutionContext context, String text) {
+    Transaction transaction = context.getTransaction();
+    if (transaction.isReadOnly()
+        && context.getSession().isSerializable()
+        && findOwner(transaction, encodeKey(context, text)) == null) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: idempotency key \""
+              + text
+              + "\" was committed after this transaction's snapshot");
+    }
   }
 
   private static @Nullable Long waitForOwner(Transaction transaction, Key key, LockMode mode) {
@@ -109,7 +138,10 @@ public final class IdempotencyKeys implements Extension {
     return findOwner(transaction, key);
   }
 
-  /** Returns the ID of the transaction that wrote {@code key}, whatever the snapshot, or null. */
+  /**
+   * Returns the ID of the transaction that wrote {@code key}, or null. It reads the newest commit,
+   * except on a replica.
+   */
   private static @Nullable Long findOwner(Transaction transaction, Key key) {
     Long ownerId = readOwner(transaction, ExpiringKeys.DAILY, key.ofRole());
     return ownerId != null ? ownerId : readOwner(transaction, ExpiringKeys.LEGACY, key.shared());
@@ -120,8 +152,11 @@ public final class IdempotencyKeys implements Extension {
     long uptimeHours = transaction.getUptimeHours();
     int oldestEpoch = epochs.getOldestEpoch(uptimeHours);
     for (int epoch = epochs.getCurrentEpoch(uptimeHours); epoch >= oldestEpoch; epoch--) {
+      byte[] storedKey = toStoredKey(epoch, key);
       byte[] value =
-          transaction.getForUpdate(toStoredKey(epoch, key), LockMode.KEY_SHARE, ColumnMasks.ALL);
+          transaction.isReadOnly()
+              ? transaction.get(storedKey, ColumnMasks.ALL)
+              : transaction.getForUpdate(storedKey, LockMode.KEY_SHARE, ColumnMasks.ALL);
       if (value != null) {
         return ByteBuffer.wrap(value).getLong();
       }

@@ -40,6 +40,12 @@ public final class FunctionDeclaration {
     @Nullable Object apply(FunctionContext context, List<DataType> types, Object[] arguments);
   }
 
+  /** Throws if the statement must not see {@code result}. */
+  @FunctionalInterface
+  public interface ResultCheck {
+    void checkResult(FunctionContext context, Object[] arguments, @Nullable Object result);
+  }
+
   /** A sequence read is forwarded by itself, as that of a sequence in FROM is. */
   private static final PlanEffects FORWARDED_EFFECTS =
       PlanEffects.COORDINATOR_CALLS.subtract(PlanEffects.of(Effect.READS_SEQUENCE));
@@ -51,6 +57,7 @@ public final class FunctionDeclaration {
   private PlanEffects effects = PlanEffects.NONE;
   private @Nullable Comparison comparison;
   private boolean isLeakproof;
+  private ResultCheck coordinatorResultCheck = (_, _, _) -> {};
 
   FunctionDeclaration(Signature signature, Consumer<FunctionDefinition> registry) {
     this.signature = signature;
@@ -84,6 +91,15 @@ public final class FunctionDeclaration {
   /** Declares effects that every statement which may call the function then has. */
   public FunctionDeclaration addEffects(Effect... addedEffects) {
     effects = effects.union(PlanEffects.of(addedEffects));
+    return this;
+  }
+
+  /**
+   * For a function whose body runs on the coordinator, sets a check that runs where the statement
+   * does.
+   */
+  public FunctionDeclaration withCoordinatorResultCheck(ResultCheck check) {
+    coordinatorResultCheck = check;
     return this;
   }
 
@@ -177,7 +193,11 @@ public final class FunctionDeclaration {
               throw new IllegalArgumentException(
                   "function " + signature.name() + " needs the coordinator, but is not scalar");
         };
-    return (context, arguments) -> context.callOnCoordinator(signature, effects, arguments, body);
+    return (context, arguments) -> {
+      Object result = context.callOnCoordinator(signature, effects, arguments, body);
+      coordinatorResultCheck.checkResult(context, arguments, result);
+      return result;
+    };
   }
 
   private static Implementation guardAgainstReplay(Implementation implementation) {

@@ -257,6 +257,28 @@ final class SubscriptionIT {
   }
 
   @Test
+  void moveToAnotherPartitionFiresNoUpdateTrigger() throws Exception {
+    execute(
+        source, "CREATE TABLE item (id int PRIMARY KEY, name text)", "INSERT INTO item VALUES (1), (2)");
+    execute(
+        target,
+        """
+        CREATE TABLE item (id int PRIMARY KEY, name text) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF item FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF item DEFAULT;
+        CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          NEW.name := 'updated'; RETURN NEW; END $$;
+        CREATE TRIGGER mark BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION mark();
+        ALTER TABLE item ENABLE REPLICA TRIGGER mark
+        """);
+    subscribe("FOR ALL TABLES", "");
+    waitUntilCaughtUp();
+    execute(source, "UPDATE item SET id = 4 WHERE id = 1; UPDATE item SET id = 20 WHERE id = 2");
+    waitUntilCaughtUp();
+    assertThat(queryRows(target, "TABLE item")).containsExactly("20|null", "4|updated");
+  }
+
+  @Test
   void triggersHaveTheDatabasesSettingsAndOneTransactionOfThePublisher() throws Exception {
     executeOnBoth("CREATE TABLE item (id int PRIMARY KEY, booked timestamptz)");
     execute(

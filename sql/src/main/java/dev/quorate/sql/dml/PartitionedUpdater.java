@@ -118,6 +118,20 @@ final class PartitionedUpdater extends RowUpdater {
     return storeRow(context, leaf, key, value, computeRow(context, leaf, value, frame), true);
   }
 
+  /** As in PostgreSQL's apply worker, a row that moves fires no UPDATE trigger. */
+  @Override
+  void applyPublishedUpdate(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+    PartitionTree leaf = LeafPlans.lockLeaf(context, router.getRoot(), key);
+    Object[] row = computeRow(context, leaf, value, frame);
+    PartitionTree target = changesKey ? router.lockLeaf(context, row) : leaf;
+    if (target.equals(leaf)) {
+      storeRow(context, leaf, key, value, row, true);
+    } else {
+      context.getTransaction().dependOnPendingChanges(key, ColumnMasks.ALL, null);
+      moveRow(context, leaf, key, value, target, row);
+    }
+  }
+
   private Object[] computeRow(
       ExecutionContext context, PartitionTree leaf, byte[] value, Object[] frame) {
     Object[] row = leaf.getLayout().getRowCodec().decode(value);

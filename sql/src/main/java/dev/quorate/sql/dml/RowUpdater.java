@@ -113,6 +113,11 @@ sealed class RowUpdater extends TableWriter permits PartitionedUpdater {
     return newRow == null ? null : applyUpdate(context, before, newRow, frame);
   }
 
+  /** Is {@link #update} for a subscription's change. */
+  void applyPublishedUpdate(ExecutionContext context, byte[] key, byte[] value, Object[] frame) {
+    update(context, key, value, frame);
+  }
+
   /** Is {@link #update} for a whole {@code newRow} that has been through the BEFORE triggers. */
   final StoredRow replaceRow(
       ExecutionContext context, byte[] key, byte[] value, Object[] newRow, Object[] frame) {

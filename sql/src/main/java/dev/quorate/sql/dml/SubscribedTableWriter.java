@@ -78,7 +78,7 @@ public final class SubscribedTableWriter {
       ExecutionContext context, Object[] identity, Object[] newRow, BitSet columns) {
     LockedRow old = lockRow(context, identity, LockMode.UPDATE);
     if (old != null) {
-      getUpdater(context, columns).update(context, old.key(), old.value(), newRow);
+      getUpdater(context, columns).applyPublishedUpdate(context, old.key(), old.value(), newRow);
       context.runEndActions();
     }
   }

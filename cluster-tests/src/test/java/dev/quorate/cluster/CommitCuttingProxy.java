@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -28,6 +29,7 @@ final class CommitCuttingProxy implements AutoCloseable {
   private final AtomicReference<Cut> nextCut = new AtomicReference<>();
   private final AtomicBoolean simulatesOverload = new AtomicBoolean();
   private final AtomicBoolean cutsEffectNotice = new AtomicBoolean();
+  private final AtomicInteger schemaCutCount = new AtomicInteger();
   private volatile boolean refusesConnections;
 
   CommitCuttingProxy(int nodePort) throws IOException {
@@ -66,6 +68,11 @@ final class CommitCuttingProxy implements AutoCloseable {
     cutsEffectNotice.set(true);
   }
 
+  /** Cuts the connection instead of passing each of the next {@code count} calls of setSchema. */
+  void cutNextSchemaSettings(int count) {
+    schemaCutCount.set(count);
+  }
+
   boolean hasCut() {
     return nextCut.get() == null;
   }
@@ -96,6 +103,9 @@ final class CommitCuttingProxy implements AutoCloseable {
           Thread.sleep(LATE_REQUEST_DELAY_MILLIS);
         }
         if (text.contains("immediate_effect_id") && cutsEffectNotice.compareAndSet(true, false)) {
+          return;
+        }
+        if (text.contains("SET SESSION search_path") && schemaCutCount.getAndDecrement() > 0) {
           return;
         }
         if (text.contains("C23514\0") && simulatesOverload.compareAndSet(true, false)) {

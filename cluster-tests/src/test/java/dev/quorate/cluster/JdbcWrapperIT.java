@@ -114,6 +114,24 @@ class JdbcWrapperIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reconnectionOutlastsAFailureWhileItRestoresTheSettings(boolean autoCommit) throws Exception {
+    try (CommitCuttingProxy proxy = new CommitCuttingProxy(cluster.getSqlPort(1));
+        Connection connection = connect(proxy)) {
+      connection.setSchema("public");
+      connection.setAutoCommit(autoCommit);
+      breakSocket(connection);
+      proxy.cutNextSchemaSettings(Integer.MAX_VALUE);
+      assertSqlState("08001", () -> insert(connection, autoCommit));
+
+      proxy.cutNextSchemaSettings(2);
+      insert(connection, autoCommit);
+
+      assertThat(countItems(connection)).isEqualTo(1);
+    }
+  }
+
   @Test
   void queryOfAViewThatWritesIsNeverReportedAsRetryable() throws Exception {
     executeDirectly(

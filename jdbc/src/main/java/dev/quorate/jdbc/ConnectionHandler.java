@@ -252,7 +252,7 @@ final class ConnectionHandler implements Invocation.Handler {
   /** Returns the physical connection, which it first opens if the previous one failed. */
   BaseConnection getPhysical() throws SQLException {
     detectClosedPhysical();
-    while (!closed) {
+    for (int attempt = 1; !closed; attempt++) {
       NodeConnection current = node;
       if (current != null) {
         return current.connection();
@@ -268,8 +268,19 @@ final class ConnectionHandler implements Invocation.Handler {
           pendingSchemaCall = null;
         }
       } catch (SQLException e) {
+        boolean isNodeFailure = SqlErrors.isNodeFailure(e) || current.connection().isClosed();
         current.connection().close();
-        throw e;
+        if (!isNodeFailure) {
+          throw e;
+        }
+        NodeConnector.recordFailure(current.address());
+        if (attempt == MAX_SETTER_ATTEMPTS) {
+          throw new SQLException(
+              "no node is available; " + attempt + " failed while the connection's settings were restored",
+              "08001",
+              e);
+        }
+        continue;
       }
       acceptStateVersion(current.connection());
       node = current;

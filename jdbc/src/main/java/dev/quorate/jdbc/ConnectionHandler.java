@@ -276,7 +276,9 @@ final class ConnectionHandler implements Invocation.Handler {
         NodeConnector.recordFailure(current.address());
         if (attempt == MAX_SETTER_ATTEMPTS) {
           throw new SQLException(
-              "no node is available; " + attempt + " failed while the connection's settings were restored",
+              "no node is available; "
+                  + attempt
+                  + " failed while the connection's settings were restored",
               "08001",
               e);
         }

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,9 +30,10 @@ final class CopySnapshotIT {
   private static final String TABLE = "CREATE TABLE item (id int PRIMARY KEY, content text)";
   private static final String LOGGED_COMMIT = "SELECT pg_logical_emit_message(true, '', '')";
 
+  private static PostgresServer postgres;
+  private static LocalCluster cluster;
+
   private final List<Session> sessions = new ArrayList<>();
-  private PostgresServer postgres;
-  private LocalCluster cluster;
   private Connection source;
   private Connection target;
 
@@ -51,24 +54,37 @@ final class CopySnapshotIT {
     }
   }
 
-  @BeforeEach
-  void startServers(@TempDir Path directory) throws Exception {
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
     // commit_delay has no effect without fsync.
     postgres =
         PostgresServer.start(
             "wal_level=logical", "fsync=on", "commit_siblings=0", "autovacuum=off");
     cluster = LocalCluster.builder(directory).nodeCount(1).memory("768m").start();
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    cluster.close();
+    postgres.close();
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
     source = postgres.connect();
     target = cluster.connect(1);
   }
 
   @AfterEach
-  void stopServers() throws Exception {
+  void dropObjects() throws Exception {
     for (Session session : sessions) {
       session.sendSignal("CONT");
+      session.connection().abort(Runnable::run);
     }
-    cluster.close();
-    postgres.close();
+    execute(target, "DROP SUBSCRIPTION sub", "DROP TABLE item");
+    execute(source, "DROP PUBLICATION pub", "DROP TABLE IF EXISTS item");
+    source.close();
+    target.close();
   }
 
   @Test
@@ -153,7 +169,9 @@ final class CopySnapshotIT {
     execute(writer.connection(), "COMMIT");
 
     waitForRows(target, "SELECT srsubstate FROM pg_subscription_rel", "r");
-    assertThat(queryRows(target, "TABLE item")).as("%s; %s", definition, change).containsExactly("1|old");
+    assertThat(queryRows(target, "TABLE item"))
+        .as("%s; %s", definition, change)
+        .containsExactly("1|old");
     execute(source, "DROP TABLE item");
     execute(target, "ALTER SUBSCRIPTION sub REFRESH PUBLICATION", "DELETE FROM item");
   }

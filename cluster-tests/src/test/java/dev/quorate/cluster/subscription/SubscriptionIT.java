@@ -259,7 +259,9 @@ final class SubscriptionIT {
   @Test
   void moveToAnotherPartitionFiresNoUpdateTrigger() throws Exception {
     execute(
-        source, "CREATE TABLE item (id int PRIMARY KEY, name text)", "INSERT INTO item VALUES (1), (2)");
+        source,
+        "CREATE TABLE item (id int PRIMARY KEY, name text)",
+        "INSERT INTO item VALUES (1), (2)");
     execute(
         target,
         """

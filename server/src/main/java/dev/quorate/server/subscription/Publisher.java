@@ -487,8 +487,8 @@ final class Publisher implements AutoCloseable {
 
   /**
    * Throws 40001 if the table {@code name} or a partition was rewritten or replaced after the
-   * snapshot. PostgreSQL's COPY then reads the new storage, whose rows the snapshot does not see and
-   * the stream does not send. It must follow the COPY, whose locks prevent a later rewrite.
+   * snapshot. PostgreSQL's COPY then reads the new storage, whose rows the snapshot does not see
+   * and the stream does not send. It must follow the COPY, whose locks prevent a later rewrite.
    */
   void requireUnchangedStorage(QualifiedName name) throws SQLException {
     // A cluster's snapshot keeps the old storage.

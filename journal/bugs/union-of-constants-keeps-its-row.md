@@ -9,14 +9,14 @@ Status: open
 **Cause.** PostgreSQL's recheck keeps no row of such a union, so it tries all of them. `FullRecheck` kept the joined one.
 
 **Fix.** `FullRecheck` loads each constant row in turn and takes the first that passes. The first fix covered derived tables in inner joins. The second made the recheck a list of stages with
-backtracking, so that the nullable side of an outer join gets nulls only if no constant satisfies `ON`. It also looks through filters, which an independent tester (a model) reported too, with `filtered_union_recheck_skips_row.py`, and an inlined `WITH`. A `MERGE` matches
-any constant, but writes the values of the one that it had joined, as PostgreSQL does. The backtracking also restores the nulls that a failed try gave another relation.
+backtracking, so that the nullable side of an outer join gets nulls only if no constant satisfies `ON`. It also looks through filters, which an independent tester (a model) reported too, with `filtered_union_recheck_skips_row.py`, and an inlined `WITH`.
+The backtracking also restores the nulls that a failed try gave another relation.
 
-Of 51 more statements that were compared with PostgreSQL 15 and 18, two differ. In one, the nullable side joins the union with another relation. The other is a `MERGE` with an inequality and an
-`INSERT` action, where PostgreSQL inserts a source row that still matches; with an equality it does not. A union of a table and constants also keeps its row, since the
-recheck does not know which branch gave it.
+The nullable side keeps its row if it joins the union with another relation. So does a union of a table and constants, since the recheck does not know which branch gave the row.
 
-Of 600 random statements with such joins, 17 differ from PostgreSQL 15, all in one way: its `UPDATE` stores the new constant, but `RETURNING` of the union's column gives the old one. That was not copied.
+A `MERGE` keeps its source row on purpose. On a table without an index, PostgreSQL matches another constant, but writes the values of the first. That was copied, and [undone](merge-union-updates-other-key.md).
+
+Before that, 17 of 600 random statements with such joins differed from PostgreSQL 15, all in one way: its `UPDATE` stores the new constant, but `RETURNING` of the union's column gives the old one. That was not copied.
 
 **Cost.** At SERIALIZABLE, such a statement runs again after any change of a column that its conditions read.
 

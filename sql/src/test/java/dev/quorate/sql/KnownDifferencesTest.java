@@ -194,12 +194,6 @@ class KnownDifferencesTest extends DatabaseTest {
           INSERT INTO item SELECT coalesce(v, 5) FROM item LEFT JOIN (SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20.5) c ON n = code FOR UPDATE OF item | 7
           UPDATE item SET code = v FROM (SELECT * FROM @ u WHERE v < 15) c WHERE n = code | 2
           UPDATE item SET code = v FROM (SELECT * FROM @ u ORDER BY n) c WHERE n = code | 2
-          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = v | 10
-          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = 9 | 9
-          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN DELETE | 0
-          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN INSERT VALUES (100 * n) | 210
-          MERGE INTO item USING @ c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN DO NOTHING | 10
-          MERGE INTO item USING (SELECT 2 AS n, 20 AS v UNION ALL SELECT 1, 10) c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN INSERT VALUES (100 * n) | 210
           MERGE INTO item USING (SELECT 3 AS n, 30 AS v UNION ALL SELECT 1, 10) c ON n = code WHEN MATCHED THEN UPDATE SET code = v WHEN NOT MATCHED THEN INSERT VALUES (100 * n) | 402
           MERGE INTO item USING (SELECT 1 AS n, 10 AS v UNION ALL SELECT 3, 30) c ON n = code WHEN MATCHED THEN UPDATE SET code = v | 2
           UPDATE item SET code = v FROM (SELECT * FROM @ u WHERE v < 25) c WHERE n = code | 20
@@ -211,7 +205,6 @@ class KnownDifferencesTest extends DatabaseTest {
           INSERT INTO item SELECT coalesce(k, 5) FROM item LEFT JOIN (SELECT n, 7 AS k FROM @ u) c ON n = code - 1 FOR UPDATE OF item | 9
           INSERT INTO item SELECT v FROM item LEFT JOIN @ c ON true WHERE n = code FOR UPDATE OF item | 22
           INSERT INTO item SELECT coalesce(v, 5) FROM (SELECT code + 0 AS m FROM item) s LEFT JOIN @ c ON n = m FOR UPDATE OF s | 22
-          WITH c AS @ MERGE INTO item USING c ON n = code WHEN MATCHED AND n = 1 THEN UPDATE SET code = code + v | 12
           """)
   void joinWithAUnionOfConstantsMatchesAgainAfterALockWait(String sql, String expectedCode) {
     String union = "(SELECT 1 AS n, 10 AS v UNION ALL SELECT 2, 20)";
@@ -291,6 +284,35 @@ class KnownDifferencesTest extends DatabaseTest {
             session.query(
                 "SELECT (SELECT n FROM (SELECT nextval('counter') AS n, id) s) FROM generate_series(1, 2) id"))
         .containsExactly("1", "1");
+  }
+
+  /** The results are PostgreSQL's. Without the index, it writes 'first' to the row with key 3. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          UPDATE SET note = s.note ! 3old
+          DELETE ! 3old
+          UPDATE SET note = s.note WHEN NOT MATCHED AND s.id = 1 THEN INSERT VALUES (s.id, s.note) ! 1first 3old
+          """)
+  void mergeActsOnlyWithASourceRowThatMatches(String action, String expectedRows) {
+    session.execute(
+        "CREATE TABLE item (id int PRIMARY KEY, note text); INSERT INTO item VALUES (1, 'old')");
+    session.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE item SET id = 3");
+    CompletableFuture<String> sqlState =
+        startBlocked(
+            """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            MERGE INTO item USING (SELECT 1, 'first' UNION ALL SELECT 3, 'third') s (id, note)
+            ON s.id = item.id WHEN MATCHED THEN %s; COMMIT
+            """
+                .formatted(action));
+    session.execute("COMMIT");
+
+    assertThat(sqlState.join()).isEqualTo("00000");
+    assertThat(session.query("SELECT string_agg(id || note, ' ' ORDER BY id) FROM item"))
+        .containsExactly(expectedRows);
   }
 
   /** The lock is taken inside the view, so the enclosing query sees the newest version. */

@@ -469,7 +469,6 @@ public final class Binder {
       MergeInput input, WriteTarget target, boolean insertsRows, List<Scalar> consumers) {
     return planner.planRecheck(
         target.getTable(),
-        input.sourceRows(),
         target.guardCondition(input.condition()),
         consumers,
         insertsRows ? input.sourceRows().getProducedSlots() : new BitSet());

@@ -13,16 +13,13 @@ import java.util.List;
  * @param capture stores what {@code stages} need of the scanned versions
  * @param writtenSlots the slots that {@code stages} compute again
  * @param overwrittenSlots those of them that a stage can read before a later one writes them
- * @param keepsJoinedRow whether {@code writtenSlots} get their earlier values back, as the source
- *     of a MERGE does
  */
 public record FullRecheck(
     List<LockedTable> tables,
     Scalar capture,
     List<Stage> stages,
     RowLayout writtenSlots,
-    RowLayout overwrittenSlots,
-    boolean keepsJoinedRow)
+    RowLayout overwrittenSlots)
     implements Condition {
   /**
    * Conditions that also write slots. A joined UNION ALL of constants has an alternative for each
@@ -59,12 +56,7 @@ public record FullRecheck(
     for (int index = 0; index < tables.size(); index++) {
       tables.get(index).reader.loadValue(newestValues.get(index), frame);
     }
-    Object[] joinedRow = keepsJoinedRow ? writtenSlots.captureRow(frame) : null;
-    boolean isMatched = findMatch(0, frame, context);
-    if (joinedRow != null) {
-      writtenSlots.restoreRow(joinedRow, frame);
-    }
-    return isMatched;
+    return findMatch(0, frame, context);
   }
 
   private boolean findMatch(int stageIndex, Object[] frame, EvaluationContext context) {

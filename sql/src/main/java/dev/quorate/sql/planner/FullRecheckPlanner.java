@@ -55,8 +55,6 @@ final class FullRecheckPlanner {
   /** The outer joins whose nullable side is a union of constants. */
   private final Set<LogicalNode> unionJoins = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private boolean keepsJoinedRow;
-
   private boolean isVolatile;
 
   /** The slots that keep a subquery of a condition from being a join. */
@@ -82,33 +80,6 @@ final class FullRecheckPlanner {
     findChangingSlots(rows);
     addSteps(rows);
     finishStage();
-  }
-
-  /**
-   * Lets a MERGE target match any row of {@code source}, if that is a union of constants. As in
-   * PostgreSQL, the action still reads the row that was joined.
-   */
-  static FullRecheckPlanner createForMerge(
-      Planner planner,
-      BoundTable table,
-      LogicalNode source,
-      Scalar condition,
-      BitSet requiredSlots,
-      BitSet unjoinableSlots) {
-    LogicalNode rows = new LogicalNode.TableScan(table);
-    boolean hasUnion = ConstantUnions.isRecomputed(source) && source.getFreeSlots().isEmpty();
-    if (hasUnion) {
-      rows = new LogicalNode.Join(FromItem.JoinType.INNER, source, rows, Constant.TRUE);
-    }
-    FullRecheckPlanner result =
-        new FullRecheckPlanner(
-            planner,
-            List.of(table),
-            new LogicalNode.Filter(rows, condition),
-            requiredSlots,
-            unjoinableSlots);
-    result.keepsJoinedRow = hasUnion;
-    return result;
   }
 
   int getScannedValueSlot(BoundTable table) {
@@ -149,8 +120,7 @@ final class FullRecheckPlanner {
         planner.compiler.compileSimplified(Junction.and(captures)),
         stages,
         planner.slots.createLayout(List.of(), SlotSets.unite(overwrittenSlots, unionSlots)),
-        planner.slots.createLayout(List.of(), overwrittenSlots),
-        keepsJoinedRow);
+        planner.slots.createLayout(List.of(), overwrittenSlots));
   }
 
   Operator createOperator(Operator lockedRows) {

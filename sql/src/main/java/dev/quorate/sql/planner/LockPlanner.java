@@ -79,14 +79,10 @@ final class LockPlanner {
 
   /** See {@link Planner#planRecheck}. */
   LockRows.Recheck planRecheck(
-      BoundTable table,
-      LogicalNode source,
-      Scalar condition,
-      BitSet reloadedSlots,
-      BitSet outerJoinedSlots) {
+      BoundTable table, Scalar condition, BitSet reloadedSlots, BitSet outerJoinedSlots) {
+    LogicalNode rows = new LogicalNode.Filter(new LogicalNode.TableScan(table), condition);
     FullRecheckPlanner full =
-        FullRecheckPlanner.createForMerge(
-            planner, table, source, condition, reloadedSlots, outerJoinedSlots);
+        new FullRecheckPlanner(planner, List.of(table), rows, reloadedSlots, outerJoinedSlots);
     return createRecheck(
         table,
         Simplifier.toConjuncts(condition),

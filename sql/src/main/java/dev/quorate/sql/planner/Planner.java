@@ -127,18 +127,12 @@ public final class Planner {
   }
 
   /**
-   * Plans the test of a changed row against {@code condition}, which joins it with {@code source},
-   * and also loads it for {@code consumers}. A subquery that reads {@code outerJoinedSlots} is no
-   * join, and runs again.
+   * Plans the test of a changed row against {@code condition}, which also loads it for {@code
+   * consumers}. A subquery that reads {@code outerJoinedSlots} is no join, and runs again.
    */
   public LockRows.Recheck planRecheck(
-      BoundTable table,
-      LogicalNode source,
-      Scalar condition,
-      List<Scalar> consumers,
-      BitSet outerJoinedSlots) {
-    return lockPlanner.planRecheck(
-        table, source, condition, Scalars.getSlots(consumers), outerJoinedSlots);
+      BoundTable table, Scalar condition, List<Scalar> consumers, BitSet outerJoinedSlots) {
+    return lockPlanner.planRecheck(table, condition, Scalars.getSlots(consumers), outerJoinedSlots);
   }
 
   /** Returns an executable form of {@code scalar}; its type may be another of the same values. */

@@ -12,6 +12,8 @@ Status: fixed
 or a view is replaced whose sources the role cannot read in full. Policies are compared by their conditions, so one that is dropped and created again fails no one.
 A plan from the snapshot's own catalog is not reused then. On the coordinator, a created or dropped policy now counts as a change of privileges.
 
+The first version missed a view under another, and a view's replaced function, which an independent tester (a model) found with `nested_view_keeps_old_filter.py`. Their users now count as replaced.
+
 **Rejected.**
 
 - The new policy on the old rows is not serializable. On PostgreSQL 18, one transaction changed a row's tenant from 1 to 2 and the policy likewise.

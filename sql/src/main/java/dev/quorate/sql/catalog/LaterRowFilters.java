@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * would not be serializable, and the old one would show rows that are hidden now, so {@link
  * NameResolver} refuses a statement that such a change may restrict.
  *
- * @param changedOids the views with another definition, the policies that use such a view or a
- *     replaced routine, and the tables with those or with other policies
+ * @param changedOids the views with another definition, the views and policies that use such a view
+ *     or a replaced routine, and the tables with such policies or with other ones
  */
 record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
   /** Returns null if no policy or view of {@code original} differs in {@code later}. */
@@ -25,7 +25,7 @@ record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
         oids.add(view.oid());
       }
     }
-    oids.addAll(listAffectedPolicyOids(original, later, oids));
+    oids.addAll(listUserOids(original, later, oids));
     for (Table table : original.list(Table.class)) {
       Table successor = later.find(Table.class, table.oid());
       if (successor != null
@@ -42,7 +42,8 @@ record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
     return oids.isEmpty() ? null : new LaterRowFilters(later, oids);
   }
 
-  private static List<Integer> listAffectedPolicyOids(
+  /** Returns the views and policies that use a changed view or a replaced routine. */
+  private static Set<Integer> listUserOids(
       Catalog original, Catalog later, Set<Integer> changedViewOids) {
     Set<Integer> replacedOids = new HashSet<>(changedViewOids);
     for (RoutineDefinition routine : original.list(RoutineDefinition.class)) {
@@ -51,14 +52,20 @@ record LaterRowFilters(Catalog later, Set<Integer> changedOids) {
         replacedOids.add(routine.oid());
       }
     }
-    return replacedOids.isEmpty()
-        ? List.of()
-        : original.list(Policy.class).stream()
-            .filter(policy ->
-                policy.listConditionOids().stream()
-                    .anyMatch(oid -> usesAny(original, oid, replacedOids, new HashSet<>())))
-            .map(Policy::oid)
-            .toList();
+    if (replacedOids.isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> userOids = new HashSet<>();
+    for (ViewDefinition view : original.list(ViewDefinition.class)) {
+      // A materialized view has stored its rows.
+      if ((view.isHidden()
+              ? view.isPolicyCondition()
+              : later.find(ViewDefinition.class, view.oid()) != null)
+          && usesAny(original, view.oid(), replacedOids, new HashSet<>())) {
+        userOids.add(view.getVisibleOid());
+      }
+    }
+    return userOids;
   }
 
   /** Returns whether {@code relationOid} is a view that is, reads or calls one of {@code oids}. */

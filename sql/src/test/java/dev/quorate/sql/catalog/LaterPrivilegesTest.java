@@ -181,8 +181,11 @@ class LaterPrivilegesTest extends DatabaseTest {
     SELECT | ALTER VIEW report SET (security_invoker = true) | TABLE report | 40001
     ALTER ROLE analyst BYPASSRLS | CREATE OR REPLACE VIEW report AS TABLE salary LIMIT 0 | TABLE report | 00000
     CREATE FUNCTION is_open() RETURNS bool RETURN true; ALTER POLICY own ON salary USING (is_open()) | CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false | TABLE salary | 40001
+    CREATE FUNCTION is_open() RETURNS bool RETURN true; ALTER POLICY own ON salary USING (is_open()) | DROP POLICY own ON salary; CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false; CREATE POLICY own ON salary USING (is_open()) | TABLE salary | 40001
     CREATE VIEW access AS SELECT 7 AS code; GRANT SELECT ON access TO PUBLIC; ALTER POLICY own ON salary USING (amount IN (TABLE access)) | CREATE OR REPLACE VIEW access AS SELECT 0 AS code | TABLE salary | 40001
     CREATE FUNCTION is_open() RETURNS bool RETURN true; CREATE POLICY other ON salary TO staff USING (is_open()) | CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false | TABLE salary | 00000
+    CREATE VIEW summary AS TABLE report; GRANT SELECT ON summary TO PUBLIC | CREATE OR REPLACE VIEW report AS TABLE salary LIMIT 0 | TABLE summary | 40001
+    CREATE FUNCTION is_open() RETURNS bool RETURN true; CREATE OR REPLACE VIEW report AS SELECT * FROM salary WHERE is_open() | CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false | TABLE report | 40001
     SELECT | CREATE OR REPLACE VIEW report AS TABLE salary | TABLE report | 00000
     SELECT | ALTER VIEW report RENAME TO summary | TABLE report | 00000
     SELECT | DROP POLICY own ON salary | TABLE report | 00000

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A schema change keeps the meaning of every kind of stored definition, or is refused. */
 class DefinitionMeaningTest extends DatabaseTest {
   /** {@code definition} stores the integer expression %s, whose value {@code query} returns. */
-  private record Holder(String definition, String query) {}
+  record Holder(String definition, String query) {}
 
   /** {@code expression} is 2 before {@code changes}, and would then be invalid or another value. */
   private record Change(String expression, List<String> changes) {}

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** pgjdbc reads the root only in the modes `verify-ca` and `verify-full`.
 
-**Fix.** `require` with a root means `verify-ca`, and `sslrootcert=system` means `verify-full` with the JVM's trust store.
+**Fix.** `require` with a root that exists means `verify-ca`, and `sslrootcert=system` means `verify-full` with the JVM's trust store.
 
-**Cost.** Such a subscription stops if a node lacks the file.
+**Cost.** As in libpq, a node that lacks the file does not verify. A first version refused to connect then, which stopped migrations whose path was of the operator's machine.
 
 **Test.** `ConnectionStringTest.verifiesTheServerWhereLibpqDoes`.

@@ -170,7 +170,7 @@ final class SubscriptionIT {
         CREATE TABLE event (created timestamptz, shipped %s) PARTITION BY RANGE (created);
         CREATE TABLE early PARTITION OF event DEFAULT\
         """;
-    String insert = "INSERT INTO event VALUES ('1800-01-01 00:00+00', '2026-01-01 00:00+00')";
+    String insert = "INSERT INTO event VALUES ('294276-12-31 23:59+00', '2026-01-01 00:00+00')";
     Connection server = isCluster ? target : source;
     execute(server, "CREATE DATABASE tokyo", "ALTER DATABASE tokyo SET TimeZone = 'Asia/Tokyo'");
     int port = isCluster ? cluster.getSqlPort(1) : postgres.getPort();
@@ -191,7 +191,8 @@ final class SubscriptionIT {
           "CREATE SUBSCRIPTION sub CONNECTION 'host=127.0.0.1 port=%d user=%s dbname=tokyo %s' PUBLICATION pub, other WITH (create_slot = false)"
               .formatted(port, user, option));
       waitForRows(target, "SELECT DISTINCT srsubstate FROM pg_subscription_rel", "r");
-      String query = "SELECT created = '1800-01-01 00:00+00', to_char(shipped, 'HH24') FROM event";
+      String query =
+          "SELECT created = '294276-12-31 23:59+00', to_char(shipped, 'HH24') FROM event";
       assertThat(queryRows(target, query)).containsExactly("t|" + hour);
       execute(publisher, insert);
       waitForRows(target, query, "t|" + hour, "t|" + hour);

@@ -2,6 +2,7 @@ package dev.quorate.server.subscription;
 
 import dev.quorate.sql.error.SqlException;
 import dev.quorate.sql.error.SqlState;
+import java.io.File;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -249,13 +250,15 @@ public final class ConnectionString {
     return properties;
   }
 
-  /** libpq verifies the server with a given root in modes in which the driver ignores it. */
+  /** libpq verifies the server with an existing root in modes in which the driver ignores it. */
   private void applyRootCertificate(Properties properties) {
     String root = valuesByKeyword.get("sslrootcert");
     if ("system".equals(root)) {
       PGProperty.SSL_MODE.set(properties, "verify-full");
       PGProperty.SSL_FACTORY.set(properties, DefaultJavaSSLFactory.class.getName());
-    } else if (root != null && "require".equalsIgnoreCase(valuesByKeyword.get("sslmode"))) {
+    } else if (root != null
+        && "require".equalsIgnoreCase(valuesByKeyword.get("sslmode"))
+        && new File(root).exists()) {
       PGProperty.SSL_MODE.set(properties, "verify-ca");
     }
   }

@@ -57,7 +57,8 @@ final class ConnectionStringTest {
   @ParameterizedTest
   @CsvSource({
     "sslmode=require, require",
-    "sslmode=require sslrootcert=ca.pem, verify-ca",
+    "sslmode=require sslrootcert=pom.xml, verify-ca",
+    "sslmode=require sslrootcert=absent.pem, require",
     "sslmode=verify-full sslrootcert=ca.pem, verify-full",
     "sslrootcert=system, verify-full"
   })

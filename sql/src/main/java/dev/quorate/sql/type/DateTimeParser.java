@@ -132,6 +132,12 @@ final class DateTimeParser {
   }
 
   long getTimestamp() {
+    if (zone instanceof ZoneOffset offset) {
+      // Near an end of the range, the local time of a valid instant can be outside it.
+      return DateTimes.createTimestamp(
+          getDate(),
+          Math.max(time, 0) - offset.getTotalSeconds() * DateTimes.MICROSECONDS_PER_SECOND);
+    }
     long local = getLocalTimestamp();
     return TimeZones.fromLocal(local, resolveZone(local));
   }

@@ -17,6 +17,7 @@ The nullable side keeps its row if it joins the union with another relation. So 
 A `MERGE` keeps its source row on purpose. On a table without an index, PostgreSQL matches another constant, but writes the values of the first. That was copied, and [undone](merge-union-updates-other-key.md).
 
 Before that, 17 of 600 random statements with such joins differed from PostgreSQL 15, all in one way: its `UPDATE` stores the new constant, but `RETURNING` of the union's column gives the old one. That was not copied.
+With an index on 10,000 rows, 7 of 400 differ: PostgreSQL's `UPDATE` then skips a row that matches a constant, in one case the same constant as before. So its result depends on its plan, and Quorate's is that of the plan without an index.
 
 **Cost.** At SERIALIZABLE, such a statement runs again after any change of a column that its conditions read.
 

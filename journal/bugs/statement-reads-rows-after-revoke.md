@@ -11,10 +11,14 @@ So did one whose snapshot caught up because it held back too much history, at ei
 
 **Fix.** A schema change marks each role that may lose read access by it (`ReadAccessLosses`), and a statement declares the role of its plan. Its snapshot does not catch up past such a mark.
 If it has to move, the statement runs again and checks its privileges. A view's owner is not declared, so its loss marks every role but the superusers.
+Unless the role itself has changed, the mark counts only if the statement also uses a relation that has lost a reader.
 
-**Rejected.** The existing mark of all privileges would stop every long statement at each replaced function. A mark for each table would do so whenever
+**Failed attempt.** The first version marked only roles. An independent tester (a model) showed that a `REVOKE ... FROM PUBLIC` in another database then failed a long `COPY`,
+with `unrelated_revoke_fails_long_copy.py`. A `COPY FROM` now declares no reader.
+
+**Rejected.** The existing mark of all privileges would stop every long statement at each replaced function. A mark for each table alone would do so whenever
 a credential manager revokes everything from an expired role.
 
-**Cost.** One comparison for each statement. A statement that cannot run again gets 40001 if it must move past any loss of `SELECT` by its own role.
+**Cost.** One comparison for each statement. A statement that cannot run again gets 40001 if it must move past its role's loss of a membership or attribute, or of `SELECT` on a relation that it uses.
 
-**Test.** `RevokedReaderTest`, whose nine cases of a loss counted the row before.
+**Test.** `RevokedReaderTest`, whose cases of a loss counted the row before. Two cases of an unrelated loss failed with the first version.

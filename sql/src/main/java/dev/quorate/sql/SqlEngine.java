@@ -463,7 +463,9 @@ public final class SqlEngine {
     // A query without tables, such as that of the transaction's ID, is the same at any snapshot.
     if (!(compiled.plan() instanceof DataPlan && compiled.tableOids().isEmpty())) {
       transaction.restoreWaivedReads();
-      transaction.declareReader(compiled.roleOid());
+      if (!(statement.getSyntaxTree() instanceof UtilityStatement.CopyFrom)) {
+        transaction.declareReader(compiled.roleOid());
+      }
     }
     for (long readId : compiled.readIds()) {
       transaction.lockTable(readId, TableLockMode.READ);

@@ -23,9 +23,19 @@ public final class AlterationIds {
     return 3 * PRIVILEGES + tableId;
   }
 
-  /** Returns the ID that marks a change after which {@code roleId} may read fewer rows. */
-  public static long getReadAccessId(long roleId) {
-    return 4 * PRIVILEGES + roleId;
+  /**
+   * Returns the ID of a role or a relation. A change that may end a role's access to a relation
+   * marks both.
+   */
+  public static long getReadAccessId(long objectId) {
+    return 4 * PRIVILEGES + objectId;
+  }
+
+  /**
+   * Returns the ID that marks a change that may end the access of {@code roleId} to any relation.
+   */
+  public static long getReducedRoleId(long roleId) {
+    return 5 * PRIVILEGES + roleId;
   }
 
   public static boolean isOpenWritersId(long id) {

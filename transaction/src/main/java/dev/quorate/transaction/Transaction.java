@@ -56,7 +56,8 @@ public interface Transaction extends ConflictOperations, SchemaOperations, Seque
 
   /**
    * Declares that the running statement reads with the privileges of {@code roleId}. It is rerun if
-   * its snapshot must move past a mark of {@link AlterationIds#getReadAccessId}.
+   * its snapshot must move past that role's loss of access; see {@link
+   * AlterationIds#getReadAccessId}.
    */
   default void declareReader(int roleId) {}
 

@@ -154,8 +154,7 @@ public final class CatalogReads {
     for (Catalog catalog : changesSharedObject ? before.listDatabaseCatalogs() : List.of(before)) {
       transaction.markAltered(getWholeCatalogId(catalog));
     }
-    ReadAccessLosses.listRoleOids(before, after, changedOids)
-        .forEach(oid -> transaction.markAltered(AlterationIds.getReadAccessId(oid)));
+    ReadAccessLosses.markLosses(transaction, before, after, changedOids);
     for (int oid : changedOids) {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);

@@ -1,53 +1,70 @@
 package dev.quorate.sql.catalog;
 
+import dev.quorate.transaction.AlterationIds;
+import dev.quorate.transaction.Transaction;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the roles from which a schema change may take the right to read some rows. */
+/** Marks the roles from which a schema change may take the right to read, and the relations. */
 final class ReadAccessLosses {
   private ReadAccessLosses() {}
 
   /** The stored objects of the two catalogs differ in {@code changedOids}. */
-  static Set<Integer> listRoleOids(Catalog before, Catalog after, Set<Integer> changedOids) {
+  static void markLosses(
+      Transaction transaction, Catalog before, Catalog after, Set<Integer> changedOids) {
+    Set<Integer> reducedRoleOids = new HashSet<>();
     Set<Integer> granteeOids = new HashSet<>();
     for (int oid : changedOids) {
       CatalogObject oldObject = before.find(CatalogObject.class, oid);
       CatalogObject newObject = after.find(CatalogObject.class, oid);
       if (oldObject instanceof Role old
           && !(newObject instanceof Role role && keepsAccess(old, role))) {
-        granteeOids.add(oid);
+        reducedRoleOids.add(oid);
       } else if (oldObject instanceof Relation old && newObject instanceof Relation relation) {
-        addFormerReaders(old.acl(), relation.acl(), granteeOids);
+        Set<Integer> formerOids = new HashSet<>();
+        addFormerReaders(old.acl(), relation.acl(), formerOids);
+        if (!formerOids.isEmpty()) {
+          granteeOids.addAll(formerOids);
+          transaction.markAltered(AlterationIds.getReadAccessId(oid));
+        }
       }
     }
-    if (granteeOids.isEmpty()) {
-      return Set.of();
+    if (granteeOids.isEmpty() && reducedRoleOids.isEmpty()) {
+      return;
     }
-    List<Role> roles =
-        before.list(Role.class).stream()
-            .filter(role ->
-                !(role.superuser()
-                    && after.find(CatalogObject.class, role.oid()) instanceof Role successor
-                    && successor.superuser()))
-            .toList();
-    Set<Integer> memberOids =
-        roles.stream()
-            .filter(role ->
-                granteeOids.contains(Acl.PUBLIC)
-                    || !Collections.disjoint(before.getMemberships(role), granteeOids))
-            .map(Role::oid)
-            .collect(Collectors.toSet());
+    Set<Integer> reducedOids = listMemberOids(before, after, reducedRoleOids);
+    reducedOids.forEach(oid -> transaction.markAltered(AlterationIds.getReducedRoleId(oid)));
+    Set<Integer> readerOids = listMemberOids(before, after, granteeOids);
     // Any role may be reading through a view, with the privileges of its owner.
-    boolean includesViewOwner =
-        before.listDatabaseCatalogs().stream()
-            .flatMap(catalog -> catalog.list(ViewDefinition.class).stream())
-            .anyMatch(view -> memberOids.contains(view.acl().ownerOid()));
-    return includesViewOwner
-        ? roles.stream().map(Role::oid).collect(Collectors.toSet())
-        : memberOids;
+    boolean includesViewOwner = false;
+    for (Catalog catalog : before.listDatabaseCatalogs()) {
+      for (ViewDefinition view : catalog.list(ViewDefinition.class)) {
+        boolean hasReducedOwner = reducedOids.contains(view.acl().ownerOid());
+        if (hasReducedOwner) {
+          transaction.markAltered(AlterationIds.getReadAccessId(view.oid()));
+        }
+        includesViewOwner |= hasReducedOwner || readerOids.contains(view.acl().ownerOid());
+      }
+    }
+    (includesViewOwner ? listMemberOids(before, after, Set.of(Acl.PUBLIC)) : readerOids)
+        .forEach(oid -> transaction.markAltered(AlterationIds.getReadAccessId(oid)));
+  }
+
+  /** Returns the members of {@code groupOids}, except those that stay superusers. */
+  private static Set<Integer> listMemberOids(
+      Catalog before, Catalog after, Set<Integer> groupOids) {
+    return before.list(Role.class).stream()
+        .filter(role ->
+            !(role.superuser()
+                && after.find(CatalogObject.class, role.oid()) instanceof Role successor
+                && successor.superuser()))
+        .filter(role ->
+            groupOids.contains(Acl.PUBLIC)
+                || !Collections.disjoint(before.getMemberships(role), groupOids))
+        .map(Role::oid)
+        .collect(Collectors.toSet());
   }
 
   private static boolean keepsAccess(Role old, Role role) {

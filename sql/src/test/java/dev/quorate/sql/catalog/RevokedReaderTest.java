@@ -40,6 +40,9 @@ class RevokedReaderTest extends DatabaseTest {
           SELECT | report | REVOKE SELECT ON report FROM PUBLIC | 42501
           GRANT SELECT ON salary TO auditor; ALTER VIEW report OWNER TO auditor | report | REVOKE SELECT ON salary FROM auditor | 42501
           GRANT SELECT ON salary TO analyst | salary | ALTER TABLE salary ENABLE ROW LEVEL SECURITY | 0
+          GRANT SELECT ON salary TO staff; GRANT staff TO auditor; ALTER VIEW report OWNER TO auditor | report | REVOKE staff FROM auditor | 42501
+          GRANT SELECT ON salary, filler TO PUBLIC | salary | REVOKE SELECT ON filler FROM PUBLIC | 1
+          GRANT SELECT ON salary TO analyst; GRANT staff TO auditor; ALTER VIEW report OWNER TO auditor | salary | REVOKE staff FROM auditor | 1
           GRANT SELECT ON salary TO analyst, auditor | salary | REVOKE SELECT ON salary FROM auditor; DROP ROLE auditor | 1
           GRANT ALL ON salary TO analyst | salary | REVOKE DELETE ON salary FROM analyst; ALTER ROLE analyst PASSWORD 'new' | 1
           """)

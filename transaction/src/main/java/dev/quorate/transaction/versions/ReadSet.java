@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * The snapshot reads of a statement, or of a transaction's finished statements. Its size is
@@ -83,6 +84,10 @@ final class ReadSet {
   /** Returns whether an object is recorded, and not only a name, whose ID is negative. */
   boolean hasObject() {
     return Arrays.stream(tableIds, 0, tableCount).anyMatch(id -> id >= 0);
+  }
+
+  LongStream streamTableIds() {
+    return Arrays.stream(tableIds, 0, tableCount);
   }
 
   private boolean hasTable(long tableId) {

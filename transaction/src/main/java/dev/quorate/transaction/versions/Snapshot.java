@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,9 @@ public final class Snapshot {
   private int[] readerIds = new int[1];
 
   private int readerCount;
+
+  /** The attempt's tables from before {@link #forgetReadsIfReadCommitted}. */
+  private @Nullable ReadSet forgottenTables;
 
   /** No value that the running attempt has read is from before this commit. */
   private long oldestReadSequence;
@@ -300,10 +305,19 @@ public final class Snapshot {
 
   /** Returns whether {@code target} may have rows that a role of the attempt can no longer read. */
   private boolean withdrawsReadAccess(Commit target) {
-    return target.schemaVersion != position.schemaVersion
-        && Arrays.stream(readerIds, 0, readerCount)
-            .anyMatch(id ->
-                history.mayBeAlteredAfter(position.sequence, AlterationIds.getReadAccessId(id)));
+    if (target.schemaVersion == position.schemaVersion) {
+      return false;
+    }
+    LongPredicate isMarked = id -> history.mayBeAlteredAfter(position.sequence, id);
+    boolean usesMarkedRelation =
+        LongStream.concat(
+                attemptReads.streamTableIds(),
+                forgottenTables == null ? LongStream.empty() : forgottenTables.streamTableIds())
+            .anyMatch(id -> id >= 0 && isMarked.test(AlterationIds.getReadAccessId(id)));
+    return Arrays.stream(readerIds, 0, readerCount)
+        .anyMatch(id ->
+            isMarked.test(AlterationIds.getReducedRoleId(id))
+                || (usesMarkedRelation && isMarked.test(AlterationIds.getReadAccessId(id))));
   }
 
   private boolean followsChangeOfPinnedDefinition() {
@@ -327,6 +341,7 @@ public final class Snapshot {
     attemptReads.clear();
     pinned.closeLookup();
     pinnedObjectIds = null;
+    forgottenTables = null;
     readerCount = 0;
     hasObsoletePrivileges = false;
   }
@@ -337,6 +352,8 @@ public final class Snapshot {
 
   public void forgetReadsIfReadCommitted() {
     if (isolation == Isolation.READ_COMMITTED) {
+      forgottenTables = forgottenTables == null ? new ReadSet() : forgottenTables;
+      attemptReads.streamTableIds().forEach(forgottenTables::addTable);
       attemptReads.clear();
     }
   }

@@ -12,6 +12,6 @@ Status: fixed
 
 **Rejected.** Skipping the check, since a stored literal is not checked again, and any role can set that parameter.
 
-**Cost.** Such a check lacks the privileges that the dump grants later.
+**Cost.** Such a check lacks the privileges that the dump grants later, which [made some restores fail](restore-denies-domain-check.md).
 
 **Test.** `MigrateCommandIT.runsNoCheckOfAnotherRolesDomainAsTheSuperuser`.

@@ -119,10 +119,11 @@ final class InputContext implements FunctionContext {
     if (session.isForStoredExpressions() || session.isBindingOnly()) {
       return;
     }
+    LiteralCheck check = new LiteralCheck(domainOid, value);
     if (session.getEnvironment().domainChecker().isImmutable(session, domainOid)) {
-      session.checkDomain(domainOid, value);
+      check.run(session);
     } else {
-      deferredChecks.add(new LiteralCheck(domainOid, value));
+      deferredChecks.add(check);
     }
   }
 }

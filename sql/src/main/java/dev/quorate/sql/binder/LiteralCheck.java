@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record LiteralCheck(int domainOid, @Nullable Object value) {
   public void run(ExecutionContext context) {
-    context.checkDomain(domainOid, value);
+    context.getSession().getActiveStatements().evaluateConstant(() -> {
+      context.checkDomain(domainOid, value);
+      return true;
+    });
   }
 }

@@ -13,6 +13,8 @@ import dev.quorate.sql.expression.Scalar;
 import dev.quorate.sql.expression.Scalars;
 import dev.quorate.sql.runtime.DomainChecker;
 import dev.quorate.sql.runtime.ExecutionContext;
+import dev.quorate.sql.runtime.SessionState;
+import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -80,11 +82,37 @@ public final class DomainConstraints implements DomainChecker {
             && context.getSession().getSettings().get("check_function_bodies").equals("off")
             && context.getCurrentRole().superuser()
             && !context.getCatalog().get(Role.class, check.ownerOid()).superuser();
-    return restoresForeignDefinition
-        ? context
-            .getSecurity()
-            .runRestricted(check.ownerOid(), () -> check.condition().evaluate(frame, context))
-        : check.condition().evaluate(frame, context);
+    if (!restoresForeignDefinition) {
+      return check.condition().evaluate(frame, context);
+    }
+    return context
+        .getSecurity()
+        .runRestricted(check.ownerOid(), () ->
+            context.getSession().getActiveStatements().isEvaluatingConstant()
+                ? evaluateIfPermitted(context, check, frame)
+                : check.condition().evaluate(frame, context));
+  }
+
+  /**
+   * A dump has its grants last, so the owner may still lack a privilege that the check needs. The
+   * check is then undone, and its result is null: the dump's source has accepted the constant.
+   */
+  private static @Nullable Object evaluateIfPermitted(
+      ExecutionContext context, Check check, Object[] frame) {
+    SessionState session = context.getSession();
+    Transaction transaction = context.getTransaction();
+    int writePosition = transaction.getWritePosition();
+    var checkpoint = session.createCheckpoint();
+    try {
+      return check.condition().evaluate(frame, context);
+    } catch (SqlException e) {
+      if (e.getState() != SqlState.INSUFFICIENT_PRIVILEGE) {
+        throw e;
+      }
+      transaction.undoWritesSince(writePosition);
+      session.rollBackTo(checkpoint);
+      return null;
+    }
   }
 
   @Override

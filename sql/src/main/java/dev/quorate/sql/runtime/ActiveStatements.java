@@ -37,6 +37,8 @@ public final class ActiveStatements {
 
   private int schemaChangeCount;
 
+  private boolean isEvaluatingConstant;
+
   /** The number of running blocks that have exception handlers. */
   private int handlerBlockCount;
 
@@ -227,6 +229,21 @@ public final class ActiveStatements {
       alteredOids = null;
       schemaChangeCount++;
     }
+  }
+
+  /** Runs {@code task}, which evaluates a literal or a partition bound, and no table's rows. */
+  public <T extends @Nullable Object> T evaluateConstant(Supplier<T> task) {
+    boolean wasEvaluatingConstant = isEvaluatingConstant;
+    isEvaluatingConstant = true;
+    try {
+      return task.get();
+    } finally {
+      isEvaluatingConstant = wasEvaluatingConstant;
+    }
+  }
+
+  public boolean isEvaluatingConstant() {
+    return isEvaluatingConstant;
   }
 
   public boolean isChangingSchema() {

@@ -55,7 +55,7 @@ public final class PollingSocketFactory extends SocketFactory {
   static InputStream addBuffer(InputStream source) {
     return new BufferedInputStream(
         new FilterInputStream(source) {
-          /** Otherwise the buffer reads on, and a failure discards the bytes that it has copied. */
+          // Otherwise the buffer reads on, and a failure discards the bytes that it has copied.
           @Override
           public int available() {
             return 0;

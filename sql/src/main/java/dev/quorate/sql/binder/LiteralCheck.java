@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record LiteralCheck(int domainOid, @Nullable Object value) {
   public void run(ExecutionContext context) {
-    context.getSession().getActiveStatements().evaluateConstant(() -> {
-      context.checkDomain(domainOid, value);
-      return true;
-    });
+    context
+        .getSession()
+        .getActiveStatements()
+        .evaluateConstant(() -> {
+          context.checkDomain(domainOid, value);
+          return true;
+        });
   }
 }

@@ -146,9 +146,12 @@ final class PartitionBounds {
     StoredExpressions.requireNoParameters(expression);
     Index.Key part = key.keys().get(keyIndex);
     ExecutionContext execution = context.createExecutionContext();
-    return execution.getSession().getActiveStatements().evaluateConstant(() ->
-        TableExpressions.forUserText(execution, parent)
-        .compileDefault(expression, Column.of(part.name(), part.type()))
-        .evaluate(new Object[0], execution));
+    return execution
+        .getSession()
+        .getActiveStatements()
+        .evaluateConstant(() ->
+            TableExpressions.forUserText(execution, parent)
+                .compileDefault(expression, Column.of(part.name(), part.type()))
+                .evaluate(new Object[0], execution));
   }
 }

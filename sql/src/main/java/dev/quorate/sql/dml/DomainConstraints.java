@@ -87,10 +87,12 @@ public final class DomainConstraints implements DomainChecker {
     }
     return context
         .getSecurity()
-        .runRestricted(check.ownerOid(), () ->
-            context.getSession().getActiveStatements().isEvaluatingConstant()
-                ? evaluateIfPermitted(context, check, frame)
-                : check.condition().evaluate(frame, context));
+        .runRestricted(
+            check.ownerOid(),
+            () ->
+                context.getSession().getActiveStatements().isEvaluatingConstant()
+                    ? evaluateIfPermitted(context, check, frame)
+                    : check.condition().evaluate(frame, context));
   }
 
   /**

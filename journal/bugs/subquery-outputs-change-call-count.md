@@ -18,6 +18,9 @@ Status: open
 
 The removal stops at a join, where an unused lateral reference still repeats the calls in PostgreSQL.
 
+**Regression.** An independent tester (a model) found that an unused output was also removed if its volatile call was in a subquery, so all outer rows got one UUID. It is now kept
+(`unusedOutputWithAVolatileSubqueryCorrelatesItsSubquery`), but is still not evaluated, unlike in PostgreSQL. For `IN` in `WHERE`, PostgreSQL 18 repeats the calls for each outer row, and 15 does not; Quorate follows 15.
+
 **Cost.** None for a subquery without side effects.
 
 **Test.** `KnownDifferencesTest.volatileCallCountIsPostgresqls` and `unusedOutputDoesNotCorrelateItsSubquery`. `foldedReferenceDoesNotCorrelateItsSubquery`, `existsWithAnOffsetEvaluatesASubqueryOfItsOutput` and

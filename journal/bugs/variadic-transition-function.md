@@ -10,6 +10,9 @@ Status: fixed
 
 **Fix.** From cluster version 5, an array is passed as the whole variadic parameter. An earlier release could not bind such an aggregate.
 
+**Regression.** An independent tester (a model) found that a variadic overload of other types then hid the right function. Only one with equal or polymorphic types counts now
+(`transitionFunctionIgnoresAVariadicOverloadOfOtherTypes`).
+
 **Cost.** None.
 
 **Test.** `RowTypeKnownIssuesTest.transitionFunctionCanBeVariadic`.

@@ -277,6 +277,17 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  void unusedOutputWithAVolatileSubqueryCorrelatesItsSubquery() {
+    assertThat(
+            session.query(
+                """
+                SELECT count(DISTINCT (SELECT a FROM (SELECT gen_random_uuid() a, (SELECT id + random()) b) s))
+                FROM generate_series(1, 3) id
+                """))
+        .containsExactly("3");
+  }
+
+  @Test
   void unusedOutputDoesNotCorrelateItsSubquery() {
     session.execute("CREATE SEQUENCE counter");
 

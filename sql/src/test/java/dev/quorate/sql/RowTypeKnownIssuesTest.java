@@ -40,6 +40,15 @@ class RowTypeKnownIssuesTest extends DatabaseTest {
   }
 
   @Test
+  void transitionFunctionIgnoresAVariadicOverloadOfOtherTypes() {
+    session.execute("CREATE FUNCTION array_cat(text, VARIADIC text[]) RETURNS text RETURN $1");
+    session.execute("CREATE AGGREGATE collect (int[]) (sfunc = array_cat, stype = int[])");
+
+    assertThat(session.query("SELECT collect(ARRAY[n]) FROM generate_series(1, 2) n"))
+        .containsExactly("{1,2}");
+  }
+
+  @Test
   void transitionFunctionCanBeVariadic() {
     session.execute("CREATE FUNCTION append(int[], VARIADIC int[]) RETURNS int[] RETURN $1 || $2");
     assertThat(

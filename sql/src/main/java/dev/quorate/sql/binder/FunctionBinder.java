@@ -237,12 +237,26 @@ final class FunctionBinder {
             && scope.resolver.getCatalog().getClusterVersion().isAtLeast(ClusterVersion.V5)
             && scope.resolver.findRoutines(name).stream()
                 .anyMatch(routine ->
-                    routine.listInputTypeOids().size() == types.size()
+                    mayAcceptExactly(routine.listInputTypeOids(), types)
                         && routine.parameters().stream()
                             .anyMatch(
                                 parameter -> parameter.mode() == RoutineDefinition.Mode.VARIADIC));
     return new Expr.FunctionCall(
         name, List.of(), false, false, passesArray, List.of(), false, null, null, name.position());
+  }
+
+  private static boolean mayAcceptExactly(List<Integer> declaredOids, List<DataType> types) {
+    if (declaredOids.size() != types.size()) {
+      return false;
+    }
+    for (int index = 0; index < types.size(); index++) {
+      DataType builtIn = Types.findByOid(declaredOids.get(index));
+      if (declaredOids.get(index) != types.get(index).getOid()
+          && (builtIn == null || !PolymorphicTypes.isPolymorphic(builtIn))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Call bindSupportCall(Expr.FunctionCall call, List<DataType> types) {

@@ -13,8 +13,8 @@ public final class UnusedOutputs {
   private UnusedOutputs() {}
 
   /**
-   * Returns {@code node} without the projected values that are neither volatile nor needed for
-   * {@code requiredSlots}. It leaves everything under a join, an append or a window unchanged.
+   * Returns {@code node} without the projected values that have no side effects and are not needed
+   * for {@code requiredSlots}. It leaves everything under a join, an append or a window unchanged.
    */
   public static LogicalNode removeFrom(LogicalNode node, BitSet requiredSlots) {
     BitSet usedSlots = SlotSets.unite(requiredSlots, Scalars.getSlots(node.getExpressions()));
@@ -48,7 +48,9 @@ public final class UnusedOutputs {
     List<Scalar> values = new ArrayList<>();
     for (int index = 0; index < project.slots().size(); index++) {
       Scalar value = project.values().get(index);
-      if (requiredSlots.get(project.slots().get(index).index()) || Scalars.isVolatile(value)) {
+      if (requiredSlots.get(project.slots().get(index).index())
+          || Scalars.isVolatile(value)
+          || Subquery.hidesSideEffects(value)) {
         slots.add(project.slots().get(index));
         values.add(value);
       }

@@ -7,6 +7,7 @@ import dev.quorate.sql.TestSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +39,25 @@ class SkippedKeyLockTest extends DatabaseTest {
       waitUntilBlocked(sqlState);
 
       assertThat(second.getSqlState(laterWrite + "; COMMIT")).isEqualTo("00000");
+      assertThat(sqlState.join()).isEqualTo("00000");
+    }
+  }
+
+  /** The deletion follows the other's queuing as closely as possible. */
+  @Test
+  void duplicateIsUnlockedBeforeItsWaiterIsQueued() {
+    session.execute("CREATE TABLE item (id int PRIMARY KEY, code int UNIQUE, n int)");
+    for (int round = 0; round < 300; round++) {
+      session.execute("DELETE FROM item; INSERT INTO item VALUES (1, 1, 0)");
+      session.execute(BEGIN + "UPDATE item SET n = 1 WHERE id = 1");
+      CompletableFuture<String> sqlState =
+          runInBackground(
+              () -> other.getSqlState(BEGIN + "INSERT INTO item VALUES (2, 1, 0); COMMIT"));
+      while (database.countLockWaiters() == 0 && !sqlState.isDone()) {
+        Thread.onSpinWait();
+      }
+
+      assertThat(session.getSqlState("DELETE FROM item WHERE id = 1; COMMIT")).isEqualTo("00000");
       assertThat(sqlState.join()).isEqualTo("00000");
     }
   }

@@ -213,6 +213,12 @@ public final class HeldLocks {
     return neededModes != null && neededModes.containsKey(entry) && isRowLock(entry);
   }
 
+  boolean hasDiscardedLocks() {
+    return neededModes != null
+        && !neededModes.isEmpty()
+        && neededModes.keySet().stream().anyMatch(HeldLocks::isRowLock);
+  }
+
   /** Releases or weakens the row locks of the statement that its last attempt did not need. */
   public void endStatement() {
     releaseDiscardedLocks(statementStart.lockCount());

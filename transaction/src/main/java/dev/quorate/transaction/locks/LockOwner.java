@@ -321,7 +321,9 @@ public final class LockOwner {
         boolean granted = entry.tryGrant(this, mode);
         holder = granted || !maySpin ? null : entry.findCommittingHolder(this);
         hasDiscardedMode =
-            !granted && heldModes != 0 && releaseListener != null && held.isDiscarded(entry);
+            !granted
+                && releaseListener != null
+                && (mayWait ? held.hasDiscardedLocks() : heldModes != 0 && held.isDiscarded(entry));
         if (holder == null && !hasDiscardedMode) {
           boolean waits = !granted && (mayWait || entry.alwaysWaits(mode));
           if (waits) {
@@ -335,7 +337,8 @@ public final class LockOwner {
         }
       }
       if (hasDiscardedMode) {
-        // The upgrades of two holders of a shared mode that neither needs would deadlock.
+        // Another's deadlock check can see a request as soon as it is queued. The upgrades of two
+        // holders of a shared mode that neither needs would deadlock too.
         releaseDiscardedLocks();
       } else if (holder != null) {
         spinDeadline = spinDeadline == 0 ? System.nanoTime() + MAX_SPIN_NANOS : spinDeadline;

@@ -1,10 +1,13 @@
 package dev.quorate.cli;
 
+import dev.quorate.cli.admin.RestoreCommand;
 import dev.quorate.cli.local.LocalCluster;
 import dev.quorate.cli.local.PeerNetwork;
 import dev.quorate.replication.Placement;
 import dev.quorate.server.replica.DataDirectory;
+import dev.quorate.server.replica.OfflineDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +70,7 @@ final class DevCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkZoneOptions();
-    DataDirectory.checkComplete(dataDirectory);
+    checkDataDirectory();
     LocalCluster.Builder builder =
         LocalCluster.builder(dataDirectory)
             .nodeCount(nodeCount)
@@ -103,6 +106,38 @@ final class DevCommand implements Callable<Integer> {
                 .toArray(CompletableFuture[]::new))
         .join();
     return 1;
+  }
+
+  /** Refuses a directory in which an empty cluster would start beside the user's data. */
+  void checkDataDirectory() throws IOException {
+    DataDirectory.checkComplete(dataDirectory);
+    if (!Files.isDirectory(dataDirectory)) {
+      return;
+    }
+    if (OfflineDisk.isDataDirectory(dataDirectory)) {
+      throw new IOException(
+          "--data-dir "
+              + dataDirectory
+              + " is one node's data directory, expected the parent of node1, node2, ...; use"
+              + " quorate server, or restore without --node-id");
+    }
+    if (RestoreCommand.isBackupOrArchive(dataDirectory)) {
+      throw new IOException(
+          "--data-dir %s is a backup or a log archive; use quorate restore to make a cluster from it"
+              .formatted(dataDirectory));
+    }
+    List<Integer> nodeIds =
+        DataDirectory.listEntryNames(dataDirectory).stream()
+            .filter(name -> name.matches("node[0-9]{1,9}"))
+            .filter(name -> OfflineDisk.isDataDirectory(dataDirectory.resolve(name)))
+            .map(name -> Integer.valueOf(name.substring("node".length())))
+            .sorted()
+            .toList();
+    if (!nodeIds.isEmpty() && nodeIds.getFirst() > nodeCount) {
+      throw new IOException(
+          "--data-dir %s has nodes %s, but --nodes %d starts none of them"
+              .formatted(dataDirectory, nodeIds, nodeCount));
+    }
   }
 
   void checkZoneOptions() {

@@ -138,6 +138,13 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Returns whether {@code directory} has the layout of an input of this command. */
+  public static boolean isBackupOrArchive(Path directory) {
+    return LogArchive.isArchiveDirectory(directory)
+        || (Files.exists(directory.resolve(Backup.MANIFEST_FILE))
+            && Files.exists(directory.resolve(Backup.ROWS_DIRECTORY)));
+  }
+
   private LogPosition findEndPosition(Backup backup, @Nullable LogArchive archive)
       throws IOException {
     if (archive == null) {

@@ -43,6 +43,10 @@ public final class LogArchive {
     this.progressListener = progressListener;
   }
 
+  public static boolean isArchiveDirectory(Path directory) {
+    return Files.exists(directory.resolve(ArchiveManifest.FILE_NAME));
+  }
+
   /** Opens {@code directory}; {@code progressListener} gets a line of text as reads advance. */
   public static LogArchive open(Path directory, Consumer<String> progressListener)
       throws IOException {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results that cluster version 5 corrects, and how the raise keeps those that were stored. */
 class Version5ResultsTest {
@@ -177,6 +178,39 @@ class Version5ResultsTest {
     assertThat(usesIndex(lookup)).isTrue();
     assertThat(session.query(lookup + " WHERE id + 0 = 1")).containsExactly("1");
     assertThat(CatalogRecords.findProblems(database, "item")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "result text GENERATED ALWAYS AS (fold(code)) STORED",
+        "result text GENERATED ALWAYS AS (fold_ascii(code)) STORED",
+        "CHECK (fold(code) = 'éa')"
+      })
+  void temporaryTableKeepsItsResults(String definition) {
+    session.execute("CREATE TEMP TABLE draft (code text COLLATE \"C\", " + definition + ")");
+    session.execute("INSERT INTO draft VALUES ('ÉA')");
+    database.raiseClusterVersion();
+
+    session.execute("INSERT INTO draft VALUES ('ÉA')");
+    assertThat(session.query("SELECT DISTINCT * FROM draft")).hasSize(1);
+    assertThat(session.query("SELECT fold_variable(code) FROM item WHERE id = 1"))
+        .containsExactly("Éa");
+  }
+
+  @Test
+  @ExpectedToFail("The raise does not see the uncommitted claim on the routine")
+  void temporaryTableOfAnOpenTransactionKeepsItsResults() {
+    session.execute("BEGIN");
+    session.execute(
+        """
+        CREATE TEMP TABLE draft (code text COLLATE "C", result text GENERATED ALWAYS AS (fold(code)) STORED);
+        INSERT INTO draft VALUES ('ÉA')
+        """);
+    database.raiseClusterVersion();
+    session.execute("COMMIT");
+
+    assertThat(session.query("SELECT code FROM draft WHERE result <> fold(code)")).isEmpty();
   }
 
   @Test

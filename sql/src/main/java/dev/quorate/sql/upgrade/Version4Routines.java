@@ -8,7 +8,9 @@ import dev.quorate.sql.catalog.DomainType;
 import dev.quorate.sql.catalog.InstalledExtension;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Table;
+import dev.quorate.sql.catalog.TemporaryStorage;
 import dev.quorate.sql.catalog.ViewDefinition;
+import dev.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,13 +42,18 @@ public final class Version4Routines {
   }
 
   /** Marks the routines of the editor's database, while its version is still 4. */
-  public static void markRoutines(CatalogEditor editor) {
-    for (RoutineDefinition routine : findReachable(editor.getCatalog())) {
+  public static void markRoutines(CatalogEditor editor, Transaction transaction) {
+    // Only its session has a temporary table's definition, but it claims the routines that it calls.
+    List<Integer> claimedOids =
+        TemporaryStorage.listClaims(transaction, 0, Integer.MAX_VALUE).stream()
+            .map(TemporaryStorage.Claim::id)
+            .toList();
+    for (RoutineDefinition routine : findReachable(editor.getCatalog(), claimedOids)) {
       editor.put(routine.withAttributes(routine.attributes().withVersion4Rules()));
     }
   }
 
-  private static List<RoutineDefinition> findReachable(Catalog catalog) {
+  private static List<RoutineDefinition> findReachable(Catalog catalog, List<Integer> claimedOids) {
     List<RoutineDefinition> routines =
         catalog.list(RoutineDefinition.class).stream()
             .filter(routine ->
@@ -60,7 +67,7 @@ public final class Version4Routines {
         .flatMap(Version4Routines::listStoredExpressions)
         .forEach(text -> storedWords.addAll(findWords(text)));
     Set<String> bodyWords = new HashSet<>();
-    Set<Integer> usedOids = new HashSet<>();
+    Set<Integer> usedOids = new HashSet<>(claimedOids);
     List<RoutineDefinition> found = new ArrayList<>();
     List<RoutineDefinition> remaining = new ArrayList<>(routines);
     while (true) {

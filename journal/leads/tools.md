@@ -14,3 +14,4 @@ The dumps are of the databases that the SQL test scripts leave if their `DROP` s
 | A dump after `ALTER SCHEMA public RENAME` does not restore | Refuted. For 86 scripts, the dump has the same lines but for the schema, and no new error in a restore into Quorate or PostgreSQL 18. Three others get the documented 2BP01 for a SQL-standard body |
 | After `recover --new-cluster`, a rebuilt node serves `slot-log/` or `archive-log/` of the old cluster | Refuted. The copies hold only committed events from before the node's snapshot, and its first start deleted both. The old slot got 42704, and the old archive was refused by the archiver and with a new backup. A new slot and archive survived the growth to three voters |
 | A recovered cluster's subscription skips what the old cluster applied later | Refuted. It is disabled, and gets 55000 with the missing range once it is enabled |
+| A rename of `public` changes the definitions of another schema | Refuted for tables, views, routines, extensions, policies, triggers and publications. Results and restored dumps equalled PostgreSQL 18's after the rename, with a new `public`, and after the rename back |

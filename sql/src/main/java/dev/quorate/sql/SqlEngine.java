@@ -195,7 +195,8 @@ public final class SqlEngine {
       transaction.runStatement(() -> {
         ExecutionContext context =
             createContext(SessionState.createInternal(databaseOid, 0), transaction);
-        CatalogUpgrade.editDatabase(context, catalogStore, editor -> Version4Routines.markRoutines(editor, transaction));
+        CatalogUpgrade.editDatabase(
+            context, catalogStore, editor -> Version4Routines.markRoutines(editor, transaction));
         return null;
       });
     }

@@ -43,7 +43,8 @@ public final class Version4Routines {
 
   /** Marks the routines of the editor's database, while its version is still 4. */
   public static void markRoutines(CatalogEditor editor, Transaction transaction) {
-    // Only its session has a temporary table's definition, but it claims the routines that it calls.
+    // Only its session has a temporary table's definition, but it claims the routines that it
+    // calls.
     List<Integer> claimedOids =
         TemporaryStorage.listClaims(transaction, 0, Integer.MAX_VALUE).stream()
             .map(TemporaryStorage.Claim::id)

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 public final class SimulatedCluster implements AutoCloseable {
   static final int NODE_COUNT = 3;
   static final int DEFAULT_FORWARDING_LATENCY_MICROS = 300;
+  private static final long SHUTDOWN_MICROS = 1_000_000;
 
   public final SimulatedEventLoop loop;
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -136,7 +137,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Closes the cluster, and asserts that no snapshot keeps a row store open. */
   void closeAndAssertNoSnapshots() {
-    close();
+    closeDatabases();
     for (SimulatedNode node : nodes) {
       assertThatCode(() -> node.openDatabase().close())
           .as("reopening node %d, which fails if a snapshot has leaked", node.id)
@@ -144,8 +145,19 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
+  /** Ends the sessions first: the process's memory budget would keep each, and so its cluster. */
   @Override
   public void close() {
+    depose();
+    for (SimulatedNode node : nodes) {
+      List.copyOf(node.channels).forEach(SimulatedChannel::closeNow);
+      node.endTerm(termLog.getTerm(), true);
+    }
+    loop.runFor(SHUTDOWN_MICROS);
+    closeDatabases();
+  }
+
+  private void closeDatabases() {
     nodes.forEach(node -> node.getDatabase().close());
   }
 

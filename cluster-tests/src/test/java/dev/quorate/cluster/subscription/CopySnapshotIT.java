@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy gets the rows of its snapshot, whatever commits on PostgreSQL at about that time. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -157,6 +158,23 @@ final class CopySnapshotIT {
         CREATE TABLE successor AS TABLE item; DROP TABLE item; ALTER TABLE successor RENAME TO item;
         ALTER PUBLICATION pub ADD TABLE item
         """);
+  }
+
+  /** A table that is reloaded without a pause is never copied, since each attempt restarts. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void copyNeedsNoRestartAfterATruncate() throws Exception {
+    execute(source, "CREATE PUBLICATION pub");
+    execute(
+        target,
+        TABLE,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub"
+            .formatted(postgres.getConnectionString()));
+
+    assertCopyAfterChange(TABLE, "TRUNCATE item; INSERT INTO item VALUES (1, 'old')");
+
+    assertThat(queryRows(target, "SELECT sync_error_count FROM pg_stat_subscription_stats"))
+        .containsExactly("0");
   }
 
   private void assertCopyAfterChange(String definition, String change) throws Exception {

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** pgjdbc always sends the JVM's zone at its login, which overrides and hides the publisher's.
 
-**Fix.** A copy and a stream set the zone of `options`, or else that of the publisher's role, database or configuration file. That exposed a fault of the `timestamptz` parser, which checked the range before it subtracted the offset, and so refused the largest value as such a publisher prints it.
+**Fix.** A copy and a stream set the zone of `options`, or else that of the publisher's role, database or configuration file. That exposed a fault of the `timestamptz` parser, which checked the range before it subtracted the offset, and so refused the largest or smallest value as such a publisher prints it.
 
 **Rejected.** UTC as the last resort, which would change the values of a node that shares its publisher's zone.
 

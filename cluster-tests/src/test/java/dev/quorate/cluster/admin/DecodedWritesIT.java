@@ -118,7 +118,8 @@ class DecodedWritesIT {
     try (Connection connection = cluster.connect(coordinatorId);
         Statement statement = connection.createStatement()) {
       statement.execute("BEGIN; INSERT INTO filler VALUES ('prevents a bulk load')");
-      for (char step : steps.toCharArray()) {
+      for (int index = 0; index < steps.length(); index++) {
+        char step = steps.charAt(index);
         statement.execute(
             switch (step) {
               case 'D' -> "DROP PUBLICATION everything";

@@ -194,6 +194,12 @@ final class SubscriptionIT {
       String query =
           "SELECT created = '294276-12-31 23:59+00', to_char(shipped, 'HH24') FROM event";
       assertThat(queryRows(target, query)).containsExactly("t|" + hour);
+      // A publisher west of UTC prints the minimum in this way.
+      assertThat(
+              queryValue(
+                  target,
+                  "SELECT '4714-11-23 19:00-05 BC'::timestamptz = '4714-11-24 00:00+00 BC'"))
+          .isEqualTo("t");
       execute(publisher, insert);
       waitForRows(target, query, "t|" + hour, "t|" + hour);
     } finally {

@@ -61,6 +61,10 @@ final class DateTimeParser {
   }
 
   long getDate() {
+    return getDate(false);
+  }
+
+  private long getDate(boolean allowsDayBeforeRange) {
     if (keywordDate != null) {
       require(dateNumberCount == 0 && namedMonth == ABSENT);
       return keywordDate;
@@ -79,6 +83,9 @@ final class DateTimeParser {
     }
     if (year == 0) {
       throw createOverflowError();
+    }
+    if (allowsDayBeforeRange && isBeforeCommonEra && year == 4714 && month == 11 && day == 23) {
+      return DateTimes.createDate(1 - year, month, day + 1) - 1;
     }
     try {
       return DateTimes.createDate(isBeforeCommonEra ? 1 - year : year, month, day);
@@ -135,7 +142,7 @@ final class DateTimeParser {
     if (zone instanceof ZoneOffset offset) {
       // Near an end of the range, the local time of a valid instant can be outside it.
       return DateTimes.createTimestamp(
-          getDate(),
+          getDate(true),
           Math.max(time, 0) - offset.getTotalSeconds() * DateTimes.MICROSECONDS_PER_SECOND);
     }
     long local = getLocalTimestamp();

@@ -11,6 +11,7 @@
 | An intermediate reply to a commit whose deferred triggers change the session | [failover-in-commit](bugs/failover-in-commit-loses-trigger-state.md) |
 | A procedure's settings in its `COMMITTING` reply, and the `COMMITTED` reply | [failover-in-procedure](bugs/failover-in-procedure-empties-temporary-table.md) |
 | The replay of a query that streamed from its session's node | [streamed-reader](bugs/streamed-reader-fails-in-failover.md) |
+| The question whether a learner has copied the log for slots and the archive | [member-replace](bugs/member-replace-loses-slot.md) |
 | The mark of a drained term | [switchover-fails-lock-waiter](bugs/switchover-fails-lock-waiter.md) |
 | The notice of a login backlog to a slow node | [shedding](shedding.md) |
 | Acknowledgments and answers to read probes on the connection of their request | [write-packets](write-packets.md) |

@@ -139,6 +139,10 @@ final class PublisherHistoryIT {
 
   @Test
   void continuesAnInterruptedCatchUpAfterARestart() throws Exception {
+    assertCatchUpSurvivesRestarts();
+  }
+
+  private void assertCatchUpSurvivesRestarts() throws Exception {
     interruptCatchUp(false);
     createBackup();
     execute(target, "DELETE FROM tag WHERE id = 0");
@@ -203,7 +207,7 @@ final class PublisherHistoryIT {
   @Test
   void continuesAfterARestartThatFollowsACopyWithoutAMarker() throws Exception {
     connectWithoutMarkers();
-    continuesAnInterruptedCatchUpAfterARestart();
+    assertCatchUpSurvivesRestarts();
   }
 
   @Test

@@ -3,12 +3,13 @@ package dev.quorate.server.logical;
 import dev.quorate.replication.LogEvent;
 import dev.quorate.server.replica.LocalReplica;
 import dev.quorate.sql.catalog.ClusterVersion;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * The log archive's need for the log. Unlike a slot, an archive that cannot continue stays recorded
- * until an operator releases it, so a node does not wait for events that no peer sends.
+ * until an operator releases it, so a node does not wait for events that every peer has trimmed.
  */
 final class ArchiveLogConsumer implements LogCopier.Consumer {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
@@ -42,15 +43,17 @@ final class ArchiveLogConsumer implements LogCopier.Consumer {
   }
 
   @Override
-  public List<LogEvent> fetchEvents(long fromLsn) {
+  public List<LogEvent> fetchEvents(long fromLsn) throws IOException {
     if (System.nanoTime() - nextAttemptNanos < 0
         || !replica.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
       return List.of();
     }
-    List<LogEvent> events = peers.fetchEvents(fromLsn).events();
-    if (events.isEmpty()) {
+    PeerLogs.Result result = peers.fetchEvents(fromLsn);
+    if (result.isTrimmedEverywhere()) {
       nextAttemptNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+    } else if (result.events().isEmpty()) {
+      throw new IOException("no reachable node has the log from LSN " + fromLsn);
     }
-    return events;
+    return result.events();
   }
 }

@@ -30,7 +30,7 @@ final class LogCopier implements AutoCloseable {
     /**
      * Returns the events from {@code fromLsn} on, or none if there is no reason to wait for them.
      */
-    List<LogEvent> fetchEvents(long fromLsn);
+    List<LogEvent> fetchEvents(long fromLsn) throws IOException;
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCopier.class);

@@ -1,6 +1,6 @@
 # A subscription never copied a table that was reloaded in a loop
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** It is a regression from [the check for a rewritten table](subscription-copies-rewritten-table-as-empty.md), which cannot tell a `TRUNCATE` from a rewrite. The slot's creation waits for one reload, and the `COPY` for the next.
 
-**Fix.** None. The check stays, since the old bug lost rows silently. Restarting only if the columns, the access method or the persistence have changed was considered and not built: it would miss `SET UNLOGGED` followed by `SET LOGGED`, and lose rows again.
+**Fix.** After a change of storage, the copy peeks at its own temporary slot, which starts at its snapshot. If that has a `TRUNCATE` of the table, the catch-up discards the copied rows anyway, so the copy counts. Any other result, or an error, restarts it as before.
 
-**Test.** `CopySnapshotIT.copyNeedsNoRestartAfterATruncate`, which is expected to fail.
+**Rejected.** Restarting only if the columns, the access method or the persistence have changed would miss `SET UNLOGGED` followed by `SET LOGGED`, and lose rows again. A lock from another connection before the slot's creation deadlocks: the next `TRUNCATE` waits for it with a transaction ID, for which the slot waits.
+
+**Cost.** After a change of storage, PostgreSQL decodes up to a million changes, rounded up to whole transactions, into a temporary file. A copy still restarts after a rewrite, after a `TRUNCATE` that comes later than that, and after one that is not published, such as that of a partition under `publish_via_partition_root`.
+
+**Test.** `CopySnapshotIT.copyNeedsNoRestartAfterATruncate` and `copyRestartsIfTheStreamDoesNotTruncateItsTable`. The tester's script passes with PostgreSQL 15 and 18.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** After the `COPY`, while its locks are held, the copy compares the snapshot's OID of the name, and the `relfilenode` of the table and its partitions, with the current ones. A difference gives 40001, and the copy starts again. A lock before the snapshot was rejected: the slot's creation waits for a DDL transaction that waits for that lock, on another connection, so PostgreSQL would not detect the deadlock. `LOCK TABLE` would also need a privilege on the whole table.
 
-**Cost.** Two queries for each copied table. `TRUNCATE`, `VACUUM FULL` and `CLUSTER` in that interval restart a copy needlessly, so a table that is truncated in back-to-back transactions is copied only when they pause.
+**Cost.** Two queries for each copied table. `VACUUM FULL` and `CLUSTER` in that interval restart a copy needlessly. [So did `TRUNCATE`](reloaded-table-is-never-copied.md).
 
 **Test.** `CopySnapshotIT.copyRestartsIfItsStorageIsReplacedAfterTheSnapshot`.

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy gets the rows of its snapshot, whatever commits on PostgreSQL at about that time. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -160,9 +159,8 @@ final class CopySnapshotIT {
         """);
   }
 
-  /** A table that is reloaded without a pause is never copied, since each attempt restarts. */
+  /** With restarts, a table that is reloaded without a pause would never be copied. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void copyNeedsNoRestartAfterATruncate() throws Exception {
     execute(source, "CREATE PUBLICATION pub");
     execute(
@@ -177,6 +175,28 @@ final class CopySnapshotIT {
         .containsExactly("0");
   }
 
+  @Test
+  void copyRestartsIfTheStreamDoesNotTruncateItsTable() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE other (id int)",
+        "CREATE PUBLICATION pub FOR TABLE other WITH (publish_via_partition_root)");
+    execute(
+        target,
+        TABLE,
+        "CREATE TABLE other (id int)",
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub WITH (copy_data = false)"
+            .formatted(postgres.getConnectionString()));
+
+    assertCopyAfterChange(
+        """
+        CREATE TABLE item (id int, content text) PARTITION BY LIST (content);
+        CREATE TABLE part PARTITION OF item DEFAULT; CREATE TABLE empty PARTITION OF item FOR VALUES IN ('')
+        """,
+        "TRUNCATE other, empty; ALTER TABLE item ALTER id TYPE bigint");
+    execute(source, "DROP TABLE other");
+  }
+
   private void assertCopyAfterChange(String definition, String change) throws Exception {
     execute(source, definition, "INSERT INTO item VALUES (1, 'old')");
     Session lastAwaited = startCopyThatAwaitsOneTransaction();
@@ -186,7 +206,7 @@ final class CopySnapshotIT {
     waitForRows(source, "SELECT locktype FROM pg_locks WHERE NOT granted", "relation");
     execute(writer.connection(), "COMMIT");
 
-    waitForRows(target, "SELECT srsubstate FROM pg_subscription_rel", "r");
+    waitForRows(target, "SELECT DISTINCT srsubstate FROM pg_subscription_rel", "r");
     assertThat(queryRows(target, "TABLE item"))
         .as("%s; %s", definition, change)
         .containsExactly("1|old");

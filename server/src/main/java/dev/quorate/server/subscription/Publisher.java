@@ -75,6 +75,9 @@ final class Publisher implements AutoCloseable {
   private static final Duration SLOT_RELEASE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** PostgreSQL stores the changes in a temporary file, and ends at a transaction's end. */
+  private static final int MAX_PEEKED_CHANGE_COUNT = 1_000_000;
+
   private static final byte COPY_DATA = 'd';
   private static final byte LOG_DATA = 'w';
   private static final int LOG_DATA_HEADER_BYTES = 1 + 3 * Long.BYTES;
@@ -427,8 +430,21 @@ final class Publisher implements AutoCloseable {
     return snapshotLsn;
   }
 
-  void endSnapshot(String temporarySlotName) throws SQLException {
+  /**
+   * Throws 40001 if the table {@code copiedName} or a partition was rewritten or replaced after the
+   * snapshot. PostgreSQL's COPY then reads the new storage, whose rows the snapshot does not see
+   * and the stream does not send. That is harmless only if the stream truncates the table.
+   */
+  void endSnapshot(String temporarySlotName, QualifiedName copiedName) throws SQLException {
+    List<String> changedOids = findChangedStorage(copiedName);
     execute("COMMIT");
+    if (!changedOids.isEmpty()
+        && (changedOids.contains("0")
+            || !hasStreamedTruncate(temporarySlotName, changedOids.getFirst()))) {
+      throw new SQLException(
+          "the publisher has rewritten, truncated or replaced the table since the copy's snapshot",
+          SqlState.SERIALIZATION_FAILURE.getCode());
+    }
     execute("DROP_REPLICATION_SLOT " + quoteName(temporarySlotName));
     activeSlotName = null;
   }
@@ -486,15 +502,14 @@ final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Throws 40001 if the table {@code name} or a partition was rewritten or replaced after the
-   * snapshot. PostgreSQL's COPY then reads the new storage, whose rows the snapshot does not see
-   * and the stream does not send. It must follow the COPY, whose locks prevent a later rewrite.
+   * Returns 0 if the table {@code name} was replaced after the snapshot, and its OID if it or a
+   * partition has new storage. It must follow the COPY, whose locks prevent a later rewrite.
    */
-  void requireUnchangedStorage(QualifiedName name) throws SQLException {
+  private List<String> findChangedStorage(QualifiedName name) throws SQLException {
     // A cluster's snapshot keeps the old storage.
     if (!query("SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'quorate.local_execution'")
         .isEmpty()) {
-      return;
+      return List.of();
     }
     String schema = Objects.requireNonNull(name.schema());
     String currentOid =
@@ -502,9 +517,9 @@ final class Publisher implements AutoCloseable {
     // The scan of pg_class has the snapshot, and the cast and the functions the newest catalog.
     String sql =
         """
-        SELECT 1 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        SELECT 0::oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
         WHERE nspname = %s AND relname = %s AND c.oid <> %s
-        UNION ALL SELECT 1 FROM pg_catalog.pg_class
+        UNION SELECT %3$s::oid FROM pg_catalog.pg_class
         WHERE oid IN (SELECT %3$s::oid %s) AND relfilenode <> pg_relation_filenode(oid)\
         """
             .formatted(
@@ -514,10 +529,28 @@ final class Publisher implements AutoCloseable {
                 connection.getMetaData().getDatabaseMajorVersion() >= 12
                     ? "UNION SELECT relid::oid FROM pg_partition_tree(" + currentOid + ")"
                     : "");
-    if (!query(sql).isEmpty()) {
-      throw new SQLException(
-          "the publisher has rewritten, truncated or replaced the table since the copy's snapshot",
-          SqlState.SERIALIZATION_FAILURE.getCode());
+    return queryColumn(sql);
+  }
+
+  /** Returns false also if the slot cannot be read, or has too many earlier changes. */
+  private boolean hasStreamedTruncate(String slotName, String tableOid) {
+    // The message has the type T, a count and options in 6 bytes, and then the tables' OIDs.
+    String sql =
+        """
+        SELECT 1 FROM pg_catalog.pg_logical_slot_peek_binary_changes(
+            %s, NULL, %d, 'proto_version', '1', 'publication_names', %s),
+          generate_series(7, CASE get_byte(data, 0) WHEN ascii('T') THEN length(data) END, 4) start
+        WHERE substr(data, start, 4) = oidsend(%s::oid) LIMIT 1\
+        """
+            .formatted(
+                Identifiers.quoteLiteral(slotName),
+                MAX_PEEKED_CHANGE_COUNT,
+                Identifiers.quoteLiteral(formatPublicationNames()),
+                Identifiers.quoteLiteral(tableOid));
+    try {
+      return !query(sql).isEmpty();
+    } catch (SQLException _) {
+      return false;
     }
   }
 
@@ -554,10 +587,6 @@ final class Publisher implements AutoCloseable {
     }
     activeSlotName = slotName;
     isStreaming = true;
-    String publicationNames =
-        subscription.source().publications().stream()
-            .map(Publisher::quoteName)
-            .collect(Collectors.joining(","));
     ChainedLogicalStreamBuilder builder =
         connection
             .unwrap(PGConnection.class)
@@ -568,7 +597,7 @@ final class Publisher implements AutoCloseable {
             .withStartPosition(LogSequenceNumber.valueOf(startLsn))
             .withSlotOption("proto_version", 1)
             // The driver puts a value between quotes as it is.
-            .withSlotOption("publication_names", publicationNames.replace("'", "''"))
+            .withSlotOption("publication_names", formatPublicationNames().replace("'", "''"))
             // The driver would confirm positions that are not stored.
             .withAutomaticFlush(false)
             // An interval becomes a socket timeout, which can fire in the middle of a message.
@@ -588,6 +617,12 @@ final class Publisher implements AutoCloseable {
 
   private String getSlotName() {
     return Objects.requireNonNull(subscription.options().slotName());
+  }
+
+  private String formatPublicationNames() {
+    return subscription.source().publications().stream()
+        .map(Publisher::quoteName)
+        .collect(Collectors.joining(","));
   }
 
   private String getPublishedTablesClause() {

@@ -125,8 +125,7 @@ final class TableCopier {
     InputStream rows = publisher.startCopy(query);
     session.runStatement(context -> insertRows(context, session, tableOid, name, query, rows));
     publisher.getMessageMemory().releaseMessage();
-    publisher.requireUnchangedStorage(name);
-    publisher.endSnapshot(slotName);
+    publisher.endSnapshot(slotName, name);
     TableState copied = identifyCopy(publisher, session, snapshotLsn);
     Subscription current = session.lockSubscription(subscription.oid());
     SubscriptionState state = new SubscriptionState(subscription.oid());

@@ -681,6 +681,24 @@ class JdbcWrapperIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The node refuses the ID after the release, which a rerun would repeat.",
+      withExceptions = SQLException.class)
+  void queryCanReleaseALockAndTakeAnIdBesideAViewWithAFunction() throws Exception {
+    executeDirectly(
+        """
+        CREATE FUNCTION release_job() RETURNS bool STABLE LANGUAGE plpgsql AS $$
+        BEGIN RETURN pg_advisory_unlock(25) AND txid_current() > 0; END$$;
+        CREATE VIEW released_job AS SELECT release_job()\
+        """);
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(25)");
+      assertThat(statement.execute("TABLE released_job")).isTrue();
+    }
+  }
+
+  @Test
   void connectionMovesAfterAnErrorHasUndoneItsSetter() throws Exception {
     try (Connection connection = connect()) {
       connection.setAutoCommit(false);

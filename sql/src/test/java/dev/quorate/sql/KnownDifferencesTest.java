@@ -404,6 +404,57 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail("The stored text does not record that the name denotes an output")
+  void bodyPermitsANewColumnWithTheNameOfAGroupedOutput() {
+    session.execute(
+        """
+        CREATE TABLE item (id int);
+        CREATE FUNCTION compute() RETURNS int RETURN (SELECT id + 1 AS code FROM item GROUP BY code)
+        """);
+
+    assertThat(session.getSqlState("ALTER TABLE item ADD code int")).isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("Only a literal with a cast is rewritten to name its function's signature")
+  void bodyPermitsAnOverloadOfAFunctionThatALiteralNames() {
+    session.execute(
+        """
+        CREATE FUNCTION fee(int) RETURNS int RETURN 1;
+        CREATE FUNCTION get_oid(regproc) RETURNS oid RETURN $1::oid;
+        CREATE FUNCTION compute() RETURNS oid RETURN get_oid('fee')
+        """);
+
+    assertThat(session.getSqlState("CREATE FUNCTION fee(text) RETURNS int RETURN 2"))
+        .isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("The replacement rebuilds each index that calls the function")
+  void replacingAnIndexedFunctionDoesNotRunIt() {
+    session.execute(
+        """
+        CREATE FUNCTION get_rank(id int) RETURNS int IMMUTABLE RETURN id;
+        CREATE TABLE item AS SELECT 0 AS id;
+        CREATE INDEX ON item (get_rank(id))
+        """);
+
+    assertThat(
+            session.getSqlState(
+                "CREATE OR REPLACE FUNCTION get_rank(id int) RETURNS int IMMUTABLE RETURN 1 / id"))
+        .isEqualTo("00000");
+  }
+
+  @Test
+  @ExpectedToFail("A rollback to a savepoint releases only row and advisory locks")
+  void rollbackToASavepointReleasesATableLock() {
+    session.execute("CREATE TABLE item (id int)");
+    session.execute("BEGIN; SAVEPOINT unlocked; LOCK item; ROLLBACK TO unlocked");
+
+    assertThat(other.getSqlState("BEGIN; LOCK item NOWAIT")).isEqualTo("00000");
+  }
+
+  @Test
   void stableFunctionCanNotify() {
     session.execute(
         "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The life of replication slots across nodes, faults and limits. */
 class SlotIT {
@@ -392,6 +393,23 @@ class SlotIT {
       }
       statement.execute("DECLARE status CURSOR FOR SELECT quorate_status()");
       assertThat(AdminCommands.readRows(statement.executeQuery("FETCH status"))).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The call moves the transaction to the coordinator, which validates its reads",
+      withExceptions = SQLException.class)
+  void routineDropsASlotAfterTheReadsOfItsTransactionHaveChanged() throws Exception {
+    createSlot("billing");
+    int followerId = cluster.waitForCoordinator() % 3 + 1;
+    try (Connection connection = cluster.connect(followerId);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE OR REPLACE FUNCTION drop_slot() RETURNS void LANGUAGE sql AS $$SELECT pg_drop_replication_slot('billing')$$");
+      statement.execute("BEGIN; TABLE item");
+      runSql(cluster, followerId, "INSERT INTO item VALUES (1)");
+      statement.execute("SELECT drop_slot(); COMMIT");
     }
   }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats and disturbs {@code quorate migrate}. Each test has a new database on both sides. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -347,6 +348,18 @@ final class MigrateCommandIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The source's session is a superuser's, and so evaluates no domain's check",
+      withExceptions = AssertionError.class)
+  void reportsADomainCheckThatOldRowsFail() throws Exception {
+    execute(
+        source,
+        "CREATE DOMAIN deadline AS timestamptz CHECK (VALUE >= now())",
+        "CREATE TABLE event (due deadline PRIMARY KEY); INSERT INTO event VALUES (now())");
+    assertRefused(migrate("--check"), "deadline_check");
+  }
+
+  @Test
   void runsNoCheckOfAnotherRolesDomainAsTheSuperuser() throws Exception {
     execute(
         source,
@@ -379,6 +392,24 @@ final class MigrateCommandIT {
     assertThat(migrate("--skip-refused").assertSuccess()).contains("admits no row");
     assertThat(queryRows(target, "SELECT permissive, qual FROM pg_policies"))
         .containsExactly("RESTRICTIVE|false");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The role is created without its refused attribute",
+      withExceptions = AssertionError.class)
+  void skippedNoinheritAddsNoAccess() throws Exception {
+    execute(
+        source,
+        "CREATE ROLE payroll; CREATE ROLE clerk NOINHERIT IN ROLE payroll",
+        "CREATE TABLE salary (amount int PRIMARY KEY); GRANT SELECT ON salary TO payroll");
+    try {
+      migrate("--skip-refused").assertSuccess();
+      assertThat(queryRows(target, "SELECT has_table_privilege('clerk', 'salary', 'SELECT')"))
+          .containsExactly("f");
+    } finally {
+      execute(source, "DROP ROLE clerk");
+    }
   }
 
   @Test

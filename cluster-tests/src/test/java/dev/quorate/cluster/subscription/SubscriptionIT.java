@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Subscribes a cluster to a PostgreSQL server. */
 @Timeout(180)
@@ -205,6 +206,31 @@ final class SubscriptionIT {
     } finally {
       execute(target, "DROP SUBSCRIPTION IF EXISTS sub");
       execute(server, "DROP DATABASE tokyo WITH (FORCE)");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The driver overrides the zone, and only a superuser can read the file",
+      withExceptions = AssertionError.class)
+  void readsInTheTimeZoneOfThePublishersConfigurationFile() throws Exception {
+    execute(target, "CREATE TABLE event (shipped timestamp)");
+    execute(
+        source,
+        "CREATE TABLE event AS SELECT timestamptz '2026-01-01 00:00+00' AS shipped",
+        "CREATE PUBLICATION pub FOR TABLE event",
+        "CREATE ROLE copier LOGIN REPLICATION; GRANT SELECT ON event TO copier",
+        "ALTER SYSTEM SET TimeZone = 'Pacific/Chatham'",
+        "SELECT pg_reload_conf()");
+    try {
+      execute(
+          target,
+          "CREATE SUBSCRIPTION sub CONNECTION 'host=127.0.0.1 port=%d user=copier dbname=postgres' PUBLICATION pub"
+              .formatted(postgres.getPort()));
+      waitForRows(target, "SELECT srsubstate FROM pg_subscription_rel", "r");
+      assertThat(queryRows(target, "TABLE event")).containsExactly("2026-01-01 13:45:00");
+    } finally {
+      execute(source, "ALTER SYSTEM RESET TimeZone", "SELECT pg_reload_conf()");
     }
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @ValueSource(ints = {0, 1, 2})
@@ -47,6 +48,16 @@ class SlowNodeTest {
 
     assertHoldsFor(
         30_000, () -> scenario.getElectionCount() == 2 && listSlowIds().equals(List.of(1)));
+  }
+
+  @Test
+  @ExpectedToFail("Long round trips of a busy node are attributed to its load")
+  void busyCoordinatorWithSlowLinksIsFoundSlow() {
+    scenario.getNode(1).submit(replica -> replica.onCoreUsage(55));
+    delayLinks(nodeId -> nodeId == 1, 400);
+    scenario.runFor(5_000);
+
+    assertThat(listSlowIds()).containsExactly(1);
   }
 
   @Test

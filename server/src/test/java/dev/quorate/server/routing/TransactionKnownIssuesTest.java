@@ -43,6 +43,42 @@ class TransactionKnownIssuesTest extends ScriptedClusterTest {
   }
 
   @Test
+  @ExpectedToFail("The policy's change does not wait for a reader on a replica")
+  void readerSurvivesAStricterPolicy() {
+    runInSession(
+        """
+        CREATE ROLE reader;
+        GRANT SELECT ON account TO reader;
+        ALTER TABLE account ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON account USING (true)
+        """);
+    runInSession("SET ROLE reader");
+    runInSession("BEGIN READ ONLY; TABLE account");
+    // In PostgreSQL, the change waits for the reader's transaction.
+    var _ = connect(2).sendQuery("ALTER POLICY visible ON account USING (false)");
+    cluster.loop.runFor(REQUEST_MICROS);
+    assertThat(session.query("TABLE account")).startsWith("D(1,0)");
+  }
+
+  @Test
+  @ExpectedToFail("The reader's snapshot lacks the rows of the key's commit")
+  void readerCanAskAboutALaterIdempotencyKey() {
+    runInSession("BEGIN READ ONLY; TABLE account");
+    queryInOtherSession(
+        "SELECT quorate_set_idempotency_key('later'); UPDATE account SET version = 1");
+    assertThat(session.query("SELECT quorate_idempotency_status('later')")).startsWith("D(");
+  }
+
+  @Test
+  @ExpectedToFail("The ID belongs to a transaction on the coordinator, which is not replayed")
+  void readerWithATransactionIdSurvivesAFailover() {
+    runInSession("BEGIN READ ONLY; TABLE account");
+    runInSession("SELECT txid_current()");
+    failOver(true);
+    assertThat(session.query("TABLE account; COMMIT")).isEqualTo("D(1,0) C(COMMIT)");
+  }
+
+  @Test
   @ExpectedToFail("A cursor locks a partition only when it reaches it")
   void cursorReadsAPartitionBesideItsTruncation() {
     runInSession(

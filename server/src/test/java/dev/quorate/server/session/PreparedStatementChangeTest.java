@@ -137,6 +137,20 @@ class PreparedStatementChangeTest extends WireSessionTest {
   }
 
   @Test
+  @ExpectedToFail("A literal records either its labels or its time values")
+  void enumLiteralKeepsItsLabelInARowWithADate() throws IOException {
+    client.query(CREATE_PERSON);
+    client.query(
+        """
+        CREATE TYPE visit AS (mood mood, day date);
+        PREPARE s AS SELECT ('(a,2020-01-01)'::visit).mood
+        """);
+    client.query(
+        "ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood RENAME VALUE 'b' TO 'a'");
+    assertThat(client.query("EXECUTE s")).contains("D(c)");
+  }
+
+  @Test
   void literalKeepsTheTimeZoneOfItsFirstUseAsATimeValue() throws IOException {
     client.query("CREATE TABLE event (created text); SET TIME ZONE 'UTC'");
     client.query("PREPARE s AS INSERT INTO event VALUES ('1970-01-01')");

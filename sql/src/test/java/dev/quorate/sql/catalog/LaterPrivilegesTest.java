@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 
 /** A privilege is withdrawn while a transaction that has used it is open. */
 class LaterPrivilegesTest extends DatabaseTest {
@@ -225,6 +227,21 @@ class LaterPrivilegesTest extends DatabaseTest {
       applyChange("INSERT INTO journal VALUES (2); " + change);
 
       assertThat(analyst.getSqlState(query)).isEqualTo(expectedState);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A snapshot keeps the bodies of the functions that no policy or view calls")
+  void replacedFunctionHidesItsRowsFromAnOpenTransaction() {
+    String definition =
+        "CREATE OR REPLACE FUNCTION list_salaries() RETURNS SETOF salary SECURITY DEFINER LANGUAGE sql AS ";
+    session.execute(definition + "'TABLE salary'");
+    try (TestSession analyst = database.connect("analyst")) {
+      beginTransaction(analyst, READ_ONLY);
+      analyst.execute("TABLE journal");
+      applyChange("INSERT INTO journal VALUES (2); " + definition + "'TABLE salary LIMIT 0'");
+
+      assertThat(analyst.query("SELECT list_salaries()")).isEmpty();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.sql.ddl;
 
+import dev.quorate.sql.ast.AlterAction;
 import dev.quorate.sql.ast.DatabaseStatement;
 import dev.quorate.sql.ast.DdlStatement;
 import dev.quorate.sql.ast.DdlStatement.ObjectKind;
@@ -46,7 +47,21 @@ public record DdlPlan(CatalogStore store, DdlStatement statement, List<DataType>
     return execution
         .getSession()
         .getActiveStatements()
-        .runSchemaChange(getCommand(), () -> lockAndChangeSchema(execution));
+        .runSchemaChange(getCommand(), storesConstants(), () -> lockAndChangeSchema(execution));
+  }
+
+  /** Returns whether a literal of the statement can become a row's value. No dump has one. */
+  private boolean storesConstants() {
+    return switch (statement) {
+      case DdlStatement.CreateTableAs create -> create.withData();
+      case DdlStatement.CreateMaterializedView create -> create.definition().withData();
+      case DdlStatement.Alter alter ->
+          alter.actions().stream()
+              .anyMatch(action ->
+                  action instanceof AlterAction.AddColumn
+                      || action instanceof AlterAction.SetColumnType);
+      default -> false;
+    };
   }
 
   private CommandResult lockAndChangeSchema(ExecutionContext execution) {

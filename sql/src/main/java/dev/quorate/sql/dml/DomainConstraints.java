@@ -90,7 +90,7 @@ public final class DomainConstraints implements DomainChecker {
         .runRestricted(
             check.ownerOid(),
             () ->
-                context.getSession().getActiveStatements().isEvaluatingConstant()
+                context.getSession().getActiveStatements().isEvaluatingUnstoredConstant()
                     ? evaluateIfPermitted(context, check, frame)
                     : check.condition().evaluate(frame, context));
   }

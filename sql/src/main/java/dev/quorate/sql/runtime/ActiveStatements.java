@@ -37,6 +37,9 @@ public final class ActiveStatements {
 
   private int schemaChangeCount;
 
+  /** Whether the running schema change can store its constants in rows. */
+  private boolean storesConstants;
+
   private boolean isEvaluatingConstant;
 
   /** The number of running blocks that have exception handlers. */
@@ -217,16 +220,18 @@ public final class ActiveStatements {
   /**
    * Runs {@code change}, unless a function or a trigger of another schema change has started it.
    */
-  public <T> T runSchemaChange(String command, Supplier<T> change) {
+  public <T> T runSchemaChange(String command, boolean storesConstants, Supplier<T> change) {
     if (alteredOids != null) {
       throw SqlException.unsupported(
           command + " in a function or a trigger that a schema change calls");
     }
     alteredOids = new HashSet<>();
+    this.storesConstants = storesConstants;
     try {
       return change.get();
     } finally {
       alteredOids = null;
+      this.storesConstants = false;
       schemaChangeCount++;
     }
   }
@@ -242,8 +247,9 @@ public final class ActiveStatements {
     }
   }
 
-  public boolean isEvaluatingConstant() {
-    return isEvaluatingConstant;
+  /** Returns whether a constant is being evaluated that this statement stores in no row. */
+  public boolean isEvaluatingUnstoredConstant() {
+    return isEvaluatingConstant && !storesConstants;
   }
 
   public boolean isChangingSchema() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 
 /** A superuser restores definitions before the grants that a domain's check needs. */
 class RestoredDomainCheckTest extends DatabaseTest {
@@ -15,6 +17,8 @@ class RestoredDomainCheckTest extends DatabaseTest {
                 "CREATE TABLE item (tags code[] DEFAULT '{%s}')",
                 "CREATE TABLE item (value pair DEFAULT '(%s,1)')",
                 "CREATE VIEW item AS SELECT '{%s}'::code[] AS tags",
+                "CREATE MATERIALIZED VIEW item AS SELECT '{%s}'::code[] AS tags WITH NO DATA",
+                "CREATE TABLE IF NOT EXISTS item (tags code[]); ALTER TABLE item ALTER tags SET DEFAULT '{%s}'",
                 "CREATE TABLE item PARTITION OF parent FOR VALUES IN ('%s')"
               })
           String definitionFormat) {
@@ -27,17 +31,33 @@ class RestoredDomainCheckTest extends DatabaseTest {
 
   @CartesianTest
   void storedRowIsAlwaysChecked(
+      @CartesianTest.Values(strings = {"IMMUTABLE", "VOLATILE"}) String volatility,
       @CartesianTest.Values(
               strings = {
                 "ALTER TABLE country ALTER name TYPE code",
                 "ALTER TABLE country ADD other code DEFAULT 'us'",
+                "ALTER TABLE country ADD others code[] DEFAULT '{invalid}'",
+                "ALTER TABLE country ALTER name TYPE code[] USING '{invalid}'",
+                "CREATE TABLE copied AS SELECT '{invalid}'::code[]",
+                "CREATE MATERIALIZED VIEW copied AS SELECT '{invalid}'::code[]",
                 "CREATE TABLE copied AS SELECT name::code FROM country"
               })
           String sql) {
-    createDomain("IMMUTABLE");
+    createDomain(volatility);
     session.execute("CREATE TABLE country AS SELECT 'invalid' AS name");
 
     assertThat(session.getSqlState(sql)).isIn("42501", "23514");
+  }
+
+  @Test
+  @ExpectedToFail("A stored literal is not checked again")
+  void invalidDefaultIsNotStored() {
+    createDomain("IMMUTABLE");
+
+    assertThat(
+            session.getSqlState(
+                "CREATE TABLE item (tags code[] DEFAULT '{invalid}'); INSERT INTO item DEFAULT VALUES"))
+        .isIn("42501", "23514");
   }
 
   private void createDomain(String volatility) {

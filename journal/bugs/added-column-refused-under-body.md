@@ -13,4 +13,4 @@ The new text must have one trace in both catalogs. **Still open** for a `NATURAL
 
 **Cost.** The stored text of such a body changes.
 
-**Test.** `DefinitionMeaningTest.columnOfABodyIsNotCapturedByAnAddedColumn`. `KnownDifferencesTest.bodyPermitsANewColumnOfANaturalJoin` is expected to fail.
+**Test.** `DefinitionMeaningTest.columnOfABodyIsNotCapturedByAnAddedColumn`. `KnownDifferencesTest.bodyPermitsANewColumnOfANaturalJoin` is expected to fail. So is `bodyPermitsANewColumnWithTheNameOfAGroupedOutput`.

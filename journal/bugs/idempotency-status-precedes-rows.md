@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such a transaction now gets 40001, even if it is `READ ONLY`. A status query in autocommit mode is unchanged.
 
-**Test.** `ReadOnlyLockTest.idempotencyKeyIsCommittedOnlyWithItsRows`.
+**Test.** `ReadOnlyLockTest.idempotencyKeyIsCommittedOnlyWithItsRows`. `TransactionKnownIssuesTest.readerCanAskAboutALaterIdempotencyKey` shows the cost, and is expected to fail.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The child's first calls ignore those four signals. It has its own copy of the handler table, so the node's handlers are unchanged.
 
-**Still open.** A child that is stopped when its node dies keeps the memory until it is continued or killed. A parent-death signal of SIGCONT should wake it, but was not tried: the test that sockets close before the memory is freed stops the child for just that effect.
+**Later.** A child that was stopped when its node died kept the memory. [That is fixed too](stopped-holder-outlives-node.md).
 
 **Cost.** Four system calls at the start.
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** One scan of the source's table for each check that orders text or depends on time. A domain's check, and one with a user's function or type, is still found only by the copy.
 
-**Test.** `MigrateCommandIT.reportsACheckThatOldRowsFail` and `reportsAPartitionWhoseRowsSortByALocale`.
+**Test.** `MigrateCommandIT.reportsACheckThatOldRowsFail` and `reportsAPartitionWhoseRowsSortByALocale`. `reportsADomainCheckThatOldRowsFail` is expected to fail.

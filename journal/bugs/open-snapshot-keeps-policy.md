@@ -27,3 +27,4 @@ The first version missed a view under another, and a view's replaced function, w
 
 **Test.** `LaterPrivilegesTest.statementFailsIfALaterFilterMayHideItsRows` and `TransactionKnownIssuesTest.changedPolicyFailsTheNextStatement`, which expected PostgreSQL's empty result before.
 `rowsAndSystemTablesKeepTheSnapshot` expected the old rows after `ENABLE ROW LEVEL SECURITY`, and now enables it on another table.
+`TransactionKnownIssuesTest.readerSurvivesAStricterPolicy` shows the cost, and `LaterPrivilegesTest.replacedFunctionHidesItsRowsFromAnOpenTransaction` what remains. Both are expected to fail.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** The first overload of a name reads every stored definition. In a body, a literal without a cast still gives 2BP01.
 
-**Test.** `DefinitionMeaningTest.regprocConstantKeepsItsRoutineBesideAnOverload`.
+**Test.** `DefinitionMeaningTest.regprocConstantKeepsItsRoutineBesideAnOverload`. `KnownDifferencesTest.bodyPermitsAnOverloadOfAFunctionThatALiteralNames`, whose literal has no cast, is expected to fail.

@@ -19,4 +19,4 @@ applied that change.
 schema change. The digest changes at the raise, so prepared literals are then read again. Not measured.
 
 **Test.** `PreparedStatementChangeTest.enumLiteralKeepsItsLabelThroughRenames`, `everyFormOfEnumLiteralKeepsItsLabel`,
-`enumLiteralKeepsItsLabelInRowsAndRanges` and `PreparedLiteralLagTest.enumLiteralIsReadAgainAfterAnUnappliedCommand`.
+`enumLiteralKeepsItsLabelInRowsAndRanges` and `PreparedLiteralLagTest.enumLiteralIsReadAgainAfterAnUnappliedCommand`. `PreparedStatementChangeTest.enumLiteralKeepsItsLabelInARowWithADate` is expected to fail.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** `--check` lists no finding after such an object. A refused `REVOKE` or `NOINHERIT` is only reported.
 
-**Test.** `MigrateCommandIT.skippedStatementAddsNoAccess`.
+**Test.** `MigrateCommandIT.skippedStatementAddsNoAccess`. `skippedNoinheritAddsNoAccess` is expected to fail.

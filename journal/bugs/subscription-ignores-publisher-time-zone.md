@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Up to three queries for each copy and stream. Only a superuser can read the file's zone, and no role one of the server's command line. An existing subscription with such a column can change its zone at the upgrade.
 
-**Test.** `SubscriptionIT.readsEachRowOnceInThePublishersTimeZone`.
+**Test.** `SubscriptionIT.readsEachRowOnceInThePublishersTimeZone`. `readsInTheTimeZoneOfThePublishersConfigurationFile` is expected to fail.

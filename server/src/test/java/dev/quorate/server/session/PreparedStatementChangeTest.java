@@ -137,7 +137,7 @@ class PreparedStatementChangeTest extends WireSessionTest {
   }
 
   @Test
-  @ExpectedToFail("A literal records either its labels or its time values")
+  @ExpectedToFail("A literal with a time value follows the names of its labels")
   void enumLiteralKeepsItsLabelInARowWithADate() throws IOException {
     client.query(CREATE_PERSON);
     client.query(

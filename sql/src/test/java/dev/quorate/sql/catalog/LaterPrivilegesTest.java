@@ -8,13 +8,13 @@ import dev.quorate.transaction.Isolation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 
 /** A privilege is withdrawn while a transaction that has used it is open. */
 class LaterPrivilegesTest extends DatabaseTest {

@@ -3,9 +3,9 @@ package dev.quorate.sql.dml;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.sql.DatabaseTest;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A superuser restores definitions before the grants that a domain's check needs. */
 class RestoredDomainCheckTest extends DatabaseTest {

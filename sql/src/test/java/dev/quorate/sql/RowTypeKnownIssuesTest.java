@@ -58,4 +58,17 @@ class RowTypeKnownIssuesTest extends DatabaseTest {
     assertThat(session.query("SELECT collect(n, -n) FROM generate_series(1, 2) n"))
         .containsExactly("{1,-1,2,-2}");
   }
+
+  @Test
+  void variadicTransitionFunctionCanTakeADomainOrTextForVarchar() {
+    session.execute(
+        """
+        CREATE DOMAIN total AS int;
+        CREATE FUNCTION add_all(total, text, VARIADIC int[]) RETURNS total RETURN $1 + cardinality($3);
+        CREATE AGGREGATE tally (varchar, VARIADIC int[]) (sfunc = add_all, stype = total, initcond = '0')
+        """);
+
+    assertThat(session.query("SELECT tally('a', n, n) FROM generate_series(1, 2) n"))
+        .containsExactly("4");
+  }
 }

@@ -126,6 +126,7 @@ class SlotIT {
   @Test
   void exportsItsSnapshotToEveryNode() throws Exception {
     runSql(cluster, 1, "INSERT INTO item VALUES (1)");
+    runSql(cluster, 1, "CREATE ROLE auditor; GRANT SELECT ON item TO auditor");
     String importing;
     try (Connection exporter = SlotConsumer.connect(cluster, 1, "quorate");
         Statement statement = exporter.createStatement();
@@ -145,6 +146,12 @@ class SlotIT {
               .containsExactly(List.of("1"));
           assertState("25006", () -> reading.execute("DELETE FROM item"));
         }
+      }
+      try (Connection importer = cluster.connect(2)) {
+        runSql(importer, "REVOKE SELECT ON item FROM auditor");
+        runSql(importer, "SET ROLE auditor");
+        runSql(importer, importing);
+        assertState("42501", () -> runSql(importer, "SELECT id FROM item"));
       }
     }
     try (SlotConsumer consumer = new SlotConsumer(cluster, 2, "billing")) {

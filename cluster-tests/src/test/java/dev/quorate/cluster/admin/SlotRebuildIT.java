@@ -8,12 +8,16 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotRebuildIT {
-  @Test
-  void slotAndArchiveOutliveTheReplacementOfEveryDisk(@TempDir Path directory) throws Exception {
+  /** The archive's copy can serve the slot too, so the slot's own is tested without an archive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logOutlivesTheReplacementOfEveryDisk(boolean hasArchive, @TempDir Path directory)
+      throws Exception {
     try (LocalCluster cluster =
         AdminCommands.createBuilder(directory)
             .memory("1440m")
@@ -28,7 +32,9 @@ class SlotRebuildIT {
           runSql(cluster, 1, SlotIT.INSERT_FILLER);
         }
       }
-      runArchiver(cluster, directory, "first.log");
+      if (hasArchive) {
+        runArchiver(cluster, directory, "first.log");
+      }
       runSql(cluster, 1, "SELECT pg_create_logical_replication_slot('billing', 'pgoutput')");
       // The second row exceeds the default length of a JSON string, in which peers send events.
       runSql(cluster, 1, "INSERT INTO item VALUES (1, 'narrow'), (2, repeat('x', 16000000))");
@@ -43,12 +49,16 @@ class SlotRebuildIT {
         cluster.start(nodeId);
         cluster.waitUntilCaughtUp();
       }
-      assertPromotionAwaitsTheCopy(cluster);
+      if (hasArchive) {
+        assertPromotionAwaitsTheCopy(cluster);
+      }
 
       try (SlotConsumer consumer = new SlotConsumer(cluster, 1, "billing")) {
         assertThat(consumer.readKeys()).containsExactly("1", "2");
       }
-      runArchiver(cluster, directory, "second.log");
+      if (hasArchive) {
+        runArchiver(cluster, directory, "second.log");
+      }
     }
   }
 

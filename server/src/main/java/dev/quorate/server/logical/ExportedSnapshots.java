@@ -46,7 +46,7 @@ final class ExportedSnapshots implements Database.SnapshotListener {
 
   /** Begins a transaction that reads the snapshot {@code name}. */
   synchronized Transaction beginTransaction(String name) {
-    return database.beginReadOnlyAt(getSnapshot(name));
+    return database.beginImported(getSnapshot(name));
   }
 
   /** The caller gets no reference to the rows. */

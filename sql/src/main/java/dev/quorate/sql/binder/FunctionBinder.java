@@ -251,7 +251,10 @@ final class FunctionBinder {
     }
     for (int index = 0; index < types.size(); index++) {
       DataType builtIn = Types.findByOid(declaredOids.get(index));
-      if (declaredOids.get(index) != types.get(index).getOid()
+      DataType type = types.get(index);
+      if (declaredOids.get(index) != type.getOid()
+          && declaredOids.get(index) != type.getDeclaredOid()
+          && !(Types.TEXT.equals(builtIn) && type.getOid() == Types.VARCHAR.getOid())
           && (builtIn == null || !PolymorphicTypes.isPolymorphic(builtIn))) {
         return false;
       }

@@ -10,6 +10,7 @@ import dev.quorate.sql.catalog.Relation;
 import dev.quorate.sql.catalog.Role;
 import dev.quorate.sql.catalog.RoutineDefinition;
 import dev.quorate.sql.catalog.Schema;
+import dev.quorate.sql.catalog.SchemaObject;
 import dev.quorate.sql.catalog.Table;
 import dev.quorate.sql.catalog.Trigger;
 import dev.quorate.sql.catalog.ViewDefinition;
@@ -92,6 +93,8 @@ final class MeaningCheck {
             && !original.findRoutines(routine.schemaOid(), routine.name()).isEmpty()) {
           // An overload makes a regproc literal ambiguous.
           addChangedName(routine.name());
+        } else if (object instanceof SchemaObject added && mayHideArrayType(added)) {
+          addChangedName(added.name());
         }
         continue;
       }
@@ -110,6 +113,15 @@ final class MeaningCheck {
           .toList()
           .forEach(this::addTypeUser);
     }
+  }
+
+  /**
+   * A body can spell the array type of {@code x} as {@code _x}, until an object takes that name.
+   */
+  private boolean mayHideArrayType(SchemaObject added) {
+    return added.name().startsWith("_")
+        && before.getCatalog().findTypeDefinition(added.schemaOid(), added.name().substring(1))
+            != null;
   }
 
   /** Returns whether text that has a value of the type {@code old} can get another meaning. */

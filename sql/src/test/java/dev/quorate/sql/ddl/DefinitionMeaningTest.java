@@ -301,6 +301,29 @@ class DefinitionMeaningTest extends DatabaseTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE DOMAIN %s AS text",
+        "CREATE TYPE %s AS ENUM ('{}')",
+        "CREATE TABLE %s (id int)",
+        "CREATE VIEW %s AS SELECT 1",
+        "CREATE DOMAIN spare AS text; ALTER DOMAIN spare RENAME TO %s"
+      })
+  void newObjectDoesNotHideTheArrayTypeOfABody(String creation) {
+    session.execute(
+        "CREATE TYPE shade AS ENUM ('red'); CREATE DOMAIN price AS int; CREATE TABLE box (id int)");
+    for (String name : List.of("_shade", "_price", "_box")) {
+      session.execute(
+          "CREATE FUNCTION parse%1$s(list text) RETURNS text RETURN list::%1$s::text"
+              .formatted(name));
+      session.execute("BEGIN");
+      assertThat(session.getSqlState(creation.formatted(name))).as(name).isEqualTo("2BP01");
+      session.execute("ROLLBACK; DROP FUNCTION parse" + name);
+      assertThat(session.getSqlState(creation.formatted(name))).as(name).isEqualTo("00000");
+    }
+  }
+
   @Test
   void dumpCanOrderAndResolveAliasConstants() {
     session.execute(

@@ -178,6 +178,17 @@ public final class Database implements AutoCloseable {
 
   /** Begins a transaction that reads {@code applied}, and adds a reference to its rows. */
   public Transaction beginReadOnlyAt(AppliedSnapshot applied) {
+    return createReaderAt(applied);
+  }
+
+  /** Is {@link #beginReadOnlyAt} for a client, which loses the privileges revoked since. */
+  public Transaction beginImported(AppliedSnapshot applied) {
+    ReadOnlyTransaction transaction = createReaderAt(applied);
+    transaction.markSnapshotAsImported();
+    return transaction;
+  }
+
+  private ReadOnlyTransaction createReaderAt(AppliedSnapshot applied) {
     ReadOnlyTransaction transaction =
         new ReadOnlyTransaction(this, Isolation.SERIALIZABLE, () -> BaseTransaction.COMPLETED);
     applied.rows().retain();

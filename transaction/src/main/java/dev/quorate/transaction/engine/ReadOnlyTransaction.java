@@ -115,6 +115,11 @@ sealed class ReadOnlyTransaction extends BaseTransaction permits BufferingTransa
     isSnapshotReused = false;
   }
 
+  /** Makes the first statement check later privileges too, since the snapshot has any age. */
+  final void markSnapshotAsImported() {
+    isSnapshotReused = true;
+  }
+
   private void endStatement() {
     control.endStatement();
     pendingReadIndex = null;

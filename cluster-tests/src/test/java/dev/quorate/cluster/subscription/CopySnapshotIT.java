@@ -159,6 +159,40 @@ final class CopySnapshotIT {
         """);
   }
 
+  @Test
+  void copyRestartsIfAPartitionIsReplacedAfterTheSnapshot() throws Exception {
+    execute(source, "CREATE PUBLICATION pub WITH (publish_via_partition_root)");
+    execute(
+        target,
+        TABLE,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub"
+            .formatted(postgres.getConnectionString()));
+
+    assertCopyAfterChange(
+        "CREATE TABLE item (id int, content text) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF item DEFAULT",
+        "CREATE TABLE successor AS TABLE part; DROP TABLE part; ALTER TABLE item ATTACH PARTITION successor DEFAULT");
+  }
+
+  @Test
+  void copyIgnoresAPartitionWhoseDetachmentIsPending() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE item (id int, content text) PARTITION BY LIST (id)",
+        "CREATE TABLE kept PARTITION OF item FOR VALUES IN (1)",
+        "CREATE TABLE leaving PARTITION OF item FOR VALUES IN (2)",
+        "INSERT INTO item VALUES (1, 'old'), (2, 'old')",
+        "CREATE PUBLICATION pub FOR TABLE item WITH (publish_via_partition_root)",
+        // This is the state after a canceled DETACH PARTITION CONCURRENTLY.
+        "UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = 'leaving'::regclass");
+    execute(
+        target,
+        TABLE,
+        "CREATE SUBSCRIPTION sub CONNECTION '%s' PUBLICATION pub"
+            .formatted(postgres.getConnectionString()));
+
+    waitForRows(target, "TABLE item", "1|old");
+  }
+
   /** With restarts, a table that is reloaded without a pause would never be copied. */
   @Test
   void copyNeedsNoRestartAfterATruncate() throws Exception {

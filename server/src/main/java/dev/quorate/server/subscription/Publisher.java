@@ -502,8 +502,8 @@ final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Returns 0 if the table {@code name} was replaced after the snapshot, and its OID if it or a
-   * partition has new storage. It must follow the COPY, whose locks prevent a later rewrite.
+   * Returns 0 if the table {@code name} was replaced after the snapshot, and its OID if it has lost a
+   * partition, or it or a partition has new storage. It must follow the COPY, whose locks prevent a later rewrite.
    */
   private List<String> findChangedStorage(QualifiedName name) throws SQLException {
     // A cluster's snapshot keeps the old storage.
@@ -514,6 +514,7 @@ final class Publisher implements AutoCloseable {
     String schema = Objects.requireNonNull(name.schema());
     String currentOid =
         Identifiers.quoteLiteral(quoteName(schema) + "." + quoteName(name.name())) + "::regclass";
+    int version = connection.getMetaData().getDatabaseMajorVersion();
     // The scan of pg_class has the snapshot, and the cast and the functions the newest catalog.
     String sql =
         """
@@ -526,9 +527,20 @@ final class Publisher implements AutoCloseable {
                 Identifiers.quoteLiteral(schema),
                 Identifiers.quoteLiteral(name.name()),
                 currentOid,
-                connection.getMetaData().getDatabaseMajorVersion() >= 12
+                version >= 12
                     ? "UNION SELECT relid::oid FROM pg_partition_tree(" + currentOid + ")"
                     : "");
+    if (version >= 12) {
+      // A partition whose detachment is pending in the snapshot is in neither tree.
+      sql +=
+          """
+           UNION (WITH RECURSIVE part (oid) AS (SELECT %1$s::oid
+              UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN part ON inhparent = part.oid %2$s)
+            SELECT %1$s::oid FROM part JOIN pg_catalog.pg_class USING (oid)
+            WHERE relispartition AND oid NOT IN (SELECT relid::oid FROM pg_partition_tree(%1$s)))\
+          """
+              .formatted(currentOid, version >= 14 ? "WHERE NOT inhdetachpending" : "");
+    }
     return queryColumn(sql);
   }
 

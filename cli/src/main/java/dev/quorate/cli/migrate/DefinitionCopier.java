@@ -1,5 +1,6 @@
 package dev.quorate.cli.migrate;
 
+import dev.quorate.sql.error.SqlState;
 import dev.quorate.sql.settings.LoginSettings;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -17,6 +18,9 @@ final class DefinitionCopier {
   private static final Pattern ROLE_STATEMENT =
       Pattern.compile("(?:CREATE|ALTER|COMMENT ON) ROLE (" + NAME + ")");
 
+  private static final Pattern NONINHERITING_ROLE =
+      Pattern.compile("ALTER ROLE (" + NAME + ") WITH (?:NO)?SUPERUSER NOINHERIT ");
+
   private static final Pattern MEMBERSHIP =
       Pattern.compile("GRANT (" + NAME + ") TO (" + NAME + ")");
 
@@ -30,6 +34,17 @@ final class DefinitionCopier {
       Pattern.compile("ALTER (?!SCHEMA ).* OWNER TO (" + NAME + ")", Pattern.DOTALL);
   private static final Pattern RESTRICTIVE_POLICY =
       Pattern.compile("CREATE POLICY %s ON %s AS RESTRICTIVE ".formatted(NAME, QUALIFIED_NAME));
+
+  /** The built-in objects that every role may use, which a cluster cannot restrict. */
+  private static final Pattern BUILT_IN_REVOCATION =
+      Pattern.compile(
+          ("REVOKE .* ON (?:LANGUAGE (?:sql|plpgsql)|TABLE %s\\.pg_stat_statements(?:_info)?"
+                  + "|(?:TABLE|FUNCTION) (?<schema>pg_catalog|information_schema)\\..*) FROM PUBLIC")
+              .formatted("(?:\"[^\"]*+\")*+[^\\s.]*+"),
+          Pattern.DOTALL);
+
+  private static final Set<String> UNDEFINED_OBJECT_STATES =
+      Set.of(SqlState.UNDEFINED_TABLE.getCode(), SqlState.UNDEFINED_FUNCTION.getCode());
 
   private static final Pattern PRIVILEGE_LIST =
       Pattern.compile(
@@ -59,6 +74,8 @@ final class DefinitionCopier {
 
   private final SqlSession target;
   private final List<String> refusals = new ArrayList<>();
+  private String lastRefusalState = "";
+  private boolean hasRefusedRevocation;
 
   private DefinitionCopier(SqlSession target) {
     this.target = target;
@@ -73,8 +90,25 @@ final class DefinitionCopier {
     }
     copier.copyRoles(database.dumpRoles(isSuperuser));
     List<String> postponedStatements = copier.copySchema(database.dumpSchema());
-    copier.copyDatabase(source, database.readServerSettings());
+    String settings = database.readServerSettings();
+    copier.copyDatabase(source, isSuperuser ? addCustomSettings(source, settings) : settings);
+    if (copier.hasRefusedRevocation) {
+      copier.refusals.forEach(System.out::println);
+      throw new MigrationException(
+          "nothing was changed; every role would keep a privilege on a built-in object: if that is acceptable, grant it to PUBLIC in the source");
+    }
     return new Result(copier.refusals, postponedStatements);
+  }
+
+  /** Extends the JSON object {@code settings} by those that only the configuration files list. */
+  private static String addCustomSettings(SqlSession source, String settings) throws SQLException {
+    return source.queryValue(
+        """
+        SELECT ?::jsonb || coalesce(jsonb_object_agg(name, setting), '{}') FROM pg_file_settings
+        WHERE applied AND name LIKE '%.%' AND current_setting(name, true) IS NOT NULL
+          AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings)\
+        """,
+        settings);
   }
 
   /**
@@ -83,15 +117,27 @@ final class DefinitionCopier {
    */
   private void copyRoles(List<String> statements) throws SQLException {
     Set<String> existingNames = new HashSet<>(target.queryColumn("SELECT rolname FROM pg_roles"));
+    Set<String> noninheritingNames = new HashSet<>();
     for (String statement : statements) {
       Matcher role = ROLE_STATEMENT.matcher(statement);
       Matcher membership = MEMBERSHIP.matcher(statement);
+      Matcher noninheriting = NONINHERITING_ROLE.matcher(statement);
+      if (noninheriting.lookingAt()) {
+        noninheritingNames.add(noninheriting.group(1));
+      }
       if (membership.lookingAt()) {
-        copyMembership(
-            MEMBERSHIP_CLAUSES.matcher(statement).replaceFirst(""),
-            unquoteName(membership.group(1)),
-            unquoteName(membership.group(2)),
-            existingNames);
+        String grant = MEMBERSHIP_CLAUSES.matcher(statement).replaceFirst("");
+        // Before PostgreSQL 16, only the member's attribute says that it does not inherit.
+        if (noninheritingNames.contains(membership.group(2))
+            && !statement.substring(membership.end()).matches("(?s) WITH [A-Z, ]*INHERIT .*")) {
+          refusals.add(grant + ": the member has NOINHERIT, which is not supported");
+        } else {
+          copyMembership(
+              grant,
+              unquoteName(membership.group(1)),
+              unquoteName(membership.group(2)),
+              existingNames);
+        }
       } else if (!role.lookingAt() || !existingNames.contains(unquoteName(role.group(1)))) {
         tryExecute(statement);
       }
@@ -169,6 +215,12 @@ final class DefinitionCopier {
           "nothing was changed; the last object above would belong to a superuser, since the cluster lacks the role %s: give it another owner in the source"
               .formatted(owner.group(1)));
     }
+    Matcher revocation = BUILT_IN_REVOCATION.matcher(statement);
+    // The cluster has pg_stat_statements in another schema than the statement names.
+    hasRefusedRevocation |=
+        revocation.matches()
+            && (revocation.group("schema") == null
+                || !UNDEFINED_OBJECT_STATES.contains(lastRefusalState));
     Matcher policy = RESTRICTIVE_POLICY.matcher(statement);
     int refusalCount = refusals.size();
     if (policy.lookingAt()) {
@@ -243,6 +295,7 @@ final class DefinitionCopier {
         throw e;
       }
       target.execute("ROLLBACK TO definition; RELEASE definition");
+      lastRefusalState = String.valueOf(e.getSQLState());
       refusals.add(
           describeRefusal(statement, String.valueOf(e.getServerErrorMessage().getMessage())));
       return false;

@@ -167,8 +167,10 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
             --command=SELECT coalesce(json_object_agg(name, reset_val), '{}') FROM pg_settings
             WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'search_path', 'bytea_output',
               'extra_float_digits', 'standard_conforming_strings', 'array_nulls', 'transform_null_equals',
-              'xmloption')
-            AND reset_val <> boot_val AND (name, reset_val) NOT IN (('TimeZone', 'UTC'), ('TimeZone', 'Etc/UTC'))
+              'xmloption', 'lc_numeric', 'lc_time', 'lc_monetary', 'timezone_abbreviations')
+            AND reset_val <> coalesce(boot_val, 'Default')
+            AND (name, reset_val) NOT IN (('TimeZone', 'UTC'), ('TimeZone', 'Etc/UTC'))
+            AND NOT (name ~ '^lc_' AND reset_val ~* '^(C|POSIX|en_US|English_United States)([.].*)?$')
             AND (name, reset_val) NOT IN (
               SELECT split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1)
               FROM pg_db_role_setting, unnest(setconfig) setting, pg_roles r

@@ -395,9 +395,6 @@ final class MigrateCommandIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The role is created without its refused attribute",
-      withExceptions = AssertionError.class)
   void skippedNoinheritAddsNoAccess() throws Exception {
     execute(
         source,
@@ -459,6 +456,66 @@ final class MigrateCommandIT {
             "bytea_output=hex",
             "extra_float_digits=2",
             "search_path=shop, public");
+  }
+
+  @Test
+  void copiesCustomSettingsAndReportsOtherAbbreviations() throws Exception {
+    execute(
+        source,
+        "ALTER SYSTEM SET timezone_abbreviations = 'India'",
+        "COPY (VALUES ('app.tenant = 7')) TO PROGRAM 'cat >> postgresql.auto.conf'",
+        "SELECT pg_reload_conf()");
+    try {
+      waitForRows(source, "SHOW timezone_abbreviations", "India");
+      assertThat(migrate("--skip-refused").assertSuccess()).contains("timezone_abbreviations");
+    } finally {
+      execute(source, "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
+    }
+    try (Connection session = connect(cluster.getSqlPort(1), "quorate")) {
+      assertThat(queryValue(session, "SHOW app.tenant")).isEqualTo("7");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FUNCTION pg_sleep(float8)", "pg_proc", "LANGUAGE plpgsql"})
+  void cannotSkipARevocationOnABuiltInObject(String object) throws Exception {
+    execute(source, "REVOKE ALL ON " + object + " FROM PUBLIC");
+    assertRefused(migrate("--skip-refused"), "REVOKE", "every role would keep a privilege");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsACharacterClassificationOfAsciiOnly() throws Exception {
+    source.close();
+    try (Connection session = postgres.connect()) {
+      execute(
+          session,
+          "DROP DATABASE " + database,
+          "CREATE DATABASE " + database + " TEMPLATE template0 LC_CTYPE 'C'");
+    }
+    source = connect(postgres.getPort(), "postgres");
+    assertRefused(migrate("--check"), "LC_CTYPE");
+  }
+
+  @Test
+  void omitsTheMembershipsOfARoleWithNoinherit() throws Exception {
+    execute(source, "CREATE ROLE treasury; CREATE ROLE \"Temp Worker\" NOINHERIT IN ROLE treasury");
+    try {
+      assertThat(migrate("--skip-refused").assertSuccess()).contains("GRANT treasury");
+      assertThat(queryValue(target, "SELECT pg_has_role('Temp Worker', 'treasury', 'USAGE')"))
+          .isEqualTo("f");
+    } finally {
+      execute(source, "DROP ROLE \"Temp Worker\"");
+    }
+  }
+
+  @Test
+  void skipsARevocationOnAnObjectThatTheClusterLacks() throws Exception {
+    execute(
+        source,
+        "CREATE FUNCTION parse(xml) RETURNS int RETURN 1",
+        "REVOKE ALL ON FUNCTION parse, gin_clean_pending_list FROM PUBLIC");
+    assertThat(migrate("--skip-refused").assertSuccess()).contains("gin_clean_pending_list");
   }
 
   @Test

@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** Each refused statement was omitted, although these remove access.
 
-**Fix.** The command stops at an object whose owner the cluster lacks. A refused restrictive policy is created with `USING (false)`. It also stops after a refused `REVOKE` from `PUBLIC` on a built-in object that the cluster has, and omits the memberships of a role with `NOINHERIT`, which before PostgreSQL 16 only the role's attribute shows.
+**Fix.** The command stops at an object whose owner the cluster lacks. A refused restrictive policy is created with `USING (false)`. It also stops after a refused `REVOKE` from `PUBLIC` on a built-in object that the cluster has, and omits the memberships of a role with `NOINHERIT`, which before PostgreSQL 16 only the role's attribute shows. A membership with `ADMIN OPTION` is granted without it, so that the group's restrictive policies apply.
 
 **Rejected.** Giving the object to the database's owner, who can be a superuser. Stopping at each refused `REVOKE`, most of which name a refused object.
 
-**Cost.** `--check` lists no finding after such an object. A source that restricts a built-in object must grant it again first. A refused `REVOKE` on a type is only reported, since `USAGE` reveals no row. By reading, a refused membership still frees its member from the group's restrictive policies.
+**Cost.** `--check` lists no finding after such an object. A source that restricts a built-in object must grant it again first. A refused `REVOKE` on a type is only reported, since `USAGE` reveals no row. By reading, a membership with `SET FALSE` is omitted, which frees its member from the group's restrictive policies.
 
-**Test.** `MigrateCommandIT.skippedStatementAddsNoAccess`, `cannotSkipARevocationOnABuiltInObject` and `omitsTheMembershipsOfARoleWithNoinherit`.
+**Test.** `MigrateCommandIT.skippedStatementAddsNoAccess`, `cannotSkipARevocationOnABuiltInObject`, `keepsAMembershipWithoutItsAdminOption` and `omitsTheMembershipsOfARoleWithNoinherit`.

@@ -28,6 +28,8 @@ final class DefinitionCopier {
   private static final Pattern MEMBERSHIP_CLAUSES =
       Pattern.compile("(?: WITH INHERIT TRUE|, INHERIT TRUE)? GRANTED BY " + NAME + "$");
 
+  private static final String ADMIN_OPTION = " WITH ADMIN OPTION";
+
   private static final String QUALIFIED_NAME = "(?:\"[^\"]*+\"|[^\\s\"]++)++";
 
   private static final Pattern OWNER_CHANGE =
@@ -151,7 +153,10 @@ final class DefinitionCopier {
     if (existingNames.contains(member)
         ? target.hasRows("SELECT 1 FROM pg_roles WHERE rolname = ? AND rolsuper", member)
         : !isExistingGroup) {
-      tryExecute(statement);
+      // Without the membership, the group's restrictive policies would not apply to the member.
+      if (!tryExecute(statement) && statement.endsWith(ADMIN_OPTION)) {
+        tryExecute(statement.substring(0, statement.length() - ADMIN_OPTION.length()));
+      }
     } else if (!target.hasRows(
         "SELECT 1 FROM pg_roles g, pg_roles m, pg_auth_members WHERE roleid = g.oid AND member = m.oid AND g.rolname = ? AND m.rolname = ?",
         group,

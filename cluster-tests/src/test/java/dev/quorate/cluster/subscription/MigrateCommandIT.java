@@ -510,6 +510,20 @@ final class MigrateCommandIT {
   }
 
   @Test
+  void keepsAMembershipWithoutItsAdminOption() throws Exception {
+    execute(
+        source,
+        "CREATE ROLE contractors; CREATE ROLE foreman; GRANT contractors TO foreman WITH ADMIN OPTION");
+    try {
+      assertThat(migrate("--skip-refused").assertSuccess()).contains("ADMIN OPTION");
+      assertThat(queryValue(target, "SELECT pg_has_role('foreman', 'contractors', 'USAGE')"))
+          .isEqualTo("t");
+    } finally {
+      execute(source, "DROP ROLE foreman");
+    }
+  }
+
+  @Test
   void skipsARevocationOnAnObjectThatTheClusterLacks() throws Exception {
     execute(
         source,

@@ -502,8 +502,9 @@ final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Returns 0 if the table {@code name} was replaced after the snapshot, and its OID if it has lost a
-   * partition, or it or a partition has new storage. It must follow the COPY, whose locks prevent a later rewrite.
+   * Returns 0 if the table {@code name} was replaced after the snapshot, and its OID if it has lost
+   * a partition, or it or a partition has new storage. It must follow the COPY, whose locks prevent
+   * a later rewrite.
    */
   private List<String> findChangedStorage(QualifiedName name) throws SQLException {
     // A cluster's snapshot keeps the old storage.

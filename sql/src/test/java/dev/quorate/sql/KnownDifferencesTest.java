@@ -455,6 +455,52 @@ class KnownDifferencesTest extends DatabaseTest {
   }
 
   @Test
+  @ExpectedToFail("The JDK maps these codes as JIS does, and PostgreSQL as Microsoft does")
+  void waveDashOfEucJpIsTheFullwidthTilde() {
+    assertThat(session.query("SELECT to_hex(ascii(convert_from('\\xa1c1', 'EUC_JP')))"))
+        .containsExactly("ff5e");
+  }
+
+  @Test
+  @ExpectedToFail("Only a plain literal is stored with its schema")
+  void collatedRegclassConstantKeepsItsTable() {
+    session.execute(
+        """
+        CREATE TABLE item (id int); CREATE SCHEMA tenant; CREATE TABLE tenant.item (id int);
+        CREATE VIEW report AS SELECT ('item' COLLATE "C")::regclass::oid;
+        SET search_path = tenant, public
+        """);
+
+    assertThat(session.query("SELECT oid = 'public.item'::regclass FROM report"))
+        .containsExactly("t");
+  }
+
+  @Test
+  @ExpectedToFail("The lookup prefers the built-in function whatever the search path")
+  void regprocedureConstantFollowsTheSearchPath() {
+    session.execute(
+        """
+        CREATE FUNCTION lower(text) RETURNS text RETURN $1; SET search_path = public, pg_catalog;
+        CREATE VIEW report AS SELECT 'lower(text)'::regprocedure::oid
+        """);
+
+    assertThat(session.query("SELECT oid = 'public.lower(text)'::regprocedure FROM report"))
+        .containsExactly("t");
+  }
+
+  @Test
+  @ExpectedToFail("The rewrite of constants ignores the schema of their type")
+  void renameKeepsALiteralOfADomainNamedRegclass() {
+    session.execute(
+        """
+        CREATE DOMAIN public.regclass AS text; CREATE TABLE item (id int);
+        CREATE VIEW report AS SELECT 'item'::public.regclass; ALTER TABLE item RENAME TO part
+        """);
+
+    assertThat(session.query("TABLE report")).containsExactly("item");
+  }
+
+  @Test
   void stableFunctionCanNotify() {
     session.execute(
         "CREATE FUNCTION announce() RETURNS void STABLE LANGUAGE sql AS $$SELECT pg_notify('jobs', '')$$");

@@ -298,7 +298,6 @@ public final class Scope {
     if (qualifier.size() == 1) {
       return true;
     }
-    resolver.getCatalog().requireOwnName(Identifiers.toQualifiedName(qualifier, Position.NONE));
     Relation relation = source.relation();
     String schemaName = qualifier.get(qualifier.size() - 2);
     ViewDefinition.Reference reference =
@@ -309,6 +308,8 @@ public final class Scope {
     if (reference != null) {
       return relation != null && relation.oid() == reference.oid();
     }
+    // A stored view has passed this check, and its database may since have another name.
+    resolver.getCatalog().requireOwnName(Identifiers.toQualifiedName(qualifier, Position.NONE));
     Schema schema = resolver.getCatalog().findSchema(schemaName);
     return schema != null && relation != null && relation.schemaOid() == schema.oid();
   }

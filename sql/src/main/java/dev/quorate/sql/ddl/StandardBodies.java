@@ -77,7 +77,7 @@ final class StandardBodies {
     List<String> statements = new ArrayList<>();
     try {
       for (ParsedStatement parsed : Parser.parseStandardBody(routine.body().source())) {
-        String text = resolver.qualifyNames(resolver.resolveLiterals(parsed.text()));
+        String text = resolver.removeDatabaseNames(resolver.qualifyNames(resolver.resolveLiterals(parsed.text())));
         boolean isReturn =
             routine
                 .body()
@@ -423,6 +423,31 @@ final class StandardBodies {
     });
     StringBuilder result = new StringBuilder(text);
     prefixesByOffset.forEach(result::insert);
+    return result.toString();
+  }
+
+  /** The database can be renamed or copied. Binding has checked that {@code text} names no other. */
+  private String removeDatabaseNames(String text) {
+    TreeSet<Integer> offsets = new TreeSet<>();
+    for (Object node : Trees.findAll(parseStatement(text), Object.class)) {
+      switch (node) {
+        case QualifiedName name when name.database() != null -> offsets.add(name.position().offset());
+        case Expr.ColumnRef column when column.names().size() == 4 ->
+            offsets.add(column.position().offset());
+        case Expr.Star star when star.qualifier().size() == 3 -> offsets.add(star.position().offset());
+        default -> {}
+      }
+    }
+    List<String> databaseName = List.of(context.getCatalog().getDatabase().name());
+    StringBuilder result = new StringBuilder(text);
+    for (int offset : offsets.tailSet(0, true).reversed()) {
+      Matcher qualifier = QUALIFIER.matcher(text).region(offset, text.length());
+      if (qualifier.lookingAt()
+          && databaseName.equals(Identifiers.splitIdentifiers(qualifier.group(1), '.'))) {
+        // A quoted name needs no space after a keyword.
+        result.replace(offset, qualifier.end(), text.charAt(offset) == '"' ? " " : "");
+      }
+    }
     return result.toString();
   }
 

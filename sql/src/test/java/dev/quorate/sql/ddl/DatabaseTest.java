@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DatabaseTest {
   private static final String HAS_SCHEMA_USAGE =
@@ -199,6 +200,56 @@ class DatabaseTest {
   void templateWithStoredOidsIsRefused(String definition) {
     billing.execute("CREATE TABLE item AS SELECT 1 AS id; " + definition);
     assertThat(admin.getSqlState("CREATE DATABASE second TEMPLATE billing")).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT billing.public.get_one()",
+        "SELECT id FROM ONLY Billing . public.item",
+        "SELECT id FROM\"billing\".public.item",
+        "SELECT billing.public.item.id FROM item",
+        "SELECT billing.public.item.* FROM billing.public.item",
+        "SELECT 1::billing.public.code::int",
+        "SELECT billing.id FROM item AS billing"
+      })
+  void definitionThatNamesItsDatabaseWorksInACopy(String query) {
+    billing.execute(
+        """
+        CREATE TABLE item AS SELECT 1 AS id; CREATE DOMAIN code AS int;
+        CREATE FUNCTION get_one() RETURNS int RETURN 1;
+        CREATE FUNCTION get_id() RETURNS int RETURN (%1$s); CREATE VIEW report AS %1$s
+        """
+            .formatted(query));
+    admin.execute("CREATE DATABASE copy TEMPLATE billing OWNER biller");
+    try (TestSession copy = database.connectTo("copy", "biller")) {
+      assertThat(copy.query("SELECT get_id(), * FROM report")).containsExactly("1|1");
+      copy.execute("CREATE VIEW restored AS " + copy.query("SELECT pg_get_viewdef('report')").getFirst());
+      assertThat(copy.getSqlState("CREATE VIEW other AS SELECT billing.public.item.id FROM item"))
+          .isEqualTo("0A000");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A rename of a role rewrites only the definitions of its session's database")
+  void roleConstantFollowsARenameFromAnotherDatabase() {
+    admin.execute("CREATE ROLE clerk");
+    billing.execute("CREATE VIEW report AS SELECT 'clerk'::regrole");
+    admin.execute("ALTER ROLE clerk RENAME TO former; CREATE ROLE clerk");
+
+    assertThat(billing.query("SELECT regrole::text FROM report")).containsExactly("former");
+  }
+
+  @Test
+  @ExpectedToFail("Only the names in a copied definition denote the copies")
+  void numericConstantDenotesTheCopyOfItsSequence() {
+    billing.execute("CREATE SEQUENCE counter");
+    String oid = billing.query("SELECT 'counter'::regclass::oid").getFirst();
+    billing.execute("CREATE FUNCTION get_next() RETURNS int8 RETURN nextval('%s')".formatted(oid));
+    admin.execute("CREATE DATABASE copy TEMPLATE billing");
+    try (TestSession copy = database.connectTo("copy", "biller")) {
+      assertThat(copy.getSqlState("SELECT get_next()")).isEqualTo("00000");
+    }
   }
 
   @Test

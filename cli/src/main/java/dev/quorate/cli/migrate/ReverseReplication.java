@@ -43,6 +43,11 @@ record ReverseReplication(String name, SqlSession source, SqlSession target) {
   /** Returns what would make the source refuse or repeat a change of {@code tables}. */
   List<String> findObstacles(List<SourceDatabase.Table> tables) throws SQLException {
     List<String> obstacles = new ArrayList<>();
+    // The subscriber asks for its own encoding. Of the server encodings, only this one differs.
+    if (source.hasRows("SELECT 1 WHERE current_setting('server_encoding') = 'EUC_JP'")) {
+      obstacles.add(
+          "the source has the encoding EUC_JP, to which the cluster converts some characters, such as the wave dash, differently from PostgreSQL");
+    }
     List<String> names = tables.stream().map(SourceDatabase.Table::name).toList();
     for (String table :
         SourceDatabase.listRelations(target, "relkind = 'r' AND relpersistence = 'p'")) {

@@ -203,6 +203,20 @@ final class MigrateCommandIT {
   }
 
   @Test
+  void refusesToReplicateBackToASourceInEucJp() throws Exception {
+    source.close();
+    try (Connection server = postgres.connect()) {
+      execute(
+          server,
+          "DROP DATABASE " + database + " WITH (FORCE)",
+          "CREATE DATABASE " + database + " ENCODING 'EUC_JP' LOCALE 'C' TEMPLATE template0");
+    }
+    source = connect(postgres.getPort(), "postgres");
+    execute(source, KEYLESS_TABLE);
+    assertRefused(migrate("--cutover", getReverseOption()), "has the encoding EUC_JP");
+  }
+
+  @Test
   void copiesRowsThatDefinitionsWouldRefuseOrRepeat() throws Exception {
     execute(
         source,

@@ -77,7 +77,9 @@ final class StandardBodies {
     List<String> statements = new ArrayList<>();
     try {
       for (ParsedStatement parsed : Parser.parseStandardBody(routine.body().source())) {
-        String text = resolver.removeDatabaseNames(resolver.qualifyNames(resolver.resolveLiterals(parsed.text())));
+        String text =
+            resolver.removeDatabaseNames(
+                resolver.qualifyNames(resolver.resolveLiterals(parsed.text())));
         boolean isReturn =
             routine
                 .body()
@@ -426,15 +428,19 @@ final class StandardBodies {
     return result.toString();
   }
 
-  /** The database can be renamed or copied. Binding has checked that {@code text} names no other. */
+  /**
+   * The database can be renamed or copied. Binding has checked that {@code text} names no other.
+   */
   private String removeDatabaseNames(String text) {
     TreeSet<Integer> offsets = new TreeSet<>();
     for (Object node : Trees.findAll(parseStatement(text), Object.class)) {
       switch (node) {
-        case QualifiedName name when name.database() != null -> offsets.add(name.position().offset());
+        case QualifiedName name when name.database() != null ->
+            offsets.add(name.position().offset());
         case Expr.ColumnRef column when column.names().size() == 4 ->
             offsets.add(column.position().offset());
-        case Expr.Star star when star.qualifier().size() == 3 -> offsets.add(star.position().offset());
+        case Expr.Star star when star.qualifier().size() == 3 ->
+            offsets.add(star.position().offset());
         default -> {}
       }
     }

@@ -224,7 +224,8 @@ class DatabaseTest {
     admin.execute("CREATE DATABASE copy TEMPLATE billing OWNER biller");
     try (TestSession copy = database.connectTo("copy", "biller")) {
       assertThat(copy.query("SELECT get_id(), * FROM report")).containsExactly("1|1");
-      copy.execute("CREATE VIEW restored AS " + copy.query("SELECT pg_get_viewdef('report')").getFirst());
+      copy.execute(
+          "CREATE VIEW restored AS " + copy.query("SELECT pg_get_viewdef('report')").getFirst());
       assertThat(copy.getSqlState("CREATE VIEW other AS SELECT billing.public.item.id FROM item"))
           .isEqualTo("0A000");
     }

@@ -144,13 +144,14 @@ final class Cutover {
     replication.setEnabled(false);
     TableComparison comparison = new TableComparison(tables);
     try {
-      relations.copySequences();
       comparison.takeSnapshots(
           options.sourceFactory(), options.targetFactory(), options.jobCount());
       MigrationException.requireNone(
           findSourceWrites(),
           "the source is still being written; stop its writers, and repeat the command");
       requireSameTables();
+      // A sequence never moves back, so a refused attempt must not set it.
+      relations.copySequences();
       MaterializedViews.refreshAll(relations, options.targetFactory());
       ConnectionString connection = options.reverseConnection();
       if (connection != null) {

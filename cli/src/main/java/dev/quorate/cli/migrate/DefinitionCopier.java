@@ -249,14 +249,20 @@ final class DefinitionCopier {
     String inheritedSettings =
         target.queryValue(
             """
-            SELECT coalesce(array_agg(name || '=' || value), '{}') FROM json_each_text(?::json),
-              unnest(CASE key WHEN 'DateStyle' THEN ARRAY[key, ?::text] ELSE ARRAY[key] END) name
+            SELECT coalesce(array_agg(name || '=' || value), '{}') FROM (
+              SELECT key, key AS name, value FROM json_each_text(?::json)
+              UNION ALL SELECT 'DateStyle', ?::text, style FROM concat(
+                split_part(coalesce(?::json ->> 'DateStyle', 'ISO'), ',', 1), ',', ?::text) style
+              WHERE style <> 'ISO, MDY') inherited
             WHERE lower(key) NOT IN (SELECT lower(split_part(setting, '=', 1))
               FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
               WHERE datname = current_database() AND setrole = 0)\
             """,
             serverSettings,
-            LoginSettings.SERVER_DATE_STYLE);
+            LoginSettings.SERVER_DATE_STYLE,
+            serverSettings,
+            // The driver asks for ISO, so it has the server's field order, whatever the database's.
+            source.queryValue("SELECT split_part(current_setting('DateStyle'), ',', 2)"));
     String name = target.queryValue("SELECT current_database()");
     for (String statement :
         source.queryColumn(

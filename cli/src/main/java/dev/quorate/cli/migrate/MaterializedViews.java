@@ -53,7 +53,11 @@ final class MaterializedViews {
   /** A view's functions can rely on the search path of its owner's sessions. */
   private static void refreshView(SqlSession lookup, SqlSession session, String name)
       throws SQLException {
-    String sql = lookup.formatDateStyleStatements() + "REFRESH MATERIALIZED VIEW " + name;
+    String sql =
+        lookup.formatDateStyleStatements()
+            + formatOwnerDateSettings(lookup, name)
+            + "REFRESH MATERIALIZED VIEW "
+            + name;
     try {
       session.execute(sql);
     } catch (SQLException e) {
@@ -77,6 +81,23 @@ final class MaterializedViews {
       }
       session.execute(ownerSettings.getFirst() + sql);
     }
+  }
+
+  /** Returns statements that give their query the date and time settings of the view's owner. */
+  private static String formatOwnerDateSettings(SqlSession lookup, String name)
+      throws SQLException {
+    return String.join(
+        "",
+        lookup.queryColumn(
+            """
+            SELECT format('SET LOCAL %I = %L; ', key, substr(setting, length(key) + 2))
+            FROM pg_class c JOIN pg_db_role_setting ON setrole = relowner, pg_database d,
+              unnest(setconfig) setting, lower(split_part(setting, '=', 1)) key
+            WHERE c.oid = ?::regclass AND datname = current_database()
+              AND setdatabase IN (0, d.oid) AND key IN ('timezone', 'datestyle', 'intervalstyle')
+            ORDER BY setdatabase\
+            """,
+            name));
   }
 
   private static void clearViews(SqlSession session, List<String> names) throws SQLException {

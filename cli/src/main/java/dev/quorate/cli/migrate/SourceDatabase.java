@@ -156,7 +156,7 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
    */
   String readServerSettings() throws IOException, InterruptedException {
     return runProgram(
-            connectionString,
+            connectionString.withoutSettings(),
             "psql",
             "--no-psqlrc",
             "--quiet",
@@ -206,7 +206,7 @@ record SourceDatabase(ConnectionString connectionString, @Nullable Path programD
                 .formatParameters());
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().keySet().removeAll(List.of("PGTZ", "PGDATESTYLE"));
+    builder.environment().keySet().removeAll(List.of("PGTZ", "PGDATESTYLE", "PGOPTIONS"));
     builder.environment().put("PGCLIENTENCODING", "UTF8");
     String password = connectionString.findPassword();
     if (password != null) {

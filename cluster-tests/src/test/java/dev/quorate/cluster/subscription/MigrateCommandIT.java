@@ -538,6 +538,38 @@ final class MigrateCommandIT {
   }
 
   @Test
+  void storesNoSettingOfTheOperatorOrTheDatabaseAsTheServers() throws Exception {
+    execute(source, "ALTER DATABASE " + database + " SET DateStyle = 'ISO, DMY'");
+    ProcessBuilder command =
+        createCommand(getSourceConnection() + " options='-c bytea_output=escape'");
+    command.environment().put("PGOPTIONS", "-c timezone=Asia/Tokyo");
+    CommandResult.run(command).assertSuccess();
+    assertThat(
+            queryRows(
+                target,
+                "SELECT unnest(setconfig) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database()"))
+        .containsExactlyInAnyOrder("TimeZone=Europe/Berlin", "DateStyle=ISO, DMY");
+  }
+
+  @Test
+  void refusedCutoverSetsNoSequenceAndARefreshHasTheOwnersTimeZone() throws Exception {
+    createRole("tokyo_office");
+    execute(
+        source,
+        KEYLESS_TABLE,
+        "ALTER ROLE tokyo_office IN DATABASE " + database + " SET TimeZone = 'Asia/Tokyo'",
+        "CREATE MATERIALIZED VIEW daily AS SELECT '2020-01-01 20:00+00'::timestamptz::date",
+        "ALTER MATERIALIZED VIEW daily OWNER TO tokyo_office");
+    migrate().assertSuccess();
+    execute(source, "BEGIN", "SELECT setval('receipt_number_seq', 900), txid_current()");
+    assertRefused(migrate("--cutover"), "still being written");
+    execute(source, "COMMIT", "SELECT setval('receipt_number_seq', 1)");
+    migrate("--cutover").assertSuccess();
+    assertThat(queryValue(target, "SELECT nextval('receipt_number_seq'), * FROM daily"))
+        .isEqualTo("2|2020-01-02");
+  }
+
+  @Test
   void skipsARevocationOnAnObjectThatTheClusterLacks() throws Exception {
     execute(
         source,

@@ -140,6 +140,13 @@ public final class ConnectionString {
     return withValue("options", valuesByKeyword.getOrDefault("options", "") + " " + option);
   }
 
+  /** Returns a copy whose server options set no parameter. A proxy can need the other options. */
+  public ConnectionString withoutSettings() {
+    String options = valuesByKeyword.getOrDefault("options", "");
+    return withValue(
+        "options", options.replaceAll("(?:^|\\s)(?:-c\\s*|--)(?:\\\\.|\\S)++", "").strip());
+  }
+
   /** Returns the keywords and values in libpq's syntax, the password included. */
   public String formatParameters() {
     return valuesByKeyword.entrySet().stream()
